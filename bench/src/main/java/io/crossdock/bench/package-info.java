@@ -1,0 +1,2 @@
+/** Benchmarks that use the cluster as clients do. */
+package io.crossdock.bench;

@@ -1,0 +1,2 @@
+/** Schemas, Iceberg metadata, statistics and splits. */
+package io.crossdock.catalog;

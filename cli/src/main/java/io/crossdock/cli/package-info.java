@@ -1,0 +1,2 @@
+/** Commands, configuration and the local cluster launcher. */
+package io.crossdock.cli;

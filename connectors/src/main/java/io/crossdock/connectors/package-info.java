@@ -1,0 +1,2 @@
+/** Parquet, Kafka, JSON and CSV sources and sinks. */
+package io.crossdock.connectors;

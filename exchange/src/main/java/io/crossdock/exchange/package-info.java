@@ -1,0 +1,2 @@
+/** Segments, replication and channels. */
+package io.crossdock.exchange;

@@ -1,0 +1,2 @@
+/** Expressions, operators, keyed state and the CPU scheduler. */
+package io.crossdock.execution;

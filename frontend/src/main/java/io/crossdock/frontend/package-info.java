@@ -1,0 +1,2 @@
+/** PostgreSQL protocol and HTTP API. */
+package io.crossdock.frontend;

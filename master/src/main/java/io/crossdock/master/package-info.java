@@ -1,0 +1,2 @@
+/** Replicated metadata, membership, admission and coordinators. */
+package io.crossdock.master;

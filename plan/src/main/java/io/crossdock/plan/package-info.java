@@ -1,0 +1,2 @@
+/** Immutable plan and expression records. */
+package io.crossdock.plan;

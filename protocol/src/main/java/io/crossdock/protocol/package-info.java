@@ -1,0 +1,2 @@
+/** Versioned messages between masters and workers. */
+package io.crossdock.protocol;

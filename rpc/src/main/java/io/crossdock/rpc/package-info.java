@@ -1,0 +1,2 @@
+/** Authenticated, multiplexed transport. */
+package io.crossdock.rpc;

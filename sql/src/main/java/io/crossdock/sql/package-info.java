@@ -1,0 +1,2 @@
+/** SQL text to a distributed physical plan. */
+package io.crossdock.sql;

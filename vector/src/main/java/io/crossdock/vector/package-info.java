@@ -1,0 +1,2 @@
+/** Types, vectors, encodings, kernels and the memory pool. */
+package io.crossdock.vector;

@@ -1,0 +1,2 @@
+/** Task lifecycle and the worker process. */
+package io.crossdock.worker;
