@@ -1,0 +1,146 @@
+package io.crossdock.vector;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** TEXT, JSON and BYTEA values, as ranges of one byte array that the vector owns or borrows. */
+public final class BytesVector extends VariableWidthVector {
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int SHORT_VALUE_BYTES = 16;
+
+  private byte[] ownedData = new byte[0];
+  private byte[] data = ownedData;
+  private int dataSize;
+
+  public BytesVector(DataType type) {
+    super(type, PhysicalType.BYTES);
+  }
+
+  /** Returns the buffer, which is replaced when it grows. */
+  public byte[] getData() {
+    return data;
+  }
+
+  /** Returns the number of bytes that were allocated in the owned buffer. */
+  public int getDataSize() {
+    return dataSize;
+  }
+
+  /** Makes the ranges refer to {@code sharedData}, without a copy, until the next reset. */
+  public void borrowData(byte[] sharedData) {
+    data = sharedData;
+  }
+
+  /**
+   * Reserves {@code byteCount} bytes of the owned buffer and returns their offset in {@link
+   * #getData()}.
+   */
+  public int allocateData(long byteCount) {
+    if (data != ownedData) {
+      throw new IllegalStateException("cannot write to a vector that borrows its data");
+    }
+    // The padding lets a short value be copied with two 8-byte stores.
+    long required = dataSize + byteCount + SHORT_VALUE_BYTES;
+    if (required > data.length) {
+      ownedData = Arrays.copyOf(data, getGrownCapacity(data.length, required));
+      data = ownedData;
+    }
+    int start = dataSize;
+    dataSize += (int) byteCount;
+    return start;
+  }
+
+  /** Returns the last {@code byteCount} allocated bytes, which no row uses, to the buffer. */
+  public void releaseData(int byteCount) {
+    dataSize -= byteCount;
+  }
+
+  /** Sets an existing row to a copy of the bytes. */
+  public void setBytes(int row, byte[] source, int offset, int length) {
+    int start = allocateData(length);
+    System.arraycopy(source, offset, data, start, length);
+    starts[row] = start;
+    lengths[row] = length;
+  }
+
+  public void appendBytes(byte[] source, int offset, int length) {
+    setBytes(addRow(), source, offset, length);
+  }
+
+  public void appendBytes(byte[] value) {
+    appendBytes(value, 0, value.length);
+  }
+
+  public void appendString(String value) {
+    appendBytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns a copy of the value. */
+  public byte[] getBytes(int row) {
+    return Arrays.copyOfRange(data, starts[row], starts[row] + lengths[row]);
+  }
+
+  @Override
+  public String getString(int row) {
+    return new String(data, starts[row], lengths[row], StandardCharsets.UTF_8);
+  }
+
+  @Override
+  void resetValues() {
+    data = ownedData;
+    dataSize = 0;
+  }
+
+  @Override
+  void copyRange(FlatVector source, int offset, int count, int targetRow) {
+    BytesVector input = (BytesVector) source;
+    long byteCount = 0;
+    for (int i = 0; i < count; i++) {
+      byteCount += input.lengths[offset + i];
+    }
+    int position = allocateData(byteCount);
+    for (int i = 0; i < count; i++) {
+      position = copyValue(input, offset + i, targetRow + i, position);
+    }
+  }
+
+  @Override
+  void copyRows(FlatVector source, int[] rows, int offset, int count, int targetRow) {
+    BytesVector input = (BytesVector) source;
+    long byteCount = 0;
+    for (int i = 0; i < count; i++) {
+      byteCount += input.lengths[rows[offset + i]];
+    }
+    int position = allocateData(byteCount);
+    for (int i = 0; i < count; i++) {
+      position = copyValue(input, rows[offset + i], targetRow + i, position);
+    }
+  }
+
+  /**
+   * Copies one value to {@code position}, which is the end of the data, and returns the new end.
+   */
+  private int copyValue(BytesVector input, int inputRow, int targetRow, int position) {
+    byte[] source = input.data;
+    int start = input.starts[inputRow];
+    int length = input.lengths[inputRow];
+    if (length <= SHORT_VALUE_BYTES && start <= source.length - SHORT_VALUE_BYTES) {
+      LONGS.set(data, position, (long) LONGS.get(source, start));
+      LONGS.set(data, position + Long.BYTES, (long) LONGS.get(source, start + Long.BYTES));
+    } else if (length > 0) {
+      System.arraycopy(source, start, data, position, length);
+    }
+    starts[targetRow] = position;
+    lengths[targetRow] = length;
+    return position + length;
+  }
+
+  @Override
+  long getValueBytes() {
+    return getRangeBytes() + ownedData.length;
+  }
+}

@@ -1,0 +1,109 @@
+package io.crossdock.vector;
+
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A SQL type. Every type admits NULL.
+ *
+ * @param precision the digit count of a NUMERIC, otherwise 0
+ * @param scale the fraction digit count of a NUMERIC, otherwise 0
+ * @param fields the fields of a ROW, or the one element field of an ARRAY or MAP
+ */
+public record DataType(TypeKind kind, int precision, int scale, List<Field> fields) {
+  public static final int MAX_PRECISION = 38;
+  public static final int MAX_LONG_PRECISION = 18;
+
+  public static final DataType UNKNOWN = of(TypeKind.UNKNOWN);
+  public static final DataType BOOLEAN = of(TypeKind.BOOLEAN);
+  public static final DataType SMALLINT = of(TypeKind.SMALLINT);
+  public static final DataType INTEGER = of(TypeKind.INTEGER);
+  public static final DataType BIGINT = of(TypeKind.BIGINT);
+  public static final DataType REAL = of(TypeKind.REAL);
+  public static final DataType DOUBLE = of(TypeKind.DOUBLE);
+  public static final DataType TEXT = of(TypeKind.TEXT);
+  public static final DataType BYTEA = of(TypeKind.BYTEA);
+  public static final DataType JSON = of(TypeKind.JSON);
+  public static final DataType UUID = of(TypeKind.UUID);
+  public static final DataType DATE = of(TypeKind.DATE);
+  public static final DataType TIME = of(TypeKind.TIME);
+  public static final DataType TIMESTAMP = of(TypeKind.TIMESTAMP);
+  public static final DataType TIMESTAMPTZ = of(TypeKind.TIMESTAMPTZ);
+  public static final DataType INTERVAL = of(TypeKind.INTERVAL);
+
+  /** A named component of a row, table or result. */
+  public record Field(String name, DataType type) {}
+
+  /** Returns the type of a kind that has no parameters. */
+  public static DataType of(TypeKind kind) {
+    return new DataType(kind, 0, 0, List.of());
+  }
+
+  public static DataType ofNumeric(int precision, int scale) {
+    if (precision < 1 || precision > MAX_PRECISION || scale < 0 || scale > precision) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "numeric(%d,%d) requires a precision from 1 to 38 and a scale from 0 to the precision"
+              .formatted(precision, scale));
+    }
+    return new DataType(TypeKind.NUMERIC, precision, scale, List.of());
+  }
+
+  public static DataType ofArray(DataType elementType) {
+    return new DataType(TypeKind.ARRAY, 0, 0, List.of(new Field("element", elementType)));
+  }
+
+  public static DataType ofMap(DataType keyType, DataType valueType) {
+    DataType entryType = ofRow(List.of(new Field("key", keyType), new Field("value", valueType)));
+    return new DataType(TypeKind.MAP, 0, 0, List.of(new Field("entry", entryType)));
+  }
+
+  public static DataType ofRow(List<Field> fields) {
+    return new DataType(TypeKind.ROW, 0, 0, List.copyOf(fields));
+  }
+
+  public PhysicalType getPhysicalType() {
+    return kind == TypeKind.NUMERIC && precision <= MAX_LONG_PRECISION
+        ? PhysicalType.LONG
+        : kind.widestPhysicalType;
+  }
+
+  /** Returns the element type of an ARRAY, or the (key, value) row type of a MAP. */
+  public DataType getElementType() {
+    return fields.getFirst().type();
+  }
+
+  public boolean isInteger() {
+    return kind == TypeKind.SMALLINT || kind == TypeKind.INTEGER || kind == TypeKind.BIGINT;
+  }
+
+  public boolean isFloatingPoint() {
+    return kind == TypeKind.REAL || kind == TypeKind.DOUBLE;
+  }
+
+  public boolean isNumber() {
+    return isInteger() || isFloatingPoint() || kind == TypeKind.NUMERIC;
+  }
+
+  public boolean isNested() {
+    return kind == TypeKind.ARRAY || kind == TypeKind.MAP || kind == TypeKind.ROW;
+  }
+
+  /** Returns the type as it is written in SQL. */
+  @Override
+  public String toString() {
+    return switch (kind) {
+      case NUMERIC -> "numeric(" + precision + "," + scale + ")";
+      case ARRAY -> getElementType() + "[]";
+      case MAP ->
+          getElementType().fields.stream()
+              .map(field -> field.type().toString())
+              .collect(Collectors.joining(", ", "map(", ")"));
+      case ROW ->
+          fields.stream()
+              .map(field -> field.name() + " " + field.type())
+              .collect(Collectors.joining(", ", "row(", ")"));
+      default -> kind.getSqlName();
+    };
+  }
+}

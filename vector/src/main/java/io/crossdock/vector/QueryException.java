@@ -1,0 +1,41 @@
+package io.crossdock.vector;
+
+import org.jspecify.annotations.Nullable;
+
+/** An error that ends a statement and reaches the client with its SQLSTATE. */
+public class QueryException extends RuntimeException {
+  private final SqlState sqlState;
+
+  public QueryException(SqlState sqlState, String message) {
+    this(sqlState, message, null);
+  }
+
+  public QueryException(SqlState sqlState, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.sqlState = sqlState;
+  }
+
+  /** Returns the 0A000 error for a feature, for example {@code "recursive queries"}. */
+  public static QueryException createUnsupported(String featureName) {
+    return new QueryException(SqlState.FEATURE_NOT_SUPPORTED, "not supported: " + featureName);
+  }
+
+  /** Returns the first {@code QueryException} in the cause chain, or else an internal error. */
+  public static QueryException from(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof QueryException queryException) {
+        return queryException;
+      }
+    }
+    return new QueryException(SqlState.INTERNAL_ERROR, "internal error: " + failure, failure);
+  }
+
+  public SqlState getSqlState() {
+    return sqlState;
+  }
+
+  @Override
+  public String getMessage() {
+    return String.valueOf(super.getMessage());
+  }
+}

@@ -1,0 +1,65 @@
+package io.crossdock.vector;
+
+import java.util.List;
+
+/** Accumulates copies of rows in flat vectors, which it reuses after {@link #clear}. */
+public final class RowBuffer {
+  private final List<FlatVector> columns;
+  private int rowCount;
+
+  public RowBuffer(List<DataType> types) {
+    columns = types.stream().map(FlatVector::create).toList();
+  }
+
+  public void appendBatch(RowBatch batch) {
+    appendRange(batch, 0, batch.rowCount());
+  }
+
+  public void appendRange(RowBatch batch, int offset, int count) {
+    for (int i = 0; i < columns.size(); i++) {
+      columns.get(i).appendRange(batch.getColumn(i), offset, count);
+    }
+    rowCount += count;
+  }
+
+  /** Appends the rows {@code rows[offset]} to {@code rows[offset + count - 1]} of {@code batch}. */
+  public void appendRows(RowBatch batch, int[] rows, int offset, int count) {
+    for (int i = 0; i < columns.size(); i++) {
+      columns.get(i).appendRows(batch.getColumn(i), rows, offset, count);
+    }
+    rowCount += count;
+  }
+
+  public void appendValues(List<ScalarValue> row) {
+    for (int i = 0; i < columns.size(); i++) {
+      row.get(i).appendTo(columns.get(i));
+    }
+    rowCount++;
+  }
+
+  public FlatVector getColumn(int index) {
+    return columns.get(index);
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns a view of all rows, valid until the buffer changes. */
+  public RowBatch getBatch() {
+    return new RowBatch(columns, rowCount);
+  }
+
+  public long getRetainedBytes() {
+    long byteCount = 0;
+    for (FlatVector column : columns) {
+      byteCount += column.getRetainedBytes();
+    }
+    return byteCount;
+  }
+
+  public void clear() {
+    columns.forEach(FlatVector::clear);
+    rowCount = 0;
+  }
+}

@@ -1,0 +1,55 @@
+package io.crossdock.vector;
+
+import java.util.List;
+
+/**
+ * ROW values, as one vector per field. Each field has an entry for every row, NULL rows included. A
+ * reset empties the fields: the writer appends to each and then sets the row count with {@link
+ * #resize}.
+ */
+public final class RowVector extends FlatVector {
+  private final List<FlatVector> fields;
+
+  public RowVector(DataType type) {
+    super(type, PhysicalType.ROW);
+    fields = type.fields().stream().map(field -> FlatVector.create(field.type())).toList();
+  }
+
+  public List<FlatVector> getFields() {
+    return fields;
+  }
+
+  @Override
+  void growValues(int capacity) {}
+
+  @Override
+  void resetValues() {
+    fields.forEach(FlatVector::clear);
+  }
+
+  @Override
+  void appendNullChildren(int count) {
+    fields.forEach(field -> field.appendNulls(count));
+  }
+
+  @Override
+  void copyRange(FlatVector source, int offset, int count, int targetRow) {
+    for (int i = 0; i < fields.size(); i++) {
+      fields.get(i).resize(targetRow);
+      fields.get(i).appendRange(((RowVector) source).fields.get(i), offset, count);
+    }
+  }
+
+  @Override
+  void copyRows(FlatVector source, int[] rows, int offset, int count, int targetRow) {
+    for (int i = 0; i < fields.size(); i++) {
+      fields.get(i).resize(targetRow);
+      fields.get(i).appendRows(((RowVector) source).fields.get(i), rows, offset, count);
+    }
+  }
+
+  @Override
+  long getValueBytes() {
+    return fields.stream().mapToLong(FlatVector::getRetainedBytes).sum();
+  }
+}

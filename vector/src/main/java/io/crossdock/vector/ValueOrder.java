@@ -1,0 +1,102 @@
+package io.crossdock.vector;
+
+import java.util.Arrays;
+
+/**
+ * The total order of each type, as in PostgreSQL: NULL is greatest, NaN equals NaN and exceeds
+ * every number, and -0.0 equals 0.0.
+ */
+public final class ValueOrder {
+  private ValueOrder() {}
+
+  public static int compareDoubles(double left, double right) {
+    // Adding 0.0 turns -0.0 into 0.0.
+    return Double.compare(left + 0.0, right + 0.0);
+  }
+
+  /** Compares two's complement 128-bit integers. */
+  public static int compareInt128(long leftHigh, long leftLow, long rightHigh, long rightLow) {
+    return leftHigh != rightHigh
+        ? Long.compare(leftHigh, rightHigh)
+        : Long.compareUnsigned(leftLow, rightLow);
+  }
+
+  /** Compares two values of {@code type}. For planning, not for per-row use. */
+  public static int compareValues(DataType type, ScalarValue left, ScalarValue right) {
+    if (left instanceof ScalarValue.LongValue(long first)
+        && right instanceof ScalarValue.LongValue(long second)) {
+      return Long.compare(first, second);
+    }
+    FlatVector pair = FlatVector.create(type);
+    left.appendTo(pair);
+    right.appendTo(pair);
+    return compareRows(pair, 0, pair, 1);
+  }
+
+  /** Compares one row of each of two vectors of the same type. */
+  public static int compareRows(ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
+    FlatVector first = left.getBase();
+    FlatVector second = right.getBase();
+    int i = left.getBaseIndex(leftRow);
+    int j = right.getBaseIndex(rightRow);
+    if (first.isNull(i) || second.isNull(j)) {
+      return Boolean.compare(first.isNull(i), second.isNull(j));
+    }
+    return switch (first) {
+      case LongVector longs -> Long.compare(longs.getLong(i), second.getLong(j));
+      case IntVector ints -> Integer.compare(ints.getInt(i), second.getInt(j));
+      case BytesVector bytes -> compareBytes(bytes, i, (BytesVector) second, j);
+      case DoubleVector doubles -> compareDoubles(doubles.getDouble(i), second.getDouble(j));
+      case BooleanVector booleans -> Boolean.compare(booleans.getBoolean(i), second.getBoolean(j));
+      case Int128Vector wide -> compareWide(wide, i, (Int128Vector) second, j);
+      case ArrayVector arrays -> compareArrays(arrays, i, (ArrayVector) second, j);
+      case RowVector rows -> compareFields(rows, i, (RowVector) second, j);
+    };
+  }
+
+  /** Compares two non-NULL rows by their unsigned bytes. */
+  public static int compareBytes(BytesVector left, int i, BytesVector right, int j) {
+    return Arrays.compareUnsigned(
+        left.getData(),
+        left.starts[i],
+        left.starts[i] + left.lengths[i],
+        right.getData(),
+        right.starts[j],
+        right.starts[j] + right.lengths[j]);
+  }
+
+  private static int compareWide(Int128Vector left, int i, Int128Vector right, int j) {
+    long leftHigh = left.getHighs()[i];
+    long leftLow = left.getLows()[i];
+    long rightHigh = right.getHighs()[j];
+    long rightLow = right.getLows()[j];
+    return switch (left.getType().kind()) {
+      case INTERVAL -> Intervals.compare(leftHigh, leftLow, rightHigh, rightLow);
+      case UUID ->
+          compareInt128(leftHigh ^ Long.MIN_VALUE, leftLow, rightHigh ^ Long.MIN_VALUE, rightLow);
+      default -> compareInt128(leftHigh, leftLow, rightHigh, rightLow);
+    };
+  }
+
+  private static int compareArrays(ArrayVector left, int i, ArrayVector right, int j) {
+    for (int k = 0; k < Math.min(left.lengths[i], right.lengths[j]); k++) {
+      int order =
+          compareRows(
+              left.getElements(), left.starts[i] + k, right.getElements(), right.starts[j] + k);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return Integer.compare(left.lengths[i], right.lengths[j]);
+  }
+
+  private static int compareFields(RowVector left, int i, RowVector right, int j) {
+    for (int k = 0; k < left.getFields().size(); k++) {
+      int order = compareRows(left.getFields().get(k), i, right.getFields().get(k), j);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return 0;
+  }
+}
