@@ -20,5 +20,10 @@
       <artifactId>crossdock-rpc</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.crossdock</groupId>
+      <artifactId>crossdock-exchange</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,46 @@
+package io.crossdock.rpc;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * The part of a message that precedes its payload.
+ *
+ * @param typeName the class name of the record; empty in a reply, whose type the requester knows
+ * @param body the encoded record, or the UTF-8 text of a failure
+ */
+record Envelope(Kind kind, long requestId, String typeName, byte[] body) {
+  enum Kind {
+    ONE_WAY,
+    REQUEST,
+    RESPONSE,
+    FAILURE
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  byte[] encode() {
+    byte[] name = typeName.getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.allocate(11 + name.length + body.length)
+        .put((byte) kind.ordinal())
+        .putLong(requestId)
+        .putShort((short) name.length)
+        .put(name)
+        .put(body)
+        .array();
+  }
+
+  static Envelope decode(byte[] bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    Kind kind = KINDS[buffer.get()];
+    long requestId = buffer.getLong();
+    int nameLength = buffer.getShort();
+    String typeName = new String(bytes, buffer.position(), nameLength, StandardCharsets.UTF_8);
+    return new Envelope(
+        kind,
+        requestId,
+        typeName,
+        Arrays.copyOfRange(bytes, buffer.position() + nameLength, bytes.length));
+  }
+}

@@ -1,0 +1,198 @@
+package io.crossdock.rpc;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * A {@link Transport} over TCP. An accepted connection also carries this node's messages to the
+ * node that opened it, so a pair of nodes has one connection, or two if both connected at the same
+ * time.
+ */
+public final class NettyTransport implements Transport {
+  private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+
+  /**
+   * Bounds the bytes that a later lane can queue ahead of an earlier one, in Netty and in the
+   * kernel.
+   */
+  private static final int MAX_UNSENT_BYTES = 256 * 1024;
+
+  private final String nodeSecret;
+  private final EventLoopGroup eventLoops;
+  private final HandlerRegistry handlers = new HandlerRegistry();
+  private final Map<NodeAddress, NettyConnection> connections = new ConcurrentHashMap<>();
+  private final Channel serverChannel;
+  private final NodeAddress localAddress;
+
+  private NettyTransport(TransportConfig config) throws IOException {
+    nodeSecret = config.nodeSecret();
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            config.eventLoopCount(),
+            new DefaultThreadFactory("rpc", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.AUTO_READ, false)
+            .childHandler(
+                createInitializer(channel ->
+                    new NettyConnection(
+                        channel.eventLoop(),
+                        createHandshake(false),
+                        handlers,
+                        null,
+                        this::addAcceptedConnection)))
+            .bind(config.address().host(), config.address().port())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      throw new IOException(
+          "cannot listen on %s: %s".formatted(config.address(), binding.cause()), binding.cause());
+    }
+    serverChannel = binding.channel();
+    localAddress =
+        new NodeAddress(
+            config.address().host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
+  }
+
+  /** Binds the port. Connections wait in the listen queue until {@link #startAccepting}. */
+  public static NettyTransport bind(TransportConfig config) throws IOException {
+    return new NettyTransport(config);
+  }
+
+  /** Starts to accept connections. Call it after the handlers are registered. */
+  public void startAccepting() {
+    serverChannel.config().setAutoRead(true);
+  }
+
+  @Override
+  public NodeAddress getLocalAddress() {
+    return localAddress;
+  }
+
+  @Override
+  public <M> void registerHandler(Class<M> messageType, MessageHandler<? super M> handler) {
+    handlers.register(messageType, handler);
+  }
+
+  @Override
+  public Connection getConnection(NodeAddress address) {
+    NettyConnection current = connections.get(address);
+    if (current != null && !current.isClosed()) {
+      return current;
+    }
+    EventLoop eventLoop = eventLoops.next();
+    NettyConnection created =
+        new NettyConnection(eventLoop, createHandshake(true), handlers, address, _ -> {});
+    NettyConnection selected = addIfAbsent(created);
+    if (selected == created) {
+      try {
+        // Name resolution may block, and Bootstrap does it on the event loop, not on the caller.
+        eventLoop.execute(() -> connect(eventLoop, created));
+      } catch (RejectedExecutionException e) {
+        created.close("the transport is closed");
+      }
+    }
+    return selected;
+  }
+
+  private void connect(EventLoop eventLoop, NettyConnection connection) {
+    new Bootstrap()
+        .group(eventLoop)
+        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .handler(createInitializer(_ -> connection))
+        .connect(connection.getRemoteAddress().host(), connection.getRemoteAddress().port())
+        .addListener(result -> {
+          if (!result.isSuccess()) {
+            connection.close(String.valueOf(result.cause()));
+          }
+        });
+  }
+
+  private void addAcceptedConnection(NettyConnection connection) {
+    addIfAbsent(connection);
+  }
+
+  private NettyConnection addIfAbsent(NettyConnection connection) {
+    NodeAddress address = connection.getRemoteAddress();
+    connection.getCloseFuture().thenRun(() -> connections.remove(address, connection));
+    return connections.merge(
+        address, connection, (current, added) -> current.isClosed() ? added : current);
+  }
+
+  private Handshake createHandshake(boolean isInitiator) {
+    return new Handshake(nodeSecret, localAddress, isInitiator);
+  }
+
+  private static ChannelInitializer<Channel> createInitializer(
+      Function<Channel, NettyConnection> connectionFactory) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel
+            .config()
+            .setWriteBufferWaterMark(
+                new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES));
+        channel
+            .config()
+            .setRecvByteBufAllocator(
+                new AdaptiveRecvByteBufAllocator(1024, 16 * 1024, MAX_UNSENT_BYTES));
+        if (Epoll.isAvailable()) {
+          channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) MAX_UNSENT_BYTES);
+          // Ends a half-open connection, so that a peer that returns after a partition is
+          // reconnected.
+          channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, 15_000);
+          channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, 10);
+          channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 2);
+        }
+        channel.pipeline().addLast(connectionFactory.apply(channel));
+      }
+    };
+  }
+
+  @Override
+  public void disconnect(NodeAddress address) {
+    NettyConnection connection = connections.get(address);
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    connections.values().forEach(NettyConnection::close);
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+}

@@ -1,0 +1,123 @@
+package io.crossdock.rpc;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyName;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.introspect.AnnotatedMethod;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import tools.jackson.databind.introspect.VisibilityChecker;
+import tools.jackson.databind.jsontype.NamedType;
+import tools.jackson.dataformat.smile.SmileMapper;
+import tools.jackson.dataformat.smile.SmileWriteFeature;
+
+/**
+ * Serializes unannotated records as Smile. Only record components are properties. A value of a
+ * sealed interface carries the simple name of its record, so the names within one hierarchy must be
+ * unique. Unknown properties are ignored and missing ones are null or zero, so components can be
+ * added to a stored record. A component of type {@code Object} does not keep its class.
+ */
+public final class RecordCodec {
+  private static final SmileMapper MAPPER =
+      SmileMapper.builder()
+          .annotationIntrospector(new RecordIntrospector())
+          .disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT)
+          .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+          .disable(
+              DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+              DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .build();
+
+  private RecordCodec() {}
+
+  public static byte[] encode(Object value) {
+    return MAPPER.writeValueAsBytes(value);
+  }
+
+  /** Decodes a value; {@code type} is its record class or a sealed interface that it implements. */
+  public static <T> T decode(byte[] bytes, Class<T> type) {
+    return MAPPER.readValue(bytes, type);
+  }
+
+  public static <T> T decode(byte[] bytes, int offset, int length, Class<T> type) {
+    return MAPPER.readValue(bytes, offset, length, type);
+  }
+
+  /**
+   * Returns the concrete classes of a sealed hierarchy, or {@code type} itself if it is concrete.
+   */
+  static Set<Class<?>> findConcreteTypes(Class<?> type) {
+    if (!isSealedInterface(type)) {
+      return Set.of(type);
+    }
+    Set<Class<?>> concreteTypes = new LinkedHashSet<>();
+    for (Class<?> subtype : type.getPermittedSubclasses()) {
+      concreteTypes.addAll(findConcreteTypes(subtype));
+    }
+    return concreteTypes;
+  }
+
+  private static boolean isSealedInterface(Class<?> type) {
+    return type.isInterface() && type.isSealed() && !type.getName().startsWith("java.");
+  }
+
+  private static final class RecordIntrospector extends JacksonAnnotationIntrospector {
+    @Override
+    public JsonTypeInfo.@Nullable Value findPolymorphicTypeInfo(
+        MapperConfig<?> config, Annotated annotated) {
+      if (annotated instanceof AnnotatedClass && isPolymorphic(annotated.getRawType())) {
+        return JsonTypeInfo.Value.construct(
+            JsonTypeInfo.Id.SIMPLE_NAME, JsonTypeInfo.As.PROPERTY, "@", null, false, true);
+      }
+      return null;
+    }
+
+    @Override
+    public @Nullable List<NamedType> findSubtypes(MapperConfig<?> config, Annotated annotated) {
+      if (!(annotated instanceof AnnotatedClass) || !isSealedInterface(annotated.getRawType())) {
+        return null;
+      }
+      return findConcreteTypes(annotated.getRawType()).stream()
+          .map(type -> new NamedType(type, type.getSimpleName()))
+          .toList();
+    }
+
+    @Override
+    public VisibilityChecker findAutoDetectVisibility(
+        MapperConfig<?> config, AnnotatedClass annotated, VisibilityChecker checker) {
+      return checker
+          .withGetterVisibility(Visibility.NONE)
+          .withIsGetterVisibility(Visibility.NONE)
+          .withSetterVisibility(Visibility.NONE);
+    }
+
+    /** Names the accessors of components explicitly, because getter detection is off. */
+    @Override
+    public @Nullable PropertyName findNameForSerialization(
+        MapperConfig<?> config, Annotated annotated) {
+      if (annotated instanceof AnnotatedMethod method && method.getDeclaringClass().isRecord()) {
+        for (RecordComponent component : method.getDeclaringClass().getRecordComponents()) {
+          if (component.getAccessor().equals(method.getAnnotated())) {
+            return PropertyName.construct(component.getName());
+          }
+        }
+      }
+      return null;
+    }
+
+    private static boolean isPolymorphic(Class<?> type) {
+      return isSealedInterface(type)
+          || Arrays.stream(type.getInterfaces()).anyMatch(RecordIntrospector::isPolymorphic);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.crossdock.storage;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Durable objects, addressed by a plain file path, a {@code file:} URL or an {@code
+ * s3://bucket/key} URL. Thread-safe. Every method blocks, so tasks call them through the {@link
+ * IoScheduler}. A missing object is reported as {@link NoSuchFileException}.
+ */
+public interface BlobStore extends AutoCloseable {
+  BlobReader openReader(String location) throws IOException;
+
+  /** Starts an object, which becomes visible and durable at {@link BlobWriter#commit}. */
+  BlobWriter createWriter(String location) throws IOException;
+
+  /**
+   * Returns the objects below {@code directory}, recursively, sorted by location; none if it is
+   * missing.
+   */
+  List<BlobInfo> list(String directory) throws IOException;
+
+  Optional<BlobInfo> findInfo(String location) throws IOException;
+
+  /** Deletes an object. A missing object is not an error. */
+  void delete(String location) throws IOException;
+
+  byte[] readAll(String location) throws IOException;
+
+  default void writeAll(String location, byte[] bytes) throws IOException {
+    try (BlobWriter writer = createWriter(location)) {
+      writer.write(bytes);
+      writer.commit();
+    }
+  }
+
+  /** Deletes every object below {@code directory}. */
+  default void deleteDirectory(String directory) throws IOException {
+    for (BlobInfo blob : list(directory)) {
+      delete(blob.location());
+    }
+  }
+
+  @Override
+  void close();
+}

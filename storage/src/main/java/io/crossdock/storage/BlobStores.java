@@ -1,0 +1,67 @@
+package io.crossdock.storage;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Creates {@link BlobStore}s. */
+public final class BlobStores {
+  private BlobStores() {}
+
+  /**
+   * Returns a store for file paths and, if {@code s3Config} is not null, for {@code s3://} URLs.
+   */
+  public static BlobStore create(@Nullable S3Config s3Config) {
+    return s3Config == null
+        ? new DirectoryBlobStore()
+        : new RoutingBlobStore(new DirectoryBlobStore(), new S3BlobStore(s3Config));
+  }
+
+  private record RoutingBlobStore(BlobStore fileStore, BlobStore s3Store) implements BlobStore {
+    private BlobStore selectStore(String location) {
+      return location.startsWith(S3BlobStore.SCHEME) ? s3Store : fileStore;
+    }
+
+    @Override
+    public BlobReader openReader(String location) throws IOException {
+      return selectStore(location).openReader(location);
+    }
+
+    @Override
+    public BlobWriter createWriter(String location) throws IOException {
+      return selectStore(location).createWriter(location);
+    }
+
+    @Override
+    public List<BlobInfo> list(String directory) throws IOException {
+      return selectStore(directory).list(directory);
+    }
+
+    @Override
+    public Optional<BlobInfo> findInfo(String location) throws IOException {
+      return selectStore(location).findInfo(location);
+    }
+
+    @Override
+    public void delete(String location) throws IOException {
+      selectStore(location).delete(location);
+    }
+
+    @Override
+    public void deleteDirectory(String directory) throws IOException {
+      selectStore(directory).deleteDirectory(directory);
+    }
+
+    @Override
+    public byte[] readAll(String location) throws IOException {
+      return selectStore(location).readAll(location);
+    }
+
+    @Override
+    public void close() {
+      fileStore.close();
+      s3Store.close();
+    }
+  }
+}

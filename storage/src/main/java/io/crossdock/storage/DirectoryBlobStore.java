@@ -1,0 +1,171 @@
+package io.crossdock.storage;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+
+/** Objects as local files. A write goes to a temporary file, which is synced and then renamed. */
+final class DirectoryBlobStore implements BlobStore {
+  private static final String TEMPORARY_SUFFIX = ".uncommitted";
+
+  /** Bounds the dirty pages of one writer, which another thread's fsync may have to wait for. */
+  private static final int MAX_DIRTY_BYTES = 8 << 20;
+
+  private static Path toPath(String location) throws IOException {
+    if (location.startsWith("file:")) {
+      return Path.of(location.substring("file:".length()));
+    }
+    if (location.startsWith(S3BlobStore.SCHEME)) {
+      throw new IOException(
+          "cannot access %s: no S3 endpoint and credentials are configured".formatted(location));
+    }
+    return Path.of(location);
+  }
+
+  @Override
+  public BlobReader openReader(String location) throws IOException {
+    FileChannel channel = FileChannel.open(toPath(location), StandardOpenOption.READ);
+    return new BlobReader() {
+      @Override
+      public long getSizeBytes() throws IOException {
+        return channel.size();
+      }
+
+      @Override
+      public void readFully(long position, byte[] destination, int offset, int length)
+          throws IOException {
+        LocalFiles.readFully(channel, position, destination, offset, length);
+      }
+
+      @Override
+      public void close() throws IOException {
+        channel.close();
+      }
+    };
+  }
+
+  @Override
+  public BlobWriter createWriter(String location) throws IOException {
+    return new AtomicFileWriter(toPath(location).toAbsolutePath());
+  }
+
+  @Override
+  public List<BlobInfo> list(String directory) throws IOException {
+    Path root = toPath(directory);
+    String prefix = directory.endsWith("/") ? directory : directory + "/";
+    List<BlobInfo> blobs = new ArrayList<>();
+    Files.walkFileTree(
+        root,
+        Set.of(FileVisitOption.FOLLOW_LINKS),
+        Integer.MAX_VALUE,
+        new LocalFiles.MissingFileTolerantVisitor() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            if (attributes.isRegularFile()
+                && !file.equals(root)
+                && !file.toString().endsWith(TEMPORARY_SUFFIX)) {
+              blobs.add(createInfo(prefix + root.relativize(file), attributes));
+            }
+            return FileVisitResult.CONTINUE;
+          }
+        });
+    blobs.sort(Comparator.comparing(BlobInfo::location));
+    return blobs;
+  }
+
+  @Override
+  public Optional<BlobInfo> findInfo(String location) throws IOException {
+    try {
+      BasicFileAttributes attributes =
+          Files.readAttributes(toPath(location), BasicFileAttributes.class);
+      return attributes.isRegularFile()
+          ? Optional.of(createInfo(location, attributes))
+          : Optional.empty();
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static BlobInfo createInfo(String location, BasicFileAttributes attributes) {
+    return new BlobInfo(location, attributes.size(), attributes.lastModifiedTime().toMillis());
+  }
+
+  @Override
+  public void delete(String location) throws IOException {
+    Files.deleteIfExists(toPath(location));
+  }
+
+  @Override
+  public void deleteDirectory(String directory) throws IOException {
+    LocalFiles.deleteRecursively(toPath(directory));
+  }
+
+  @Override
+  public byte[] readAll(String location) throws IOException {
+    return Files.readAllBytes(toPath(location));
+  }
+
+  @Override
+  public void close() {}
+
+  private static final class AtomicFileWriter extends BlobWriter {
+    private final Path target;
+    private final Path directory;
+    private final Path temporaryFile;
+    private final FileChannel channel;
+    private long position;
+    private long syncedPosition;
+
+    AtomicFileWriter(Path target) throws IOException {
+      this.target = target;
+      directory = Objects.requireNonNull(target.getParent());
+      temporaryFile = directory.resolve("." + UUID.randomUUID() + TEMPORARY_SUFFIX);
+      LocalFiles.createDurableDirectories(directory);
+      channel =
+          FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    }
+
+    @Override
+    public long getPosition() {
+      return position;
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      LocalFiles.writeFully(channel, position, bytes, offset, length);
+      position += length;
+      if (position - syncedPosition >= MAX_DIRTY_BYTES) {
+        channel.force(false);
+        syncedPosition = position;
+      }
+    }
+
+    @Override
+    public void commit() throws IOException {
+      channel.force(true);
+      channel.close();
+      Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+      LocalFiles.syncDirectory(directory);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package io.crossdock.storage;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a worker's blocking I/O on a fixed set of threads, in the priority order of {@link IoClass}.
+ *
+ * <p>Each class may occupy only part of the threads, so a stalled class never takes the threads of
+ * another. A class with no running operation goes first, so none starves. An operation should
+ * transfer a few megabytes at most and must not wait for another operation. Cancelling its future
+ * removes an operation that has not started.
+ */
+public final class IoScheduler implements AutoCloseable {
+  private static final IoClass[] CLASSES = IoClass.values();
+
+  private final Map<IoClass, Queue<Operation<?>>> queues = new EnumMap<>(IoClass.class);
+  private final int[] runningCounts = new int[CLASSES.length];
+  private final int[] concurrencyLimits;
+  private final int threadCount;
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("io-", 0).factory());
+  private int activeThreadCount;
+  private boolean closed;
+
+  /**
+   * Creates a scheduler that runs at most {@code threadCount} operations, plus one for each class.
+   */
+  public IoScheduler(int threadCount) {
+    this.threadCount = threadCount;
+    this.concurrencyLimits =
+        new int[] {
+          threadCount, threadCount, Math.max(1, threadCount / 2), Math.max(1, threadCount / 8)
+        };
+    for (IoClass ioClass : CLASSES) {
+      queues.put(ioClass, new ArrayDeque<>());
+    }
+  }
+
+  /** Queues {@code action}. The future completes on an I/O thread. */
+  public synchronized <T extends @Nullable Object> CompletableFuture<T> submit(
+      IoClass ioClass, Callable<T> action) {
+    Operation<T> operation = new Operation<>(ioClass, action, new CompletableFuture<>());
+    if (closed) {
+      return CompletableFuture.failedFuture(new IOException("the I/O scheduler is closed"));
+    }
+    getQueue(ioClass).add(operation);
+    Operation<?> next = takeOperation();
+    if (next != null) {
+      threads.execute(() -> runOperations(next));
+    }
+    return operation.result();
+  }
+
+  /** Queues an action that has no result. */
+  public CompletableFuture<Void> run(IoClass ioClass, IoAction action) {
+    return this.<@Nullable Void>submit(
+        ioClass,
+        () -> {
+          action.run();
+          return null;
+        });
+  }
+
+  private Queue<Operation<?>> getQueue(IoClass ioClass) {
+    return Objects.requireNonNull(queues.get(ioClass));
+  }
+
+  private void runOperations(Operation<?> first) {
+    for (Operation<?> operation = first;
+        operation != null;
+        operation = finishOperation(operation)) {
+      operation.run();
+    }
+  }
+
+  private synchronized @Nullable Operation<?> finishOperation(Operation<?> operation) {
+    runningCounts[operation.ioClass().ordinal()]--;
+    activeThreadCount--;
+    return takeOperation();
+  }
+
+  private @Nullable Operation<?> takeOperation() {
+    IoClass selected = null;
+    for (IoClass ioClass : CLASSES) {
+      int runningCount = runningCounts[ioClass.ordinal()];
+      if (getQueue(ioClass).isEmpty()) {
+        continue;
+      }
+      if (runningCount == 0) {
+        selected = ioClass;
+        break;
+      }
+      if (selected == null
+          && activeThreadCount < threadCount
+          && runningCount < concurrencyLimits[ioClass.ordinal()]) {
+        selected = ioClass;
+      }
+    }
+    if (selected == null) {
+      return null;
+    }
+    runningCounts[selected.ordinal()]++;
+    activeThreadCount++;
+    return getQueue(selected).remove();
+  }
+
+  /** Fails the queued operations and waits briefly for the running ones. */
+  @Override
+  public void close() {
+    List<Operation<?>> abandoned = new ArrayList<>();
+    synchronized (this) {
+      closed = true;
+      queues.values().forEach(abandoned::addAll);
+      queues.values().forEach(Queue::clear);
+      threads.shutdown();
+    }
+    abandoned.forEach(operation ->
+        operation.result().completeExceptionally(new IOException("the I/O scheduler is closed")));
+    try {
+      threads.awaitTermination(5, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** A blocking operation with no result. */
+  @FunctionalInterface
+  public interface IoAction {
+    void run() throws IOException;
+  }
+
+  private record Operation<T extends @Nullable Object>(
+      IoClass ioClass, Callable<T> action, CompletableFuture<T> result) {
+    void run() {
+      if (result.isDone()) {
+        return;
+      }
+      try {
+        result.complete(action.call());
+      } catch (Throwable failure) {
+        result.completeExceptionally(failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,273 @@
+package io.crossdock.storage;
+
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/**
+ * Objects in an S3 service. An object above {@link #PART_BYTES} is written as a multipart upload.
+ */
+final class S3BlobStore implements BlobStore {
+  static final String SCHEME = "s3://";
+
+  /** S3 requires at least 5 MiB in each part but the last, and allows 10,000 parts. */
+  private static final int PART_BYTES = 6 << 20;
+
+  private final S3Endpoints endpoints;
+
+  S3BlobStore(S3Config config) {
+    endpoints = new S3Endpoints(config);
+  }
+
+  private record ObjectName(String bucket, String key) {
+    static ObjectName parse(String location) {
+      String[] parts = location.substring(SCHEME.length()).split("/", 2);
+      return new ObjectName(parts[0], parts.length == 2 ? parts[1] : "");
+    }
+  }
+
+  @Override
+  public BlobReader openReader(String location) {
+    ObjectName name = ObjectName.parse(location);
+    return new BlobReader() {
+      @Override
+      public long getSizeBytes() throws IOException {
+        return findInfo(location).orElseThrow(() -> new NoSuchFileException(location)).sizeBytes();
+      }
+
+      @Override
+      public void readFully(long position, byte[] destination, int offset, int length)
+          throws IOException {
+        if (length == 0) {
+          return;
+        }
+        String range = "bytes=%d-%d".formatted(position, position + length - 1);
+        int readLength =
+            endpoints.send(
+                location,
+                client -> {
+                  try (InputStream body =
+                      client.getObject(
+                          request -> request.bucket(name.bucket()).key(name.key()).range(range))) {
+                    return body.readNBytes(destination, offset, length);
+                  }
+                });
+        if (readLength != length) {
+          throw new EOFException(
+              "%s has only %d of the %d bytes at position %d"
+                  .formatted(location, readLength, length, position));
+        }
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public byte[] readAll(String location) throws IOException {
+    ObjectName name = ObjectName.parse(location);
+    return endpoints.send(
+        location,
+        client ->
+            client
+                .getObjectAsBytes(request -> request.bucket(name.bucket()).key(name.key()))
+                .asByteArrayUnsafe());
+  }
+
+  @Override
+  public BlobWriter createWriter(String location) {
+    return new Upload(location);
+  }
+
+  @Override
+  public List<BlobInfo> list(String directory) throws IOException {
+    ObjectName name = ObjectName.parse(directory.endsWith("/") ? directory : directory + "/");
+    List<BlobInfo> blobs = new ArrayList<>();
+    String nextToken = null;
+    do {
+      String token = nextToken;
+      ListObjectsV2Response page =
+          endpoints.send(
+              directory,
+              client ->
+                  client.listObjectsV2(request ->
+                      request.bucket(name.bucket()).prefix(name.key()).continuationToken(token)));
+      for (S3Object object : page.contents()) {
+        blobs.add(
+            new BlobInfo(
+                SCHEME + name.bucket() + "/" + object.key(),
+                object.size(),
+                object.lastModified().toEpochMilli()));
+      }
+      nextToken = page.nextContinuationToken();
+    } while (nextToken != null);
+    blobs.sort(Comparator.comparing(BlobInfo::location));
+    return blobs;
+  }
+
+  @Override
+  public Optional<BlobInfo> findInfo(String location) throws IOException {
+    ObjectName name = ObjectName.parse(location);
+    if (name.key().isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      HeadObjectResponse head =
+          endpoints.send(
+              location,
+              client ->
+                  client.headObject(request -> request.bucket(name.bucket()).key(name.key())));
+      return Optional.of(
+          new BlobInfo(location, head.contentLength(), head.lastModified().toEpochMilli()));
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void delete(String location) throws IOException {
+    ObjectName name = ObjectName.parse(location);
+    endpoints.send(
+        location,
+        client -> client.deleteObject(request -> request.bucket(name.bucket()).key(name.key())));
+  }
+
+  @Override
+  public void close() {
+    endpoints.close();
+  }
+
+  private final class Upload extends BlobWriter {
+    private final String location;
+    private final ObjectName name;
+    private final List<CompletedPart> parts = new ArrayList<>();
+    private byte[] buffer = new byte[0];
+    private int bufferedLength;
+    private long position;
+    private @Nullable String uploadId;
+
+    Upload(String location) {
+      this.location = location;
+      this.name = ObjectName.parse(location);
+    }
+
+    @Override
+    public long getPosition() {
+      return position;
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      for (int done = 0; done < length; ) {
+        if (bufferedLength == PART_BYTES) {
+          uploadPart();
+        }
+        int count = Math.min(length - done, PART_BYTES - bufferedLength);
+        if (bufferedLength + count > buffer.length) {
+          buffer =
+              Arrays.copyOf(
+                  buffer,
+                  Math.min(PART_BYTES, Math.max(bufferedLength + count, 2 * buffer.length)));
+        }
+        System.arraycopy(bytes, offset + done, buffer, bufferedLength, count);
+        bufferedLength += count;
+        done += count;
+      }
+      position += length;
+    }
+
+    private RequestBody createBody() {
+      return RequestBody.fromContentProvider(
+          () -> new ByteArrayInputStream(buffer, 0, bufferedLength),
+          bufferedLength,
+          "application/octet-stream");
+    }
+
+    private void uploadPart() throws IOException {
+      if (uploadId == null) {
+        uploadId =
+            endpoints
+                .send(
+                    location,
+                    client ->
+                        client.createMultipartUpload(
+                            request -> request.bucket(name.bucket()).key(name.key())))
+                .uploadId();
+      }
+      int partNumber = parts.size() + 1;
+      String entityTag =
+          endpoints
+              .send(
+                  location,
+                  client ->
+                      client.uploadPart(
+                          request ->
+                              request
+                                  .bucket(name.bucket())
+                                  .key(name.key())
+                                  .uploadId(uploadId)
+                                  .partNumber(partNumber),
+                          createBody()))
+              .eTag();
+      parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
+      bufferedLength = 0;
+    }
+
+    @Override
+    public void commit() throws IOException {
+      if (uploadId == null) {
+        endpoints.send(
+            location,
+            client ->
+                client.putObject(
+                    request -> request.bucket(name.bucket()).key(name.key()), createBody()));
+        return;
+      }
+      uploadPart();
+      try {
+        endpoints.send(
+            location,
+            client ->
+                client.completeMultipartUpload(request ->
+                    request
+                        .bucket(name.bucket())
+                        .key(name.key())
+                        .uploadId(uploadId)
+                        .multipartUpload(upload -> upload.parts(parts))));
+      } catch (NoSuchFileException unknownUpload) {
+        // A retry reports an unknown upload if the first attempt completed it and lost the reply.
+        if (findInfo(location).filter(info -> info.sizeBytes() == position).isEmpty()) {
+          throw unknownUpload;
+        }
+      }
+      uploadId = null;
+    }
+
+    @Override
+    public void close() throws IOException {
+      String abortedId = uploadId;
+      uploadId = null;
+      if (abortedId != null) {
+        endpoints.send(
+            location,
+            client ->
+                client.abortMultipartUpload(
+                    request -> request.bucket(name.bucket()).key(name.key()).uploadId(abortedId)));
+      }
+    }
+  }
+}
