@@ -1,0 +1,72 @@
+package io.crossdock.plan;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Traversals of expressions. A null predicate means true. */
+public final class Expressions {
+  private Expressions() {}
+
+  /** Returns the terms of nested {@code AND}s, in evaluation order. */
+  public static List<Expression> splitConjuncts(@Nullable Expression predicate) {
+    List<Expression> conjuncts = new ArrayList<>();
+    if (predicate instanceof Expression.And(List<Expression> terms)) {
+      terms.forEach(term -> conjuncts.addAll(splitConjuncts(term)));
+    } else if (predicate != null && !predicate.equals(Expression.Literal.ofBoolean(true))) {
+      conjuncts.add(predicate);
+    }
+    return conjuncts;
+  }
+
+  public static @Nullable Expression combineConjuncts(Collection<Expression> conjuncts) {
+    return switch (conjuncts.size()) {
+      case 0 -> null;
+      case 1 -> conjuncts.iterator().next();
+      default -> new Expression.And(List.copyOf(conjuncts));
+    };
+  }
+
+  /** Returns the columns that {@code expression} reads, in order of first use. */
+  public static Set<Column> findColumns(@Nullable Expression expression) {
+    Set<Column> columns = new LinkedHashSet<>();
+    collectColumns(expression, columns);
+    return columns;
+  }
+
+  public static void collectColumns(@Nullable Expression expression, Set<Column> columns) {
+    if (expression instanceof Column column) {
+      columns.add(column);
+    } else if (expression != null) {
+      expression.getChildren().forEach(child -> collectColumns(child, columns));
+    }
+  }
+
+  /** Replaces each column that is a key of {@code replacements}. */
+  public static Expression replaceColumns(
+      Expression expression, Map<Column, ? extends Expression> replacements) {
+    if (expression instanceof Column column) {
+      Expression replacement = replacements.get(column);
+      return replacement == null ? column : replacement;
+    }
+    return expression.mapChildren(child -> replaceColumns(child, replacements));
+  }
+
+  /** Returns true if {@code expression} or one of its descendants matches {@code predicate}. */
+  public static boolean containsMatch(Expression expression, Predicate<Expression> predicate) {
+    if (predicate.test(expression)) {
+      return true;
+    }
+    for (Expression child : expression.getChildren()) {
+      if (containsMatch(child, predicate)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,12 @@
+package io.crossdock.plan;
+
+import java.util.List;
+
+/** Supplies the metadata of scans. Calls can block on I/O. */
+public interface ScanPlanner {
+  /** Returns the statistics of the whole source, before any filter. */
+  TableStatistics getStatistics(ScanSource source);
+
+  /** Returns, in a stable order, splits that cover all rows that can pass the scan's filter. */
+  List<Split> planSplits(PlanNode.TableScan scan);
+}

@@ -1,0 +1,18 @@
+package io.crossdock.plan;
+
+/** What a scan reads. */
+public sealed interface ScanSource {
+  /** One snapshot of a table or materialized view. */
+  record IcebergTable(String name, String metadataLocation) implements ScanSource {}
+
+  /** The files of {@code read_parquet}. */
+  record ParquetFiles(String pattern) implements ScanSource {}
+
+  /** A Kafka topic: up to its current end in a query, unbounded in a stream. */
+  record Kafka(SourceDefinition definition) implements ScanSource {}
+
+  /**
+   * One INT or LONG column of {@code count} values: {@code start}, {@code start + step} and so on.
+   */
+  record Series(long start, long step, long count) implements ScanSource {}
+}

@@ -1,0 +1,15 @@
+package io.crossdock.plan;
+
+import io.crossdock.plan.table.FileSplit;
+
+/** A fixed part of a scan's input. Reading it again gives the same rows. */
+public sealed interface Split {
+  /** A part of a Parquet file. */
+  record File(FileSplit file) implements Split {}
+
+  /** The offsets of one Kafka partition from {@code startOffset} to before {@code endOffset}. */
+  record Kafka(int partitionId, long startOffset, long endOffset) implements Split {}
+
+  /** {@code count} values of a series, from the value at {@code firstIndex}. */
+  record Series(long firstIndex, long count) implements Split {}
+}

@@ -1,0 +1,35 @@
+package io.crossdock.plan;
+
+import java.util.List;
+
+/**
+ * A plan fragment between exchanges. Its tasks divide the leaves that are not replicated, which are
+ * of one of three kinds:
+ *
+ * <ul>
+ *   <li>Scans: each split of each scan goes to one task. A task can have no splits of some scans.
+ *   <li>Exchange reads, whose stages have the same partition count: each partition goes to one
+ *       task, which reads it from all of them.
+ *   <li>None: the stage has one task.
+ * </ul>
+ *
+ * <p>A stage has at least one task, even if its input is empty.
+ *
+ * @param partitionKeys the output columns whose hash selects a row's partition; empty for one
+ *     partition
+ * @param isIndeterminate true if a rerun of a task can produce different rows
+ */
+public record Stage(
+    int id,
+    PlanNode root,
+    List<Column> partitionKeys,
+    int partitionCount,
+    boolean isIndeterminate) {
+  public List<PlanNode.TableScan> getScans() {
+    return root.findNodes(PlanNode.TableScan.class);
+  }
+
+  public List<PlanNode.ExchangeRead> getExchangeReads() {
+    return root.findNodes(PlanNode.ExchangeRead.class);
+  }
+}

@@ -1,0 +1,36 @@
+package io.crossdock.plan.table;
+
+import io.crossdock.vector.ScalarValue;
+import java.util.List;
+
+/**
+ * A durable, uncommitted data file.
+ *
+ * @param partitionValues the result of each partition transform of the target
+ * @param splitOffsets the start of each row group
+ * @param columns the metrics of the columns that are not nested
+ */
+public record WrittenFile(
+    String path,
+    long sizeBytes,
+    long rowCount,
+    List<ScalarValue> partitionValues,
+    List<Long> splitOffsets,
+    List<ColumnMetrics> columns) {
+
+  /**
+   * The statistics of one column of one file.
+   *
+   * @param lowerBound at most every value except NaN; NULL if unknown
+   * @param upperBound at least every value except NaN; NULL if unknown
+   * @param distinctSketch the registers of a {@link DistinctSketch}
+   */
+  public record ColumnMetrics(
+      int fieldId,
+      long sizeBytes,
+      long nullCount,
+      long nanCount,
+      ScalarValue lowerBound,
+      ScalarValue upperBound,
+      byte[] distinctSketch) {}
+}

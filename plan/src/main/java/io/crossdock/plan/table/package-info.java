@@ -1,0 +1,2 @@
+/** The records that describe table files to the tasks that read and write them. */
+package io.crossdock.plan.table;
