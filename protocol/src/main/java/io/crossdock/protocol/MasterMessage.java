@@ -1,0 +1,99 @@
+package io.crossdock.protocol;
+
+import io.crossdock.exchange.Replication;
+import io.crossdock.exchange.SegmentId;
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.Stage;
+import io.crossdock.vector.WorkloadClass;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A message from a master to a worker, on the CONTROL lane of the connection on which the worker
+ * registered. One-way unless stated otherwise. A worker ignores a message whose epoch is older than
+ * the newest that it has seen for the job.
+ *
+ * <p>Other subsystems, such as streams, register their own message types with the transport.
+ */
+public sealed interface MasterMessage {
+  /**
+   * The live workers, sent after a registration and after each change. The first one accepts the
+   * registration. A worker fails its pending reads from a worker that leaves the list.
+   *
+   * @param drainingNames workers that must not receive new replicas
+   */
+  record WorkerList(List<WorkerInfo> workers, Set<String> drainingNames) implements MasterMessage {}
+
+  /**
+   * Precedes a stage's first task on a worker. Sending it again replaces {@code inputs} for the
+   * tasks that start later.
+   *
+   * @param isDurable false if the worker releases the job when this connection closes
+   * @param replicatedSplits by scan id, all splits of each replicated scan
+   * @param inputs by input stage id, the committed outputs
+   * @param replication with AWAITED, a task is reported only after its replica exists or no peer
+   *     took it
+   * @param inlineLimitBytes an output up to this size is returned in {@code TaskFinished} and not
+   *     stored
+   */
+  record StartStage(
+      String jobId,
+      long epoch,
+      boolean isDurable,
+      WorkloadClass workloadClass,
+      Stage stage,
+      EvaluationContext context,
+      Map<Integer, List<Split>> replicatedSplits,
+      Map<Integer, List<SegmentRef>> inputs,
+      Replication replication,
+      int inlineLimitBytes)
+      implements MasterMessage {}
+
+  /** Starts attempts. The worker queues those that exceed its task slots for their class. */
+  record StartTasks(List<TaskAssignment> tasks) implements MasterMessage {}
+
+  /** Stops an attempt and deletes its output, also if it has finished. No report follows. */
+  record CancelTask(AttemptId attempt) implements MasterMessage {}
+
+  /**
+   * Frees a stage's plan and shared join builds, and keeps its segments. A rerun needs StartStage
+   * again.
+   */
+  record FinishStage(String jobId, long epoch, int stageId) implements MasterMessage {}
+
+  /**
+   * Cancels a stage's tasks and deletes its segments, here and on the peers that this worker copied
+   * them to.
+   */
+  record ReleaseStage(String jobId, long epoch, int stageId) implements MasterMessage {}
+
+  /**
+   * Like {@link ReleaseStage} for all stages. Send it to replica holders too if a worker was lost.
+   */
+  record ReleaseJob(String jobId, long epoch) implements MasterMessage {}
+
+  /**
+   * A request, answered by {@link JobInventory}. Raises the epoch and cancels older running
+   * attempts.
+   */
+  record AdoptJob(String jobId, long epoch) implements MasterMessage {}
+
+  /**
+   * What a worker holds of a job.
+   *
+   * @param segments its own outputs, replicas and snapshots
+   */
+  record JobInventory(List<WorkerMessage.TaskFinished> finishedTasks, List<SegmentId> segments) {}
+
+  /** A request for the rows of {@code system.tasks}, answered by {@link RunningTasks}. */
+  record ListTasks() implements MasterMessage {}
+
+  /** The attempts that run or are queued on a worker, for all masters. */
+  record RunningTasks(List<RunningTask> tasks) {}
+
+  /** One live attempt and its counters so far. */
+  record RunningTask(AttemptId attempt, boolean isQueued, TaskMetrics metrics) {}
+}

@@ -1,0 +1,24 @@
+package io.crossdock.protocol;
+
+import io.crossdock.plan.Split;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The share of a stage's input that one attempt reads.
+ *
+ * @param splits by scan id, for the scans that are not replicated; a scan without splits may be
+ *     absent
+ * @param firstPartition with {@code endPartition} (exclusive), the partitions that it reads from
+ *     each input stage that is not replicated
+ * @param producerRanges by input stage id, the part of the commit list to read; all of it if absent
+ */
+public record TaskAssignment(
+    AttemptId attempt,
+    Map<Integer, List<Split>> splits,
+    int firstPartition,
+    int endPartition,
+    Map<Integer, ProducerRange> producerRanges) {
+  /** The indexes of a commit list from {@code first} to before {@code end}. */
+  public record ProducerRange(int first, int end) {}
+}

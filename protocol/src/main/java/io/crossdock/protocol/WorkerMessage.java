@@ -1,0 +1,98 @@
+package io.crossdock.protocol;
+
+import io.crossdock.exchange.SegmentId;
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.WorkloadClass;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message from a worker to a master, on the CONTROL lane. One-way unless stated otherwise. A
+ * worker connects to every master, and registers again on a new connection whenever one closes.
+ */
+public sealed interface WorkerMessage {
+  /** Raised for a change that is not the addition of a record component. */
+  int PROTOCOL_VERSION = 1;
+
+  /** The first message of a connection. A master closes the connection to refuse it. */
+  record Register(int protocolVersion, WorkerInfo worker) implements WorkerMessage {}
+
+  /**
+   * Sent every 500 ms.
+   *
+   * @param cpuNanos by class, since the process started
+   * @param isDraining true after SIGTERM: the worker should get no new tasks
+   */
+  record Heartbeat(
+      long memoryUsedBytes,
+      long cacheBytes,
+      long diskUsedBytes,
+      long diskLimitBytes,
+      Map<WorkloadClass, Long> cpuNanos,
+      int taskCount,
+      boolean isDraining)
+      implements WorkerMessage {}
+
+  /**
+   * An attempt succeeded.
+   *
+   * @param output lists the planned replica holder after this worker, so that readers can fail over
+   *     without a new commit list; only {@link SegmentReplicated} confirms the replica. Null if the
+   *     attempt output no rows
+   * @param partitionBytes the encoded size of each partition
+   */
+  record TaskFinished(
+      AttemptId attempt,
+      @Nullable SegmentRef output,
+      long[] partitionBytes,
+      long[] partitionRowCounts,
+      List<WrittenFile> writtenFiles,
+      TaskMetrics metrics)
+      implements WorkerMessage {}
+
+  /**
+   * An attempt failed.
+   *
+   * @param lostInput the segment of an input stage that had no readable copy
+   */
+  record TaskFailed(
+      AttemptId attempt,
+      FailureKind kind,
+      SqlState sqlState,
+      String message,
+      @Nullable SegmentId lostInput,
+      TaskMetrics metrics)
+      implements WorkerMessage {}
+
+  /** What a coordinator should do about a failure. */
+  enum FailureKind {
+    /** The statement or its data is at fault, so a retry fails too. */
+    USER_ERROR,
+    /** Rerun the producer of {@code lostInput}, then this task. */
+    LOST_INPUT,
+    /**
+     * Disk, memory, storage or shutdown of this worker: retry a few times, preferably elsewhere.
+     */
+    WORKER_ERROR
+  }
+
+  /** {@code holder} has a complete replica. Follows the attempt's {@link TaskFinished}. */
+  record SegmentReplicated(AttemptId attempt, NodeAddress holder) implements WorkerMessage {}
+
+  /**
+   * A request, answered by {@link LiveJobs}. A worker asks all its masters about the jobs whose
+   * segments it holds, and releases the jobs that none of them names. This frees the replicas and
+   * snapshots whose release message it missed.
+   */
+  record FindLiveJobs(List<String> jobIds) implements WorkerMessage {}
+
+  /**
+   * The given jobs that this master runs, or that a linearizable read of the log shows as
+   * unfinished.
+   */
+  record LiveJobs(List<String> jobIds) {}
+}

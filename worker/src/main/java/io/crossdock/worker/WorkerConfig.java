@@ -1,0 +1,50 @@
+package io.crossdock.worker;
+
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.S3Config;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one worker process.
+ *
+ * @param address the host to bind and to advertise, and the port
+ * @param memoryBytes the capacity of the memory pool; the heap should be about 1.4 times this plus
+ *     128 MB
+ * @param diskLimitBytes the most that the exchange store may keep in {@code dataDirectory}
+ * @param failureDomain workers with equal values do not hold each other's snapshot replicas: the
+ *     host, or the worker's name in a local cluster
+ */
+public record WorkerConfig(
+    String name,
+    NodeAddress address,
+    List<NodeAddress> masters,
+    Path dataDirectory,
+    String nodeSecret,
+    int coreCount,
+    long memoryBytes,
+    long diskLimitBytes,
+    String failureDomain,
+    @Nullable S3Config s3,
+    boolean isColumnCacheEnabled) {
+  private static final long MIN_MEMORY_BYTES = 32 << 20;
+
+  public WorkerConfig {
+    masters = List.copyOf(masters);
+    if (masters.isEmpty()
+        || coreCount < 1
+        || memoryBytes < MIN_MEMORY_BYTES
+        || diskLimitBytes < 1) {
+      throw new IllegalArgumentException(
+          "a worker needs a master, a core, %d bytes of memory and disk space, but masters=%s, coreCount=%d, memoryBytes=%d, diskLimitBytes=%d"
+              .formatted(MIN_MEMORY_BYTES, masters, coreCount, memoryBytes, diskLimitBytes));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "WorkerConfig[name=%s, address=%s, masters=%s, dataDirectory=%s, coreCount=%d, memoryBytes=%d]"
+        .formatted(name, address, masters, dataDirectory, coreCount, memoryBytes);
+  }
+}
