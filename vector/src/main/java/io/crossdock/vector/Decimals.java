@@ -1,0 +1,192 @@
+package io.crossdock.vector;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+
+/** Exact arithmetic on the unscaled values of NUMERIC types. Rounding is half away from zero. */
+public final class Decimals {
+  private static final long[] POWER_HIGHS = new long[DataType.MAX_PRECISION + 1];
+  private static final long[] POWER_LOWS = new long[DataType.MAX_PRECISION + 1];
+  private static final double[] DOUBLE_POWERS = new double[23];
+
+  static {
+    for (int i = 0; i < POWER_LOWS.length; i++) {
+      BigInteger power = BigInteger.TEN.pow(i);
+      POWER_HIGHS[i] = power.shiftRight(Long.SIZE).longValue();
+      POWER_LOWS[i] = power.longValue();
+      if (i < DOUBLE_POWERS.length) {
+        DOUBLE_POWERS[i] = power.doubleValue();
+      }
+    }
+  }
+
+  private Decimals() {}
+
+  /** Returns 10 to the power {@code exponent}, which is from 0 to 18. */
+  public static long getPowerOfTen(int exponent) {
+    return POWER_LOWS[exponent];
+  }
+
+  /** Returns true if the 128-bit integer equals its low word. */
+  public static boolean fitsLong(long high, long low) {
+    return high == low >> 63;
+  }
+
+  /** Returns true if the 128-bit integer has at most {@code precision} digits. */
+  public static boolean fitsPrecision(long high, long low, int precision) {
+    long magnitudeHigh = high < 0 ? negateHigh(high, low) : high;
+    long magnitudeLow = high < 0 ? -low : low;
+    return magnitudeHigh == POWER_HIGHS[precision]
+        ? Long.compareUnsigned(magnitudeLow, POWER_LOWS[precision]) < 0
+        : Long.compareUnsigned(magnitudeHigh, POWER_HIGHS[precision]) < 0;
+  }
+
+  /** Returns the high word of the negated value. Its low word is {@code -low}. */
+  public static long negateHigh(long high, long low) {
+    return low == 0 ? -high : ~high;
+  }
+
+  /** Returns the carry, 0 or 1, of the unsigned sum of two low words. */
+  public static long computeCarry(long left, long right) {
+    return ((left & right) | ((left | right) & ~(left + right))) >>> 63;
+  }
+
+  /** Divides by a positive {@code divisor}. */
+  public static long divideRounding(long dividend, long divisor) {
+    long quotient = dividend / divisor;
+    long remainder = Math.abs(dividend - quotient * divisor);
+    return remainder >= divisor - remainder ? quotient + Long.signum(dividend) : quotient;
+  }
+
+  public static BigInteger toBigInteger(long high, long low) {
+    return fitsLong(high, low)
+        ? BigInteger.valueOf(low)
+        : new ScalarValue.Int128Value(high, low).toBigInteger();
+  }
+
+  public static BigDecimal toBigDecimal(long high, long low, int scale) {
+    return fitsLong(high, low)
+        ? BigDecimal.valueOf(low, scale)
+        : new BigDecimal(toBigInteger(high, low), scale);
+  }
+
+  /** Returns a non-NULL row of an integer or NUMERIC vector. */
+  public static BigDecimal toBigDecimal(ColumnVector vector, int row) {
+    int scale = vector.getType().scale();
+    if (vector.getBase() instanceof Int128Vector wide) {
+      int index = vector.getBaseIndex(row);
+      return toBigDecimal(wide.getHighs()[index], wide.getLows()[index], scale);
+    }
+    return BigDecimal.valueOf(vector.getLong(row), scale);
+  }
+
+  /** Returns the nearest double. */
+  public static double toDouble(long high, long low, int scale) {
+    if (fitsLong(high, low) && low > -(1L << 53) && low < 1L << 53 && scale < 23) {
+      // Both operands are exact, so the one division rounds correctly.
+      return (double) low / DOUBLE_POWERS[scale];
+    }
+    return toBigDecimal(high, low, scale).doubleValue();
+  }
+
+  /** Appends an unscaled value to a NUMERIC vector, or fails if it exceeds the precision. */
+  public static void appendUnscaled(FlatVector vector, long high, long low) {
+    if (!fitsPrecision(high, low, vector.getType().precision())) {
+      throw createOverflow(vector.getType());
+    }
+    if (vector instanceof LongVector longs) {
+      longs.appendLong(low);
+    } else {
+      ((Int128Vector) vector).appendInt128(high, low);
+    }
+  }
+
+  /** Rounds {@code value} to the scale of a NUMERIC vector and appends it. */
+  public static void appendBigDecimal(FlatVector vector, BigDecimal value) {
+    DataType type = vector.getType();
+    // The magnitude is tested first, because rescaling a value like 1e999999999 is expensive.
+    long integerDigits = (long) value.precision() - value.scale();
+    if (value.signum() == 0 || integerDigits < -type.scale()) {
+      appendUnscaled(vector, 0, 0);
+      return;
+    }
+    if (integerDigits > type.precision() - type.scale()) {
+      throw createOverflow(type);
+    }
+    BigInteger unscaled = value.setScale(type.scale(), RoundingMode.HALF_UP).unscaledValue();
+    appendUnscaled(vector, unscaled.shiftRight(Long.SIZE).longValue(), unscaled.longValue());
+  }
+
+  /**
+   * Appends the quotient of a 128-bit unscaled value of scale {@code scale}, which may be negative,
+   * and a nonzero {@code divisor}, rounded to the scale of the NUMERIC vector.
+   */
+  public static void appendQuotient(
+      FlatVector vector, long high, long low, int scale, long divisor) {
+    int shift = vector.getType().scale() - scale;
+    if (!fitsLong(high, low)
+        || low == Long.MIN_VALUE
+        || divisor == Long.MIN_VALUE
+        || shift < 0
+        || shift > DataType.MAX_LONG_PRECISION) {
+      BigDecimal dividend = toBigDecimal(high, low, scale);
+      appendBigDecimal(
+          vector,
+          dividend.divide(
+              BigDecimal.valueOf(divisor), vector.getType().scale(), RoundingMode.HALF_UP));
+      return;
+    }
+    long magnitude = Math.abs(divisor);
+    long dividendHigh = Math.multiplyHigh(Math.abs(low), POWER_LOWS[shift]);
+    long dividendLow = Math.abs(low) * POWER_LOWS[shift];
+    // Adding half of the divisor turns truncation into rounding.
+    dividendHigh += computeCarry(dividendLow, magnitude / 2);
+    dividendLow += magnitude / 2;
+    long quotientHigh = dividendHigh / magnitude;
+    long quotientLow = divideUnsigned(dividendHigh % magnitude, dividendLow, magnitude);
+    if ((low ^ divisor) < 0) {
+      appendUnscaled(vector, negateHigh(quotientHigh, quotientLow), -quotientLow);
+    } else {
+      appendUnscaled(vector, quotientHigh, quotientLow);
+    }
+  }
+
+  /** Returns the 22003 error for a value that does not fit {@code type}. */
+  public static QueryException createOverflow(DataType type) {
+    return new QueryException(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        type.kind() == TypeKind.NUMERIC
+            ? "numeric field overflow: the value does not fit type " + type
+            : type + " out of range");
+  }
+
+  /** Divides an unsigned 128-bit integer whose high word is less than {@code divisor}. */
+  private static long divideUnsigned(long high, long low, long divisor) {
+    if (high == 0) {
+      return Long.divideUnsigned(low, divisor);
+    }
+    // Schoolbook division in base 2^32 with a normalized divisor.
+    int shift = Long.numberOfLeadingZeros(divisor);
+    long normalized = divisor << shift;
+    long top = (high << shift) | (low >>> (Long.SIZE - shift));
+    long bottom = low << shift;
+    long firstDigit = computeQuotientDigit(top, bottom >>> 32, normalized);
+    long remainder = ((top << 32) | (bottom >>> 32)) - firstDigit * normalized;
+    return (firstDigit << 32) | computeQuotientDigit(remainder, bottom & 0xFFFFFFFFL, normalized);
+  }
+
+  private static long computeQuotientDigit(long top, long nextDigit, long divisor) {
+    long divisorHigh = divisor >>> 32;
+    long digit = Long.divideUnsigned(top, divisorHigh);
+    long remainder = top - digit * divisorHigh;
+    while (remainder >>> 32 == 0
+        && (digit >>> 32 != 0
+            || Long.compareUnsigned(digit * (divisor & 0xFFFFFFFFL), (remainder << 32) | nextDigit)
+                > 0)) {
+      digit--;
+      remainder += divisorHigh;
+    }
+    return digit;
+  }
+}

@@ -1,0 +1,65 @@
+package io.crossdock.vector.text;
+
+/** Parses {@code YYYY-MM-DD[ HH:MM:SS[.ffffff]]} from bytes without allocation. */
+public final class IsoTimestampParser {
+  /** The result for any other spelling and for an invalid field. */
+  public static final long NO_MATCH = Long.MIN_VALUE;
+
+  private static final int[] FRACTION_FACTORS = {0, 100_000, 10_000, 1_000, 100, 10, 1};
+
+  private IsoTimestampParser() {}
+
+  /** Returns the microseconds since 1970-01-01. The separator may be a space or {@code T}. */
+  public static long parseLocal(byte[] data, int start, int length) {
+    if (length < 10 || data[start + 4] != '-' || data[start + 7] != '-') {
+      return NO_MATCH;
+    }
+    int century = parseTwoDigits(data, start);
+    int yearOfCentury = parseTwoDigits(data, start + 2);
+    int year = century * 100 + yearOfCentury;
+    int month = parseTwoDigits(data, start + 5);
+    int day = parseTwoDigits(data, start + 8);
+    if ((century | yearOfCentury) < 0 || year == 0 || !Dates.isValidDate(year, month, day)) {
+      return NO_MATCH;
+    }
+    long micros = Dates.toEpochDay(year, month, day) * Dates.MICROS_PER_DAY;
+    if (length == 10) {
+      return micros;
+    }
+    if (length < 19
+        || (data[start + 10] != ' ' && data[start + 10] != 'T')
+        || data[start + 13] != ':'
+        || data[start + 16] != ':') {
+      return NO_MATCH;
+    }
+    int hour = parseTwoDigits(data, start + 11);
+    int minute = parseTwoDigits(data, start + 14);
+    int second = parseTwoDigits(data, start + 17);
+    if ((hour | minute | second) < 0 || hour > 23 || minute > 59 || second > 59) {
+      return NO_MATCH;
+    }
+    micros += ((hour * 60L + minute) * 60 + second) * Dates.MICROS_PER_SECOND;
+    if (length == 19) {
+      return micros;
+    }
+    if (length == 20 || length > 26 || data[start + 19] != '.') {
+      return NO_MATCH;
+    }
+    int fraction = 0;
+    for (int i = start + 20; i < start + length; i++) {
+      int digit = data[i] - '0';
+      if (digit < 0 || digit > 9) {
+        return NO_MATCH;
+      }
+      fraction = fraction * 10 + digit;
+    }
+    return micros + (long) fraction * FRACTION_FACTORS[length - 20];
+  }
+
+  /** Returns a negative number unless both bytes are digits. */
+  private static int parseTwoDigits(byte[] data, int position) {
+    int tens = data[position] - '0';
+    int ones = data[position + 1] - '0';
+    return (tens | ones | (9 - tens) | (9 - ones)) < 0 ? -1 : tens * 10 + ones;
+  }
+}

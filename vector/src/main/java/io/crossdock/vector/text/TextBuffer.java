@@ -1,0 +1,89 @@
+package io.crossdock.vector.text;
+
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A reusable buffer of UTF-8 text. */
+public final class TextBuffer {
+  /** The size limit of one computed value. */
+  public static final int MAX_VALUE_BYTES = 64 << 20;
+
+  private byte[] data = new byte[64];
+  private int size;
+
+  /** Fails with 54000 if a value of {@code byteCount} bytes exceeds the limit. */
+  public static void checkValueSize(long byteCount) {
+    if (byteCount > MAX_VALUE_BYTES) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a value of %d bytes exceeds the limit of %d".formatted(byteCount, MAX_VALUE_BYTES));
+    }
+  }
+
+  /** Returns the backing array, which is replaced when the buffer grows. */
+  public byte[] getData() {
+    return data;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  /** Appends an ASCII character or one byte of a UTF-8 sequence. */
+  public TextBuffer appendByte(int value) {
+    reserveBytes(1);
+    data[size++] = (byte) value;
+    return this;
+  }
+
+  public TextBuffer appendBytes(byte[] source, int offset, int length) {
+    reserveBytes(length);
+    System.arraycopy(source, offset, data, size, length);
+    size += length;
+    return this;
+  }
+
+  public TextBuffer appendString(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return appendBytes(bytes, 0, bytes.length);
+  }
+
+  public TextBuffer appendLong(long value) {
+    return (value < 0 ? appendByte('-') : this).appendMagnitude(value, 1);
+  }
+
+  /** Appends the absolute value, padded with zeros to at least {@code minDigits} digits. */
+  public TextBuffer appendMagnitude(long value, int minDigits) {
+    int digitCount = 0;
+    for (long rest = value; rest != 0; rest /= 10) {
+      digitCount++;
+    }
+    digitCount = Math.max(digitCount, minDigits);
+    reserveBytes(digitCount);
+    long rest = value;
+    for (int i = size + digitCount - 1; i >= size; i--) {
+      data[i] = (byte) ('0' + Math.abs(rest % 10));
+      rest /= 10;
+    }
+    size += digitCount;
+    return this;
+  }
+
+  @Override
+  public String toString() {
+    return new String(data, 0, size, StandardCharsets.UTF_8);
+  }
+
+  private void reserveBytes(int byteCount) {
+    if (byteCount > data.length - size) {
+      checkValueSize((long) size + byteCount);
+      data = Arrays.copyOf(data, Math.max(size + byteCount, data.length * 2));
+    }
+  }
+}

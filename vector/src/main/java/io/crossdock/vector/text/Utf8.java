@@ -1,0 +1,95 @@
+package io.crossdock.vector.text;
+
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Operations on ranges of UTF-8 bytes. {@code end} is exclusive. */
+public final class Utf8 {
+  /** The high bit of each byte of a word. */
+  public static final long HIGH_BITS = 0x8080808080808080L;
+
+  /** The low bit of each byte of a word. */
+  public static final long LOW_BITS = 0x0101010101010101L;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private Utf8() {}
+
+  /** Returns eight bytes as a little-endian word. */
+  public static long readWord(byte[] data, int position) {
+    return (long) WORDS.get(data, position);
+  }
+
+  public static boolean isContinuation(byte value) {
+    return (value & 0xC0) == 0x80;
+  }
+
+  public static boolean isAscii(byte[] data, int start, int end) {
+    long bits = 0;
+    int position = start;
+    for (; position <= end - Long.BYTES; position += Long.BYTES) {
+      bits |= readWord(data, position);
+    }
+    for (; position < end; position++) {
+      bits |= data[position];
+    }
+    return (bits & HIGH_BITS) == 0;
+  }
+
+  public static int countCodePoints(byte[] data, int start, int end) {
+    int count = 0;
+    for (int i = start; i < end; i++) {
+      count += isContinuation(data[i]) ? 0 : 1;
+    }
+    return count;
+  }
+
+  /** Returns the position after {@code count} code points, or {@code end} if there are fewer. */
+  public static int skipCodePoints(byte[] data, int start, int end, long count) {
+    int position = start;
+    for (long i = 0; i < count && position < end; i++) {
+      do {
+        position++;
+      } while (position < end && isContinuation(data[position]));
+    }
+    return position;
+  }
+
+  /** Returns the position after the well-formed multibyte sequence at {@code start}, or -1. */
+  public static int skipSequence(byte[] data, int start, int end) {
+    int first = data[start] & 0xFF;
+    int length = first < 0xE0 ? 2 : first < 0xF0 ? 3 : 4;
+    if (first < 0xC2 || first > 0xF4 || length > end - start) {
+      return -1;
+    }
+    // The range of the second byte excludes overlong forms, surrogates and values past U+10FFFF.
+    int second = data[start + 1] & 0xFF;
+    if (second < (first == 0xE0 ? 0xA0 : first == 0xF0 ? 0x90 : 0x80)
+        || second > (first == 0xED ? 0x9F : first == 0xF4 ? 0x8F : 0xBF)) {
+      return -1;
+    }
+    for (int i = 2; i < length; i++) {
+      if (!isContinuation(data[start + i])) {
+        return -1;
+      }
+    }
+    return start + length;
+  }
+
+  /** Fails with 22021 unless the range is well-formed. */
+  public static void checkEncoding(byte[] data, int start, int end) {
+    for (int position = isAscii(data, start, end) ? end : start; position < end; ) {
+      int next = data[position] >= 0 ? position + 1 : skipSequence(data, position, end);
+      if (next < 0) {
+        throw new QueryException(
+            SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+            "invalid byte sequence for encoding \"UTF8\": 0x%02x".formatted(data[position]));
+      }
+      position = next;
+    }
+  }
+}
