@@ -1,0 +1,41 @@
+package io.crossdock.master.catalog;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An entry of the relation namespace, which tables, views and sources share.
+ *
+ * @param id unique forever; distinguishes a relation from a dropped one of the same name
+ * @param directory holds the relation's files, and is deleted after a drop; null if it has none
+ * @param metadataLocation the current Iceberg metadata file; null for a view or a source
+ * @param definitionSql the statement that defines a view or a source
+ * @param jobId the stream job that maintains the relation; while set, statements cannot write it
+ */
+public record Relation(
+    String id,
+    String schemaName,
+    String name,
+    Kind kind,
+    String ownerName,
+    @Nullable String directory,
+    @Nullable String metadataLocation,
+    @Nullable String definitionSql,
+    @Nullable String jobId) {
+
+  /** What the relation is. An error table of a stream is a TABLE with a job id. */
+  public enum Kind {
+    TABLE,
+    VIEW,
+    SOURCE,
+    MATERIALIZED_VIEW
+  }
+
+  public Relation withMetadataLocation(String location) {
+    return new Relation(
+        id, schemaName, name, kind, ownerName, directory, location, definitionSql, jobId);
+  }
+
+  public String getQualifiedName() {
+    return schemaName + "." + name;
+  }
+}

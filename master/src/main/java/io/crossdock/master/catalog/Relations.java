@@ -1,0 +1,72 @@
+package io.crossdock.master.catalog;
+
+import io.crossdock.master.metadata.Keyspace;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.metadata.MetadataView;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.Optional;
+
+/** Reads and changes schemas and relations in the replicated metadata. */
+public final class Relations {
+  public static final String DEFAULT_SCHEMA = "public";
+
+  /** A namespace of relations. */
+  public record Schema(String name, String ownerName) {}
+
+  public static final Keyspace<Schema> SCHEMAS = new Keyspace<>("schemas", Schema.class);
+  public static final Keyspace<Relation> KEYSPACE = new Keyspace<>("relations", Relation.class);
+
+  private Relations() {}
+
+  public static Optional<Relation> findRelation(MetadataView view, String schemaName, String name) {
+    return view.get(KEYSPACE, buildKey(schemaName, name));
+  }
+
+  /** Returns the relation, or throws 42P01. */
+  public static Relation getRelation(MetadataView view, String schemaName, String name) {
+    return findRelation(view, schemaName, name)
+        .orElseThrow(() ->
+            new QueryException(
+                SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name)));
+  }
+
+  /** Throws 3F000 if the schema does not exist, and 42P07 if the name is in use. */
+  public static void checkNameAvailable(MetadataView view, String schemaName, String name) {
+    if (view.get(SCHEMAS, schemaName).isEmpty()) {
+      throw new QueryException(
+          SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(schemaName));
+    }
+    if (findRelation(view, schemaName, name).isPresent()) {
+      throw new QueryException(
+          SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name));
+    }
+  }
+
+  /** Adds a relation, after {@link #checkNameAvailable}. */
+  public static void createRelation(MetadataTransaction transaction, Relation relation) {
+    checkNameAvailable(transaction, relation.schemaName(), relation.name());
+    putRelation(transaction, relation);
+  }
+
+  /**
+   * Replaces the entry of {@code relation}'s name. After a read of that entry in the same
+   * transaction this is a compare-and-swap.
+   */
+  public static void putRelation(MetadataTransaction transaction, Relation relation) {
+    transaction.put(KEYSPACE, buildKey(relation.schemaName(), relation.name()), relation);
+  }
+
+  /** Removes a relation that {@code transaction} has read, and schedules its files for deletion. */
+  public static void dropRelation(MetadataTransaction transaction, Relation relation) {
+    transaction.remove(KEYSPACE, buildKey(relation.schemaName(), relation.name()));
+    if (relation.directory() != null) {
+      Garbage.addDirectory(transaction, relation.directory());
+    }
+  }
+
+  /** An identifier cannot contain NUL, so the key is unambiguous. */
+  private static String buildKey(String schemaName, String name) {
+    return schemaName + '\0' + name;
+  }
+}

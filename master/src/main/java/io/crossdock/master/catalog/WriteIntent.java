@@ -1,0 +1,38 @@
+package io.crossdock.master.catalog;
+
+import io.crossdock.master.cluster.MasterRegistration;
+import io.crossdock.master.job.JobLease;
+import io.crossdock.master.metadata.Keyspace;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.metadata.MetadataView;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records the directory of an uncommitted write before its first file exists. The commit removes
+ * the intent in the entry that publishes the files, and an abort in the entry that schedules their
+ * deletion. Each requires the intent to exist, so at most one of them succeeds.
+ *
+ * @param jobId the durable job that the write belongs to, which outlives its master; otherwise
+ *     null, and the leader aborts the write when the master's incarnation ends
+ */
+public record WriteIntent(
+    String directory, String masterName, long masterIncarnation, @Nullable String jobId) {
+  public static final Keyspace<WriteIntent> KEYSPACE =
+      new Keyspace<>("write_intents", WriteIntent.class);
+
+  /** Aborts the write if it has neither committed nor aborted. */
+  public static void abortWrite(MetadataTransaction transaction, String writeId) {
+    transaction
+        .get(KEYSPACE, writeId)
+        .ifPresent(intent -> {
+          transaction.remove(KEYSPACE, writeId);
+          Garbage.addDirectory(transaction, intent.directory());
+        });
+  }
+
+  boolean isOrphaned(MetadataView view) {
+    return jobId == null
+        ? !MasterRegistration.isCurrent(view, masterName, masterIncarnation)
+        : view.get(JobLease.KEYSPACE, jobId).isEmpty();
+  }
+}

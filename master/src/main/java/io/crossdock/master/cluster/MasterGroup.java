@@ -1,0 +1,215 @@
+package io.crossdock.master.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.master.MasterConfig;
+import io.crossdock.master.catalog.SnapshotPins;
+import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.Failures;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.RpcException;
+import io.crossdock.rpc.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Registers this master in the log and watches the others. The leader logs a suspected master as
+ * not live, which fences everything that it owns.
+ *
+ * <p>Silence is counted in probe rounds and not in time, so a pause of the observer is not held
+ * against its peers.
+ */
+public final class MasterGroup implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MasterGroup.class);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
+  private static final int MAX_SILENT_ROUNDS = 20;
+  private static final int MAX_REFUSED_PROBES = 2;
+
+  /** The probe between masters. */
+  public record GetMasterStatus() {}
+
+  /** The reply to a probe; see {@link SnapshotPins#getOldestIndex}. */
+  public record MasterStatus(long oldestPinnedIndex, long memoryUsedBytes, long memoryLimitBytes) {}
+
+  private static final class Peer {
+    final AtomicInteger silentRounds = new AtomicInteger();
+    final AtomicInteger refusedProbes = new AtomicInteger();
+    volatile @Nullable MasterStatus status;
+    long observedIncarnation;
+
+    void clearSuspicion() {
+      silentRounds.set(0);
+      refusedProbes.set(0);
+    }
+
+    boolean isSuspected() {
+      return silentRounds.get() > MAX_SILENT_ROUNDS || refusedProbes.get() >= MAX_REFUSED_PROBES;
+    }
+  }
+
+  private final MasterConfig config;
+  private final Transport transport;
+  private final MetadataLog log;
+  private final SnapshotPins pins;
+  private final Map<String, Peer> peers = new TreeMap<>();
+  private final PeriodicTask prober = new PeriodicTask();
+  private final PeriodicTask registrar = new PeriodicTask();
+  private final CompletableFuture<Boolean> firstRegistration = new CompletableFuture<>();
+  private volatile long incarnation;
+
+  public MasterGroup(MasterConfig config, Transport transport, MetadataLog log, SnapshotPins pins) {
+    this.config = config;
+    this.transport = transport;
+    this.log = log;
+    this.pins = pins;
+    config.masters().keySet().stream()
+        .filter(name -> !name.equals(config.name()))
+        .forEach(name -> peers.put(name, new Peer()));
+    transport.registerHandler(
+        GetMasterStatus.class, (_, context) -> context.reply(getLocalStatus()));
+  }
+
+  public void start() {
+    prober.start("master-prober", PROBE_INTERVAL, this::probePeers);
+    registrar.start(
+        "master-registrar",
+        PROBE_INTERVAL,
+        () -> {
+          registerIfNeeded();
+          fenceSuspectedPeers();
+        });
+  }
+
+  /**
+   * Completes when this process has an incarnation, which implies that its replica has caught up.
+   */
+  public CompletableFuture<Boolean> getFirstRegistration() {
+    return firstRegistration;
+  }
+
+  public String getLocalName() {
+    return config.name();
+  }
+
+  /** Returns this process's latest incarnation, or 0 before its first registration. */
+  public long getIncarnation() {
+    return incarnation;
+  }
+
+  /** Returns the last status that {@code masterName} reported. */
+  public Optional<MasterStatus> findStatus(String masterName) {
+    Peer peer = peers.get(masterName);
+    return Optional.ofNullable(peer == null ? getLocalStatus() : peer.status);
+  }
+
+  /** Returns the connections to the other masters that are live and not suspected. */
+  public List<Connection> getPeerConnections() {
+    List<Connection> connections = new ArrayList<>();
+    for (MasterRegistration master : MasterRegistration.listLive(log.getLocalSnapshot())) {
+      Peer peer = peers.get(master.name());
+      if (peer != null && !peer.isSuspected()) {
+        connections.add(getConnection(master.name()));
+      }
+    }
+    return connections;
+  }
+
+  private Connection getConnection(String masterName) {
+    return transport.getConnection(requireNonNull(config.masters().get(masterName)));
+  }
+
+  private MasterStatus getLocalStatus() {
+    Runtime runtime = Runtime.getRuntime();
+    return new MasterStatus(
+        pins.getOldestIndex(), runtime.totalMemory() - runtime.freeMemory(), runtime.maxMemory());
+  }
+
+  private void probePeers() {
+    peers.forEach((name, peer) -> {
+      if (peer.silentRounds.incrementAndGet() % MAX_SILENT_ROUNDS == 0) {
+        // TCP may not notice for minutes that the other host has restarted.
+        transport.disconnect(requireNonNull(config.masters().get(name)));
+      }
+      getConnection(name)
+          .request(
+              Lane.CONTROL,
+              new GetMasterStatus(),
+              MasterStatus.class,
+              PROBE_INTERVAL.multipliedBy(MAX_SILENT_ROUNDS))
+          .whenComplete((response, failure) -> {
+            if (failure == null) {
+              peer.status = response.message();
+              peer.clearSuspicion();
+            } else if (Failures.unwrap(failure) instanceof RpcException e
+                && e.getReason() == RpcException.Reason.CONNECTION_CLOSED) {
+              peer.refusedProbes.incrementAndGet();
+            }
+          });
+    });
+  }
+
+  private void registerIfNeeded() {
+    if (MasterRegistration.isCurrent(log.getLocalSnapshot(), config.name(), incarnation)) {
+      return;
+    }
+    incarnation =
+        log.updateAndGet(transaction -> {
+          long next =
+              transaction
+                      .get(MasterRegistration.KEYSPACE, config.name())
+                      .map(MasterRegistration::incarnation)
+                      .orElse(0L)
+                  + 1;
+          transaction.put(
+              MasterRegistration.KEYSPACE,
+              config.name(),
+              new MasterRegistration(config.name(), next, true));
+          return next;
+        });
+    LOGGER.info("Master {} registered as incarnation {}", config.name(), incarnation);
+    firstRegistration.complete(true);
+  }
+
+  private void fenceSuspectedPeers() {
+    for (MasterRegistration master : MasterRegistration.listLive(log.getLocalSnapshot())) {
+      Peer peer = peers.get(master.name());
+      if (peer == null) {
+        continue;
+      }
+      if (peer.observedIncarnation != master.incarnation()) {
+        peer.observedIncarnation = master.incarnation();
+        peer.clearSuspicion();
+      }
+      if (log.isLeader() && peer.isSuspected()) {
+        LOGGER.warn(
+            "Fencing incarnation {} of master {}, which does not answer",
+            master.incarnation(),
+            master.name());
+        log.update(transaction -> {
+          if (MasterRegistration.isCurrent(transaction, master.name(), master.incarnation())) {
+            transaction.put(
+                MasterRegistration.KEYSPACE,
+                master.name(),
+                new MasterRegistration(master.name(), master.incarnation(), false));
+          }
+        });
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    prober.close();
+    registrar.close();
+  }
+}

@@ -1,0 +1,91 @@
+package io.crossdock.master.metadata;
+
+import io.crossdock.rpc.RecordCodec;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An optimistic, serializable transaction on a snapshot. It reads its own writes, and commits as
+ * one log entry only if nothing that it read has changed. Not thread-safe.
+ *
+ * <p>{@link #list} makes any write to the keyspace a conflict. To read without a conflict check,
+ * use {@link #getSnapshot()}.
+ */
+public final class MetadataTransaction implements MetadataView {
+  private record Key(String keyspace, String key) {}
+
+  private final MetadataSnapshot snapshot;
+  private final Set<MetadataCommand.Condition> conditions = new LinkedHashSet<>();
+  private final Map<Key, Optional<Object>> writes = new LinkedHashMap<>();
+
+  public MetadataTransaction(MetadataSnapshot snapshot) {
+    this.snapshot = snapshot;
+  }
+
+  public MetadataSnapshot getSnapshot() {
+    return snapshot;
+  }
+
+  @Override
+  public <V> Optional<V> get(Keyspace<V> keyspace, String key) {
+    Key writeKey = new Key(keyspace.name(), key);
+    if (writes.containsKey(writeKey)) {
+      return writes.get(writeKey).map(keyspace.valueType()::cast);
+    }
+    addCondition(keyspace, key);
+    return snapshot.get(keyspace, key);
+  }
+
+  @Override
+  public <V> SortedMap<String, V> list(Keyspace<V> keyspace) {
+    addCondition(keyspace, null);
+    SortedMap<String, V> values = snapshot.list(keyspace);
+    writes.forEach((key, value) -> {
+      if (key.keyspace().equals(keyspace.name())) {
+        values.compute(key.key(), (_, _) -> value.map(keyspace.valueType()::cast).orElse(null));
+      }
+    });
+    return values;
+  }
+
+  /** Sets {@code key}, whatever its current value, unless this transaction has also read it. */
+  public <V> void put(Keyspace<V> keyspace, String key, V value) {
+    writes.put(new Key(keyspace.name(), key), Optional.of(value));
+  }
+
+  public void remove(Keyspace<?> keyspace, String key) {
+    writes.put(new Key(keyspace.name(), key), Optional.empty());
+  }
+
+  public boolean hasWrites() {
+    return !writes.isEmpty();
+  }
+
+  /** Returns the log entry of this transaction. */
+  public MetadataCommand buildCommand(String commandId) {
+    List<MetadataCommand.Write> encoded = new ArrayList<>();
+    writes.forEach((key, value) ->
+        encoded.add(
+            new MetadataCommand.Write(
+                key.keyspace(), key.key(), value.map(RecordCodec::encode).orElse(null))));
+    return new MetadataCommand(
+        MetadataCommand.FORMAT_VERSION,
+        commandId,
+        snapshot.getIndex(),
+        List.copyOf(conditions),
+        encoded);
+  }
+
+  private void addCondition(Keyspace<?> keyspace, @Nullable String key) {
+    conditions.add(
+        new MetadataCommand.Condition(
+            keyspace.name(), key, snapshot.getVersion(keyspace.name(), key)));
+  }
+}

@@ -1,0 +1,122 @@
+package io.crossdock.master.raft;
+
+import io.crossdock.master.metadata.MetadataCommand;
+import io.crossdock.master.metadata.MetadataStore;
+import io.crossdock.master.raft.RaftMessage.LeaderReply;
+import io.crossdock.rpc.RecordCodec;
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+
+/** Applies Ratis's log to a {@link MetadataStore}, and saves and loads its snapshot files. */
+final class MetadataStateMachine extends BaseStateMachine {
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final MetadataStore store;
+
+  MetadataStateMachine(MetadataStore store) {
+    this.store = store;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(server, groupId, raftStorage);
+    storage.init(raftStorage);
+    loadSnapshot();
+  }
+
+  @Override
+  public void pause() {
+    getLifeCycle().transition(LifeCycle.State.PAUSING);
+    getLifeCycle().transition(LifeCycle.State.PAUSED);
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    loadSnapshot();
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    MetadataCommand command =
+        RecordCodec.decode(
+            entry.getStateMachineLogEntry().getLogData().toByteArray(), MetadataCommand.class);
+    MetadataCommand.Outcome outcome = store.applyCommand(entry.getIndex(), command);
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return buildReply(outcome);
+  }
+
+  @Override
+  public CompletableFuture<Message> query(Message request) {
+    return buildReply(MetadataCommand.Outcome.COMMITTED);
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex last = getLastAppliedTermIndex();
+    File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
+    Path temporary = file.toPath().resolveSibling("partial-image");
+    Files.deleteIfExists(temporary);
+    Files.write(temporary, store.exportImage(), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+    Files.move(temporary, file.toPath(), StandardCopyOption.ATOMIC_MOVE);
+    MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
+    // Ratis purges the log next, so the rename must be durable.
+    try (FileChannel directory = FileChannel.open(file.getParentFile().toPath())) {
+      directory.force(true);
+    }
+    storage.updateLatestSnapshot(
+        new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), last));
+    return last.getIndex();
+  }
+
+  private CompletableFuture<Message> buildReply(MetadataCommand.Outcome outcome) {
+    byte[] reply = RecordCodec.encode(new LeaderReply(outcome, store.getSnapshot().getIndex()));
+    return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(reply)));
+  }
+
+  private void loadSnapshot() throws IOException {
+    getLifeCycle()
+        .startAndTransition(
+            () -> {
+              SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+              if (snapshot == null) {
+                return;
+              }
+              Path file = snapshot.getFile().getPath();
+              if (snapshot.hasMd5()) {
+                MD5FileUtil.verifySavedMD5(
+                    file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+              }
+              store.importImage(Files.readAllBytes(file));
+              setLastAppliedTermIndex(snapshot.getTermIndex());
+            },
+            IOException.class);
+  }
+}

@@ -1,0 +1,358 @@
+package io.crossdock.master.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crossdock.master.MasterConfig;
+import io.crossdock.master.MasterConfig.StartupMode;
+import io.crossdock.master.metadata.MetadataCommand;
+import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.master.metadata.MetadataStore;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.raft.RaftMessage.AppendCommand;
+import io.crossdock.master.raft.RaftMessage.GetLogPosition;
+import io.crossdock.master.raft.RaftMessage.GetReadIndex;
+import io.crossdock.master.raft.RaftMessage.LeaderReply;
+import io.crossdock.master.raft.RaftMessage.RaftCall;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.MessageContext;
+import io.crossdock.rpc.RecordCodec;
+import io.crossdock.rpc.Transport;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The metadata log on Ratis. A follower forwards commands to the leader. A read costs a follower
+ * one round trip and the leader none, because the leader holds a lease.
+ */
+public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftMetadataLog.class);
+  private static final RaftGroupId GROUP_ID =
+      RaftGroupId.valueOf(
+          UUID.nameUUIDFromBytes("crossdock-metadata".getBytes(StandardCharsets.UTF_8)));
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final int MAX_COMMAND_BYTES = 8 << 20;
+
+  private final MasterConfig config;
+  private final Transport transport;
+  private final MetadataStore store = new MetadataStore();
+  private final RecoveryGuard guard;
+  private final TransportServerRpc serverRpc;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong nextCallId = new AtomicLong();
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final AtomicReference<CompletableFuture<Boolean>> nextChange =
+      new AtomicReference<>(new CompletableFuture<>());
+  private volatile boolean closed;
+
+  /**
+   * Starts the replica, which joins the group in the background.
+   *
+   * @param snapshotInterval the number of log entries between snapshots
+   */
+  public RaftMetadataLog(MasterConfig config, Transport transport, int snapshotInterval)
+      throws IOException {
+    this.config = config;
+    this.transport = transport;
+    guard = new RecoveryGuard(config.masters().size());
+    serverRpc = new TransportServerRpc(transport, config.masters(), guard);
+    Path directory = config.dataDirectory().resolve("raft");
+    if (config.masters().size() == 1
+        && config.startupMode() == StartupMode.JOIN
+        && !Files.exists(directory)) {
+      throw new IOException(
+          "%s has no metadata log, and the startup mode is not CREATE_CLUSTER"
+              .formatted(directory));
+    }
+    store.addListener(_ -> nextChange.getAndSet(new CompletableFuture<>()).complete(true));
+    Parameters parameters = new Parameters();
+    parameters.put(TransportRpcType.SERVER_RPC_KEY, serverRpc, TransportServerRpc.class);
+    List<RaftPeer> peers = new ArrayList<>();
+    new TreeMap<>(config.masters())
+        .forEach((name, address) ->
+            peers.add(RaftPeer.newBuilder().setId(name).setAddress(address.toString()).build()));
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(config.name()))
+            .setGroup(RaftGroup.valueOf(GROUP_ID, peers))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStateMachine(new MetadataStateMachine(store))
+            .setProperties(buildProperties(directory, snapshotInterval))
+            .setParameters(parameters)
+            .build();
+    server.start();
+    division = server.getDivision(GROUP_ID);
+    transport.registerHandler(RaftMessage.class, this::handleMessage);
+    executor.execute(this::openGuard);
+  }
+
+  private static RaftProperties buildProperties(Path directory, int snapshotInterval) {
+    RaftProperties properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new TransportRpcType());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toTimeDuration(1000));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toTimeDuration(1600));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toTimeDuration(200));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toTimeDuration(600));
+    RaftServerConfigKeys.Rpc.setSleepTime(properties, toTimeDuration(200));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toTimeDuration(2000));
+    // By default Ratis shuts down after a pause of one minute. A resumed master must rejoin.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+    RaftServerConfigKeys.Read.setOption(properties, RaftServerConfigKeys.Read.Option.LINEARIZABLE);
+    RaftServerConfigKeys.Read.setLeaderLeaseEnabled(properties, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotInterval);
+    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+    RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+    RaftServerConfigKeys.Log.setPurgeGap(properties, snapshotInterval);
+    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
+        properties, SizeInBytes.valueOf(MAX_COMMAND_BYTES + 65_536));
+    RaftServerConfigKeys.Log.setWriteBufferSize(
+        properties, SizeInBytes.valueOf(MAX_COMMAND_BYTES + 131_072));
+    return properties;
+  }
+
+  private static TimeDuration toTimeDuration(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+
+  private void openGuard() {
+    if (config.startupMode() == StartupMode.TRUST_LOCAL_LOG) {
+      guard.openUnconditionally();
+      return;
+    }
+    boolean allowEmpty =
+        config.startupMode() == StartupMode.CREATE_CLUSTER || !getLogPosition().isEmpty();
+    for (int round = 1; !closed && !guard.tryOpen(allowEmpty); round++) {
+      config
+          .masters()
+          .forEach((name, address) -> {
+            if (!name.equals(config.name())) {
+              transport
+                  .getConnection(address)
+                  .request(Lane.CONTROL, new GetLogPosition(), LogPosition.class, ATTEMPT_TIMEOUT)
+                  .thenAccept(response -> guard.recordPeerPosition(name, response.message()));
+            }
+          });
+      if (round % 200 == 0) {
+        LOGGER.warn(
+            "Waiting to compare logs with the other masters of {}. A new cluster needs startup mode"
+                + " CREATE_CLUSTER; TRUST_LOCAL_LOG skips the comparison",
+            config.masters());
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+    }
+  }
+
+  private LogPosition getLogPosition() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    if (last == null && division.getStateMachine().getLatestSnapshot() != null) {
+      last = division.getStateMachine().getLatestSnapshot().getTermIndex();
+    }
+    long term = division.getInfo().getCurrentTerm();
+    return last == null
+        ? new LogPosition(term, 0, -1)
+        : new LogPosition(term, last.getTerm(), last.getIndex());
+  }
+
+  private void handleMessage(RaftMessage message, MessageContext context) {
+    if (closed) {
+      return;
+    }
+    executor.execute(() -> {
+      try {
+        switch (message) {
+          case RaftCall call ->
+              context.reply(
+                  call,
+                  ByteBuffer.wrap(
+                      serverRpc.serveCall(server, call.method(), context.getPayload())));
+          case GetLogPosition _ -> context.reply(getLogPosition());
+          case AppendCommand _, GetReadIndex _ ->
+              context.reply(submitLocally(message, context.getPayload()));
+        }
+      } catch (IOException
+          | ExecutionException
+          | TimeoutException
+          | InterruptedException
+          | RuntimeException e) {
+        context.replyFailure(e);
+      }
+    });
+  }
+
+  @Override
+  public MetadataSnapshot getLocalSnapshot() {
+    return store.getSnapshot();
+  }
+
+  @Override
+  public MetadataSnapshot readSnapshot() {
+    if (callLeader(new GetReadIndex(), new byte[0]).isEmpty()) {
+      throw new QueryException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "master %s cannot reach a quorum of masters".formatted(config.name()));
+    }
+    return store.getSnapshot();
+  }
+
+  @Override
+  public boolean commit(MetadataTransaction transaction) {
+    byte[] command = RecordCodec.encode(transaction.buildCommand(UUID.randomUUID().toString()));
+    if (command.length > MAX_COMMAND_BYTES) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "metadata change of %d bytes exceeds the limit of %d bytes"
+              .formatted(command.length, MAX_COMMAND_BYTES));
+    }
+    return callLeader(new AppendCommand(), command)
+            .filter(outcome -> outcome != MetadataCommand.Outcome.EXPIRED)
+            .orElseThrow(() ->
+                new QueryException(
+                    SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                    "the commit may or may not have happened: master %s got no confirmation from a quorum"
+                        .formatted(config.name())))
+        == MetadataCommand.Outcome.COMMITTED;
+  }
+
+  /** Repeats an idempotent request until a leader has answered and this replica has caught up. */
+  private Optional<MetadataCommand.Outcome> callLeader(RaftMessage message, byte[] payload) {
+    long deadlineNanos = System.nanoTime() + OPERATION_TIMEOUT.toNanos();
+    while (!closed && System.nanoTime() - deadlineNanos < 0) {
+      try {
+        Optional<String> leaderName = findLeaderName();
+        if (leaderName.isPresent()) {
+          LeaderReply reply =
+              leaderName.get().equals(config.name())
+                  ? submitLocally(message, payload)
+                  : transport
+                      .getConnection(requireNonNull(config.masters().get(leaderName.get())))
+                      .request(
+                          Lane.CONTROL,
+                          message,
+                          LeaderReply.class,
+                          ATTEMPT_TIMEOUT,
+                          ByteBuffer.wrap(payload))
+                      .get()
+                      .message();
+          waitForIndex(reply.index());
+          return Optional.of(reply.outcome());
+        }
+      } catch (IOException | ExecutionException | TimeoutException e) {
+        LOGGER.debug("Retrying {}", message, e);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        break;
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+    }
+    return Optional.empty();
+  }
+
+  private LeaderReply submitLocally(RaftMessage message, byte[] payload)
+      throws IOException, ExecutionException, TimeoutException, InterruptedException {
+    if (!isLeader()) {
+      throw new IOException("master %s is not the leader".formatted(config.name()));
+    }
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(GROUP_ID)
+            .setCallId(nextCallId.incrementAndGet())
+            .setMessage(Message.valueOf(ByteString.copyFrom(payload)))
+            .setType(
+                message instanceof AppendCommand
+                    ? RaftClientRequest.writeRequestType()
+                    : RaftClientRequest.readRequestType())
+            .build();
+    var reply =
+        server
+            .submitClientRequestAsync(request)
+            .get(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    if (!reply.isSuccess()) {
+      throw reply.getException();
+    }
+    return RecordCodec.decode(reply.getMessage().getContent().toByteArray(), LeaderReply.class);
+  }
+
+  private void waitForIndex(long index)
+      throws ExecutionException, TimeoutException, InterruptedException {
+    for (var change = nextChange.get();
+        store.getSnapshot().getIndex() < index;
+        change = nextChange.get()) {
+      requireNonNull(change).get(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Returns the leader that this replica knows of. */
+  public Optional<String> findLeaderName() {
+    return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+  }
+
+  /** Returns false once Ratis has stopped the replica, as it does after a disk error. */
+  public boolean isRunning() {
+    return division.getInfo().isAlive();
+  }
+
+  @Override
+  public boolean isLeader() {
+    return division.getInfo().isLeaderReady();
+  }
+
+  @Override
+  public void addListener(Consumer<MetadataSnapshot> listener) {
+    store.addListener(listener);
+  }
+
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    server.close();
+    executor.shutdown();
+  }
+}

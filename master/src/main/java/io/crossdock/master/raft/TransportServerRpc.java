@@ -1,0 +1,187 @@
+package io.crossdock.master.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.master.raft.RaftMessage.Method;
+import io.crossdock.master.raft.RaftMessage.RaftCall;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.rpc.Transport;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/**
+ * Carries Ratis's calls over the node transport, which authenticates them and lets the {@link
+ * RecoveryGuard} filter them.
+ */
+final class TransportServerRpc implements RaftServerRpc {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private record Acknowledgement(long term, long nextIndex) {}
+
+  private final Map<String, Acknowledgement> acknowledgements = new ConcurrentHashMap<>();
+  private final Transport transport;
+  private final Map<String, NodeAddress> masters;
+  private final RecoveryGuard guard;
+
+  TransportServerRpc(Transport transport, Map<String, NodeAddress> masters, RecoveryGuard guard) {
+    this.transport = transport;
+    this.masters = masters;
+    this.guard = guard;
+  }
+
+  /** Runs a received call on {@code server} and returns the serialized reply. Blocks. */
+  byte[] serveCall(RaftServerProtocol server, Method method, byte[] payload) throws IOException {
+    MessageLite reply =
+        switch (method) {
+          case REQUEST_VOTE ->
+              server.requestVote(checkVote(RequestVoteRequestProto.parseFrom(payload)));
+          case APPEND_ENTRIES -> {
+            AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(payload);
+            checkLeader(request.getLeaderTerm());
+            yield server.appendEntries(request);
+          }
+          case INSTALL_SNAPSHOT -> {
+            InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
+            checkLeader(request.getLeaderTerm());
+            yield server.installSnapshot(request);
+          }
+          case START_LEADER_ELECTION ->
+              server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload));
+        };
+    return reply.toByteArray();
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    return RequestVoteReplyProto.parseFrom(
+        sendCall(Method.REQUEST_VOTE, request.getServerRequest(), checkVote(request)));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(
+            sendCall(Method.APPEND_ENTRIES, request.getServerRequest(), request));
+    String follower = request.getServerRequest().getReplyId().toStringUtf8();
+    Acknowledgement last = acknowledgements.get(follower);
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+        && request.getEntriesCount() > 0) {
+      acknowledgements.put(
+          follower, new Acknowledgement(request.getLeaderTerm(), reply.getNextIndex()));
+    } else if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+        && last != null
+        && last.term() == request.getLeaderTerm()
+        && reply.getNextIndex() < last.nextIndex()) {
+      // Ratis never lowers a follower's match index. An unchecked exception makes it restart the
+      // follower's appender, which resets the index.
+      acknowledgements.remove(follower);
+      throw new IllegalStateException(
+          "follower %s has lost entries: its next index fell from %d to %d"
+              .formatted(follower, last.nextIndex(), reply.getNextIndex()));
+    }
+    return reply;
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        sendCall(Method.INSTALL_SNAPSHOT, request.getServerRequest(), request));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        sendCall(Method.START_LEADER_ELECTION, request.getServerRequest(), request));
+  }
+
+  private RequestVoteRequestProto checkVote(RequestVoteRequestProto request) throws IOException {
+    if (!guard.allowsVote(
+        request.getPreVote(),
+        request.getCandidateTerm(),
+        request.getCandidateLastEntry().getTerm(),
+        request.getCandidateLastEntry().getIndex())) {
+      throw new IOException(
+          "the recovery guard withholds the vote in term " + request.getCandidateTerm());
+    }
+    return request;
+  }
+
+  private void checkLeader(long term) throws IOException {
+    if (!guard.allowsLeader(term)) {
+      throw new IOException("the recovery guard rejects the leader of term " + term);
+    }
+  }
+
+  private byte[] sendCall(Method method, RaftRpcRequestProto header, MessageLite request)
+      throws IOException {
+    NodeAddress address = requireNonNull(masters.get(header.getReplyId().toStringUtf8()));
+    try {
+      return transport
+          .getConnection(address)
+          .request(
+              Lane.CONTROL,
+              new RaftCall(method),
+              RaftCall.class,
+              CALL_TIMEOUT,
+              ByteBuffer.wrap(request.toByteArray()))
+          .get()
+          .payload();
+    } catch (ExecutionException e) {
+      throw new IOException("%s to %s failed".formatted(method, address), e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("%s to %s was interrupted".formatted(method, address));
+    }
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    NodeAddress address = transport.getLocalAddress();
+    return new InetSocketAddress(address.host(), address.port());
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new TransportRpcType();
+  }
+
+  // The transport owns the connections, so the remaining life cycle calls have nothing to do.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peerId, Exception exception, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+}

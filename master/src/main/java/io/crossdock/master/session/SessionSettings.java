@@ -1,0 +1,241 @@
+package io.crossdock.master.session;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.WorkloadClass;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The values of SET and SHOW. Immutable, so that a rollback restores an earlier instance. */
+public record SessionSettings(Map<String, String> values) {
+  /**
+   * A known setting.
+   *
+   * @param isReported whether the server sends ParameterStatus for it
+   * @param normalizer returns the canonical form of a value, or throws IllegalArgumentException or
+   *     DateTimeException; null for a read-only setting
+   */
+  private record Definition(
+      String name,
+      String defaultValue,
+      boolean isReported,
+      @Nullable UnaryOperator<String> normalizer) {}
+
+  private static final Pattern DURATION =
+      Pattern.compile("\\s*([0-9]{1,10})\\s*(ms|s|min|h|d)?\\s*");
+  private static final Pattern POSIX_OFFSET =
+      Pattern.compile("(?i)(?:GMT|UTC)?([+-]?)([0-9]{1,2})(?::([0-9]{2}))?");
+  private static final Map<String, Definition> DEFINITIONS =
+      indexByName(
+          new Definition("application_name", "", true, value -> value),
+          new Definition(
+              "client_encoding", "UTF8", true, allowOnly("UTF8", "utf-?8|unicode|sql_ascii")),
+          new Definition(
+              "client_min_messages",
+              "notice",
+              false,
+              allowAny("debug[1-5]?|log|info|notice|warning|error")),
+          new Definition(
+              "DateStyle", "ISO, MDY", true, allowOnly("ISO, MDY", "iso(\\s*,\\s*(mdy|ymd))?")),
+          new Definition(
+              "default_transaction_isolation", "read committed", false, allowAny("read committed")),
+          new Definition(
+              "default_transaction_read_only", "off", true, SessionSettings::normalizeBoolean),
+          new Definition("extra_float_digits", "1", false, allowAny("[1-3]")),
+          new Definition("in_hot_standby", "off", true, null),
+          new Definition("integer_datetimes", "on", true, null),
+          new Definition("IntervalStyle", "postgres", true, allowAny("postgres")),
+          new Definition("max_identifier_length", "63", false, null),
+          new Definition("search_path", "\"$user\", public", false, value -> value),
+          new Definition("server_encoding", "UTF8", true, null),
+          new Definition("server_version", "16.0", true, null),
+          new Definition("server_version_num", "160000", false, null),
+          new Definition("standard_conforming_strings", "on", true, allowOnly("on", "on|true")),
+          new Definition(
+              "statement_timeout",
+              "0",
+              false,
+              value -> parseDuration(value).isZero() ? "0" : value.strip()),
+          new Definition("TimeZone", "UTC", true, value -> parseTimeZone(value).getId()),
+          new Definition(
+              "transaction_isolation", "read committed", false, allowAny("read committed")),
+          new Definition("transaction_read_only", "off", false, null),
+          new Definition("workload_class", "auto", false, allowAny("auto|interactive|batch")));
+
+  public static final SessionSettings DEFAULTS = new SessionSettings(Map.of());
+
+  /** Applies a startup message, including the {@code -c name=value} words of its options. */
+  static SessionSettings fromStartupParameters(Map<String, String> parameters) {
+    SessionSettings settings = DEFAULTS;
+    for (Map.Entry<String, String> parameter : parameters.entrySet()) {
+      switch (parameter.getKey()) {
+        case "user", "database" -> {}
+        case "options" -> {
+          for (String word : parameter.getValue().strip().split("(?<!\\\\)\\s+")) {
+            String[] assignment =
+                word.replaceAll("\\\\(.)", "$1").replaceFirst("^(--|-c)", "").split("=", 2);
+            if (assignment.length == 2) {
+              settings = settings.withValue(assignment[0].replace('-', '_'), assignment[1]);
+            }
+          }
+        }
+        default -> settings = settings.withValue(parameter.getKey(), parameter.getValue());
+      }
+    }
+    return settings;
+  }
+
+  public SessionSettings withValue(String name, String value) {
+    Definition definition = getDefinition(name);
+    if (definition.normalizer() == null) {
+      throw new QueryException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "parameter \"%s\" cannot be changed".formatted(name));
+    }
+    Map<String, String> next = new HashMap<>(values);
+    try {
+      next.put(definition.name(), definition.normalizer().apply(value));
+    } catch (IllegalArgumentException | DateTimeException e) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value for parameter \"%s\": \"%s\" (%s)"
+              .formatted(definition.name(), value, e.getMessage()),
+          e);
+    }
+    return new SessionSettings(Map.copyOf(next));
+  }
+
+  public String getValue(String name) {
+    Definition definition = getDefinition(name);
+    return values.getOrDefault(definition.name(), definition.defaultValue());
+  }
+
+  /** Returns the spelling of {@code name} that SHOW uses as its column name. */
+  static String getCanonicalName(String name) {
+    return getDefinition(name).name();
+  }
+
+  Map<String, String> listValues(boolean reportedOnly) {
+    Map<String, String> result = new LinkedHashMap<>();
+    for (Definition definition : DEFINITIONS.values()) {
+      if (definition.isReported() || !reportedOnly) {
+        result.put(
+            definition.name(), values.getOrDefault(definition.name(), definition.defaultValue()));
+      }
+    }
+    return result;
+  }
+
+  public ZoneId getTimeZone() {
+    return ZoneId.of(getValue("timezone"));
+  }
+
+  /** Returns the statement timeout; zero means none. */
+  public Duration getStatementTimeout() {
+    return parseDuration(getValue("statement_timeout"));
+  }
+
+  public WorkloadClass getWorkloadClass(WorkloadClass defaultClass) {
+    String value = getValue("workload_class");
+    return value.equals("auto")
+        ? defaultClass
+        : WorkloadClass.valueOf(value.toUpperCase(Locale.ROOT));
+  }
+
+  public List<String> getSearchPath(String userName) {
+    return Arrays.stream(getValue("search_path").split(","))
+        .map(element -> element.strip().replaceAll("^\"|\"$", ""))
+        .map(schemaName -> schemaName.equals("$user") ? userName : schemaName)
+        .toList();
+  }
+
+  private static Definition getDefinition(String name) {
+    Definition definition = DEFINITIONS.get(name.toLowerCase(Locale.ROOT));
+    if (definition == null) {
+      throw new QueryException(
+          SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"".formatted(name));
+    }
+    return definition;
+  }
+
+  private static Map<String, Definition> indexByName(Definition... definitions) {
+    Map<String, Definition> byName = new LinkedHashMap<>();
+    for (Definition definition : definitions) {
+      byName.put(definition.name().toLowerCase(Locale.ROOT), definition);
+    }
+    return byName;
+  }
+
+  private static UnaryOperator<String> allowAny(String pattern) {
+    return value -> {
+      String normalized = value.strip().toLowerCase(Locale.ROOT);
+      checkArgument(normalized.matches(pattern), "supported values: %s", pattern);
+      return normalized;
+    };
+  }
+
+  private static UnaryOperator<String> allowOnly(String canonicalValue, String spellingPattern) {
+    return value -> {
+      checkArgument(
+          value.strip().toLowerCase(Locale.ROOT).matches(spellingPattern),
+          "only %s is supported",
+          canonicalValue);
+      return canonicalValue;
+    };
+  }
+
+  private static String normalizeBoolean(String value) {
+    return allowAny("on|true|yes|1|off|false|no|0").apply(value).matches("on|true|yes|1")
+        ? "on"
+        : "off";
+  }
+
+  private static Duration parseDuration(String value) {
+    Matcher matcher = DURATION.matcher(value);
+    checkArgument(matcher.matches(), "expected an integer and one of the units ms, s, min, h, d");
+    long amount = Long.parseLong(matcher.group(1));
+    return switch (matcher.group(2)) {
+      case "s" -> Duration.ofSeconds(amount);
+      case "min" -> Duration.ofMinutes(amount);
+      case "h" -> Duration.ofHours(amount);
+      case "d" -> Duration.ofDays(amount);
+      case null, default -> Duration.ofMillis(amount);
+    };
+  }
+
+  /**
+   * Parses a zone name in any letter case, or an offset. As in PostgreSQL, a plain number counts
+   * hours east of Greenwich, and a POSIX form such as {@code UTC+2} or {@code +02:00} counts west.
+   */
+  public static ZoneId parseTimeZone(String value) {
+    Matcher offset = POSIX_OFFSET.matcher(value);
+    if (offset.matches()) {
+      int minutes =
+          Integer.parseInt(offset.group(2)) * 60
+              + (offset.group(3) == null ? 0 : Integer.parseInt(offset.group(3)));
+      boolean isEast = offset.group(1).equals("-") != value.matches("[+-]?[0-9]+");
+      return minutes == 0
+          ? ZoneId.of("UTC")
+          : ZoneOffset.ofTotalSeconds((isEast ? 60 : -60) * minutes);
+    }
+    return ZoneId.of(
+        ZoneId.getAvailableZoneIds().stream()
+            .filter(value::equalsIgnoreCase)
+            .findFirst()
+            .orElse(value));
+  }
+}

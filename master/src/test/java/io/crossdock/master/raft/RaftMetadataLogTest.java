@@ -1,0 +1,154 @@
+package io.crossdock.master.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.crossdock.master.MasterConfig;
+import io.crossdock.master.MasterConfig.StartupMode;
+import io.crossdock.master.TestConfigs;
+import io.crossdock.master.metadata.Keyspace;
+import io.crossdock.rpc.NettyTransport;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.rpc.TransportConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class RaftMetadataLogTest {
+  record Counter(int value) {}
+
+  private static final Keyspace<Counter> COUNTERS = new Keyspace<>("counters", Counter.class);
+  private static final List<String> NAMES = List.of("a", "b", "c");
+
+  @TempDir Path directory;
+  private final Map<String, NodeAddress> addresses = TestConfigs.allocateAddresses(NAMES);
+  private final Map<String, RaftMetadataLog> logs = new HashMap<>();
+  private final Map<String, NettyTransport> transports = new HashMap<>();
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    for (String name : NAMES) {
+      startMaster(name, StartupMode.CREATE_CLUSTER);
+    }
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    for (String name : List.copyOf(logs.keySet())) {
+      stopMaster(name);
+    }
+  }
+
+  @Test
+  void serializesConcurrentUpdatesAndSurvivesLeaderLoss() throws IOException {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      NAMES.forEach(name -> executor.execute(() -> incrementCounter(name, 20)));
+    }
+    NAMES.forEach(name -> assertThat(readCounter(name)).isEqualTo(60));
+
+    stopMaster(logs.get("a").findLeaderName().orElseThrow());
+    List<String> survivors = List.copyOf(logs.keySet());
+    incrementCounter(survivors.getFirst(), 1);
+    assertThat(readCounter(survivors.getLast())).isEqualTo(61);
+  }
+
+  @Test
+  void restartsFromSnapshotsAndRefillsAnEmptyDisk() throws IOException {
+    incrementCounter("a", 60);
+    stopCluster();
+    MoreFiles.deleteRecursively(directory.resolve("c"), RecursiveDeleteOption.ALLOW_INSECURE);
+    for (String name : NAMES) {
+      startMaster(name, StartupMode.JOIN);
+    }
+    assertThat(readCounter("c")).isEqualTo(60);
+    incrementCounter("c", 60);
+
+    // The leader now has a stale match index for the follower that loses its disk.
+    String follower =
+        NAMES.stream().filter(name -> !logs.get(name).isLeader()).findFirst().orElseThrow();
+    stopMaster(follower);
+    MoreFiles.deleteRecursively(directory.resolve(follower), RecursiveDeleteOption.ALLOW_INSECURE);
+    startMaster(follower, StartupMode.JOIN);
+    assertThat(readCounter(follower)).isEqualTo(120);
+
+    stopMaster(
+        NAMES.stream()
+            .filter(name -> !name.equals(follower) && !logs.get(name).isLeader())
+            .findFirst()
+            .orElseThrow());
+    incrementCounter(follower, 1);
+    assertThat(readCounter(follower)).isEqualTo(121);
+  }
+
+  @Test
+  void rolledBackDiskDoesNotElectALaggingLeader() throws Exception {
+    incrementCounter("a", 5);
+    NAMES.forEach(name -> assertThat(readCounter(name)).isEqualTo(5));
+    stopMaster("c");
+    copyDirectory(directory.resolve("b"), directory.resolve("backup"));
+    incrementCounter("a", 10);
+    stopMaster("a");
+    stopMaster("b");
+    MoreFiles.deleteRecursively(directory.resolve("b"), RecursiveDeleteOption.ALLOW_INSECURE);
+    Files.move(directory.resolve("backup"), directory.resolve("b"));
+
+    // b and c are a quorum, and neither has the last 10 acknowledged increments.
+    startMaster("b", StartupMode.JOIN);
+    startMaster("c", StartupMode.JOIN);
+    Thread.sleep(3000);
+    assertThat(logs.get("b").findLeaderName()).isEmpty();
+
+    startMaster("a", StartupMode.JOIN);
+    NAMES.forEach(name -> assertThat(readCounter(name)).isEqualTo(15));
+  }
+
+  private void startMaster(String name, StartupMode mode) throws IOException {
+    MasterConfig config = TestConfigs.buildConfig(name, addresses, directory, mode);
+    transports.put(
+        name,
+        NettyTransport.bind(new TransportConfig(config.getLocalAddress(), config.nodeSecret(), 1)));
+    logs.put(name, new RaftMetadataLog(config, transports.get(name), 32));
+    transports.get(name).startAccepting();
+  }
+
+  private void stopMaster(String name) throws IOException {
+    transports.remove(name).close();
+    logs.remove(name).close();
+  }
+
+  private void incrementCounter(String masterName, int count) {
+    for (int i = 0; i < count; i++) {
+      logs.get(masterName)
+          .update(transaction ->
+              transaction.put(
+                  COUNTERS,
+                  "key",
+                  new Counter(transaction.get(COUNTERS, "key").map(Counter::value).orElse(0) + 1)));
+    }
+  }
+
+  private int readCounter(String masterName) {
+    return logs.get(masterName).readSnapshot().get(COUNTERS, "key").orElseThrow().value();
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+}
