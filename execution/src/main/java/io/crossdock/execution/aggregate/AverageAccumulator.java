@@ -1,0 +1,34 @@
+package io.crossdock.execution.aggregate;
+
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.FlatVector;
+import java.util.List;
+
+/** {@code avg}. The state is the count and then the state of the sum. */
+final class AverageAccumulator extends CompositeAccumulator {
+  private final CountAccumulator counts = addPart(new CountAccumulator(), 1);
+  private final SumAccumulator sums;
+
+  AverageAccumulator(SumAccumulator sums, int sumStateColumnCount) {
+    this.sums = addPart(sums, sumStateColumnCount);
+  }
+
+  @Override
+  public void addRows(int[] groupIds, List<? extends ColumnVector> arguments, int rowCount) {
+    counts.addRows(groupIds, arguments, rowCount);
+    sums.addRows(groupIds, arguments, rowCount);
+  }
+
+  @Override
+  public void readResults(int[] groupIds, int count, FlatVector results) {
+    results.reset(count);
+    for (int i = 0; i < count; i++) {
+      long rowCount = counts.getCount(groupIds[i]);
+      if (rowCount == 0) {
+        results.setNull(i);
+      } else {
+        sums.writeAverage(groupIds[i], rowCount, results, i);
+      }
+    }
+  }
+}

@@ -1,0 +1,286 @@
+package io.crossdock.execution.aggregate;
+
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.DoubleVector;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.Int128Vector;
+import io.crossdock.vector.IntVector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A floating-point sum whose bits do not depend on the order of its terms. A fixed grid divides the
+ * exponent range into bins of 40 bits. Each value is cut into one integer digit per bin, and a
+ * group keeps the digit totals of its highest bins. Bins never carry into each other, so discarding
+ * a low bin early or late has the same effect. With three bins, at least 80 bits below the largest
+ * term are exact.
+ *
+ * <p>The state is the header, NULL for no rows, and the 128-bit total of each bin, highest first.
+ */
+final class BinnedSumAccumulator extends AbstractAccumulator implements SumAccumulator {
+  static final int DEFAULT_BIN_COUNT = 3;
+
+  private static final int BIN_BITS = 40;
+  private static final long DIGIT_MASK = (1L << BIN_BITS) - 1;
+  private static final int FRACTION_BITS = 52;
+  private static final int SPECIAL_EXPONENT = 0x7FF;
+
+  /** The exponent of the lowest bit of bin 0. */
+  private static final int GRID_EXPONENT = -1074;
+
+  private static final int CARRY_SHIFT = 60;
+  // A header is the highest bin, which is 0 only for a group without rows, and these flags.
+  private static final int BIN_MASK = 0xFF;
+  private static final int POSITIVE_INFINITY = 1 << 8;
+  private static final int NEGATIVE_INFINITY = 1 << 9;
+  private static final int NAN = POSITIVE_INFINITY | NEGATIVE_INFINITY;
+
+  private final int binCount;
+  private final int stride;
+
+  /** For each group, its header and then its totals. */
+  private long[] words = new long[0];
+
+  /** The multiples of 2^60 that were removed from the totals, in the same layout. */
+  private long @Nullable [] carries;
+
+  BinnedSumAccumulator(int binCount) {
+    this.binCount = binCount;
+    stride = binCount + 1;
+  }
+
+  static List<DataType> getStateTypes(int binCount) {
+    List<DataType> types = new ArrayList<>(List.of(DataType.INTEGER));
+    types.addAll(Collections.nCopies(binCount, DataType.ofNumeric(DataType.MAX_PRECISION, 0)));
+    return types;
+  }
+
+  @Override
+  public void addRows(int[] groupIds, List<? extends ColumnVector> arguments, int rowCount) {
+    NonNullRows rows = argumentRows.load(groupIds, arguments, rowCount);
+    int[] groups = rows.getGroupIds();
+    double[] values = ((DoubleVector) rows.getColumn(0)).getValues();
+    for (int row = 0, end = rows.getRowCount(); row < end; row++) {
+      addValue(groups[row], values[row]);
+    }
+  }
+
+  void addValue(int groupId, double value) {
+    long[] totals = words;
+    int base = groupId * stride;
+    long bits = Double.doubleToRawLongBits(value);
+    int exponent = (int) (bits >>> FRACTION_BITS) & SPECIAL_EXPONENT;
+    if (exponent == SPECIAL_EXPONENT) {
+      raiseTopBin(base, 1);
+      totals[base] |= Double.isNaN(value) ? NAN : value > 0 ? POSITIVE_INFINITY : NEGATIVE_INFINITY;
+      return;
+    }
+    int normalBit = Math.min(exponent, 1);
+    long significand = (bits & ((1L << FRACTION_BITS) - 1)) | ((long) normalBit << FRACTION_BITS);
+    int lowestBit = exponent - normalBit;
+    int topBin = (int) totals[base] & BIN_MASK;
+    if (lowestBit + FRACTION_BITS >= (topBin + 1) * BIN_BITS) {
+      topBin = (lowestBit + FRACTION_BITS) / BIN_BITS;
+      raiseTopBin(base, topBin);
+    }
+    long sign = bits >> 63;
+    int shift = lowestBit - topBin * BIN_BITS;
+    long overflow =
+        addDigit(totals, base + 1, significand, shift, sign)
+            | addDigit(totals, base + 2, significand, shift + BIN_BITS, sign)
+            | addDigit(totals, base + 3, significand, shift + 2 * BIN_BITS, sign);
+    for (int bin = DEFAULT_BIN_COUNT; bin < binCount; bin++) {
+      overflow |= addDigit(totals, base + 1 + bin, significand, shift + bin * BIN_BITS, sign);
+    }
+    if (overflow < 0) {
+      for (int index = base + 1; index < base + stride; index++) {
+        addTotal(index, 0, 0);
+      }
+    }
+  }
+
+  /** Returns a negative number if the total has reached 2^62 in magnitude. */
+  private static long addDigit(long[] totals, int index, long significand, int shift, long sign) {
+    long digit =
+        ((significand << Math.min(Math.max(shift, 0), 63)) >>> Math.min(Math.max(-shift, 0), 63))
+            & DIGIT_MASK;
+    long total = totals[index] + ((digit ^ sign) - sign);
+    totals[index] = total;
+    return total + (1L << 62);
+  }
+
+  /** Adds a 128-bit number to a total, and carries if the result is large. */
+  private void addTotal(int index, long high, long low) {
+    long total = words[index] + low;
+    if (high == low >> 63 && low >> CARRY_SHIFT == high && total >> CARRY_SHIFT == total >> 63) {
+      words[index] = total;
+      return;
+    }
+    if (carries == null) {
+      carries = new long[words.length];
+    }
+    long mask = (1L << CARRY_SHIFT) - 1;
+    carries[index] +=
+        (words[index] >> CARRY_SHIFT)
+            + ((high << (Long.SIZE - CARRY_SHIFT)) | (low >>> CARRY_SHIFT));
+    words[index] = (words[index] & mask) + (low & mask);
+  }
+
+  private void raiseTopBin(int base, int topBin) {
+    int distance = topBin - ((int) words[base] & BIN_MASK);
+    if (distance > 0) {
+      words[base] += distance;
+      shiftBins(words, base, distance);
+      if (carries != null) {
+        shiftBins(carries, base, distance);
+      }
+    }
+  }
+
+  private void shiftBins(long[] array, int base, int distance) {
+    for (int bin = binCount; bin >= 1; bin--) {
+      array[base + bin] = bin > distance ? array[base + bin - distance] : 0;
+    }
+  }
+
+  @Override
+  public void mergeStates(int[] groupIds, List<? extends ColumnVector> states, int rowCount) {
+    NonNullRows rows = stateRows.load(groupIds, states, rowCount);
+    int[] groups = rows.getGroupIds();
+    int[] headers = ((IntVector) rows.getColumn(0)).getValues();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      raiseTopBin(groups[row] * stride, headers[row] & BIN_MASK);
+      words[groups[row] * stride] |= headers[row] & NAN;
+    }
+    for (int bin = 1; bin <= binCount; bin++) {
+      Int128Vector totals = (Int128Vector) rows.getColumn(bin);
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        int base = groups[row] * stride;
+        int targetBin = bin + ((int) words[base] & BIN_MASK) - (headers[row] & BIN_MASK);
+        if (targetBin <= binCount) {
+          addTotal(base + targetBin, totals.getHighs()[row], totals.getLows()[row]);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void readStates(int[] groupIds, int count, List<FlatVector> states) {
+    IntVector headers = (IntVector) states.getFirst();
+    headers.reset(count);
+    for (int i = 0; i < count; i++) {
+      headers.getValues()[i] = (int) words[groupIds[i] * stride];
+      if (headers.getValues()[i] == 0) {
+        headers.setNull(i);
+      }
+    }
+    for (int bin = 1; bin <= binCount; bin++) {
+      Int128Vector totals = (Int128Vector) states.get(bin);
+      totals.reset(count);
+      for (int i = 0; i < count; i++) {
+        int index = groupIds[i] * stride + bin;
+        totals.getLows()[i] = words[index];
+        totals.getHighs()[i] = words[index] >> 63;
+        if (carries != null && carries[index] != 0) {
+          ExactValues.setUnscaled(totals, i, getBinTotal(index));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void readResults(int[] groupIds, int count, FlatVector results) {
+    results.reset(count);
+    for (int i = 0; i < count; i++) {
+      if (words[groupIds[i] * stride] == 0) {
+        results.setNull(i);
+      } else {
+        writeAverage(groupIds[i], 1, results, i);
+      }
+    }
+  }
+
+  @Override
+  public void writeAverage(int groupId, long rowCount, FlatVector results, int row) {
+    DoubleVector output = (DoubleVector) results;
+    int flags = (int) words[groupId * stride] & NAN;
+    if (flags != 0) {
+      output.getValues()[row] =
+          flags == NAN
+              ? Double.NaN
+              : flags == POSITIVE_INFINITY ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+    } else {
+      ExactValues.setFinite(
+          output,
+          row,
+          Math.scalb(getUnscaledTotal(groupId).doubleValue(), getExponent(groupId))
+              / (double) rowCount);
+    }
+  }
+
+  boolean isFinite(int groupId) {
+    return (words[groupId * stride] & NAN) == 0;
+  }
+
+  /** Returns the exact total of a finite group. */
+  BigDecimal getTotal(int groupId) {
+    BigInteger unscaled = getUnscaledTotal(groupId);
+    if (unscaled.signum() == 0) {
+      return BigDecimal.ZERO;
+    }
+    int exponent = getExponent(groupId) + unscaled.getLowestSetBit();
+    BigInteger odd = unscaled.shiftRight(unscaled.getLowestSetBit());
+    return exponent >= 0
+        ? new BigDecimal(odd.shiftLeft(exponent))
+        : new BigDecimal(odd.multiply(BigInteger.valueOf(5).pow(-exponent)), -exponent);
+  }
+
+  private BigInteger getUnscaledTotal(int groupId) {
+    BigInteger total = BigInteger.ZERO;
+    for (int bin = 1; bin <= binCount; bin++) {
+      total = total.shiftLeft(BIN_BITS).add(getBinTotal(groupId * stride + bin));
+    }
+    return total;
+  }
+
+  private int getExponent(int groupId) {
+    return GRID_EXPONENT + (((int) words[groupId * stride] & BIN_MASK) - binCount + 1) * BIN_BITS;
+  }
+
+  private BigInteger getBinTotal(int index) {
+    BigInteger total = BigInteger.valueOf(words[index]);
+    return carries == null
+        ? total
+        : BigInteger.valueOf(carries[index]).shiftLeft(CARRY_SHIFT).add(total);
+  }
+
+  @Override
+  public void clear() {
+    super.clear();
+    carries = null;
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return (long) words.length * Long.BYTES * (carries == null ? 1 : 2);
+  }
+
+  @Override
+  void growArrays(int groupCapacity) {
+    words = Arrays.copyOf(words, Math.multiplyExact(groupCapacity, stride));
+    if (carries != null) {
+      carries = Arrays.copyOf(carries, words.length);
+    }
+  }
+
+  @Override
+  void initializeGroups(int start, int end) {
+    Arrays.fill(words, start * stride, end * stride, 0);
+  }
+}

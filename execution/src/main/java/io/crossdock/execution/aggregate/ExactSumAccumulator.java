@@ -1,0 +1,255 @@
+package io.crossdock.execution.aggregate;
+
+import io.crossdock.execution.hash.IntegerColumns;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.Int128Vector;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exact sum of integers or decimals. A group's total is a 64-bit sum plus a 128-bit carry in
+ * units of 2^62. The carries are allocated at the first overflow, so the usual cost is 8 bytes and
+ * one addition. No intermediate sum can overflow, whatever the order.
+ *
+ * <p>The state is the sum, NULL for no rows, and the carry. It omits the carry of INT input, which
+ * takes 2^32 rows to overflow.
+ */
+final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumulator {
+  /** The sum of a group without rows. An addition that would produce it carries instead. */
+  private static final long EMPTY = Long.MIN_VALUE;
+
+  private static final int CARRY_SHIFT = 62;
+  private static final long LOW_MASK = (1L << CARRY_SHIFT) - 1;
+
+  private final int scale;
+  private long[] sums = new long[0];
+
+  /** The high and low word of each group's carry. */
+  private long @Nullable [] carries;
+
+  private long[] scratch = new long[0];
+
+  ExactSumAccumulator(DataType inputType) {
+    scale = inputType.scale();
+  }
+
+  static List<DataType> getStateTypes(DataType inputType) {
+    return switch (inputType.getPhysicalType()) {
+      case INT -> List.of(DataType.BIGINT);
+      case LONG -> List.of(DataType.BIGINT, DataType.BIGINT);
+      default -> List.of(DataType.BIGINT, DataType.ofNumeric(DataType.MAX_PRECISION, 0));
+    };
+  }
+
+  @Override
+  public void addRows(int[] groupIds, List<? extends ColumnVector> arguments, int rowCount) {
+    NonNullRows rows = argumentRows.load(groupIds, arguments, rowCount);
+    int count = rows.getRowCount();
+    if (rows.getColumn(0) instanceof Int128Vector wide) {
+      addWideValues(rows.getGroupIds(), wide.getHighs(), wide.getLows(), count);
+      return;
+    }
+    if (scratch.length < count && rows.getColumn(0) instanceof IntVector) {
+      scratch = new long[count];
+    }
+    addValues(
+        rows.getGroupIds(), IntegerColumns.readValues(rows.getColumn(0), count, scratch), count);
+  }
+
+  void addValues(int[] groupIds, long[] values, int count) {
+    long[] totals = sums;
+    for (int row = 0; row < count; row++) {
+      int groupId = groupIds[row];
+      long value = values[row];
+      long stored = totals[groupId];
+      // EMPTY becomes 0 without a branch, which new groups would make unpredictable.
+      long sum = stored ^ (stored & -stored & EMPTY);
+      long total = sum + value;
+      if (((sum ^ total) & (value ^ total)) < 0 || total == EMPTY) {
+        total = (sum & LOW_MASK) + (value & LOW_MASK);
+        long carry = (sum >> CARRY_SHIFT) + (value >> CARRY_SHIFT);
+        addCarry(groupId, carry >> 63, carry);
+      }
+      totals[groupId] = total;
+    }
+  }
+
+  private void addWideValues(int[] groupIds, long[] highs, long[] lows, int count) {
+    long excessBits = 0;
+    for (int row = 0; row < count; row++) {
+      excessBits |= highs[row] ^ (lows[row] >> 63);
+    }
+    if (excessBits == 0) {
+      addValues(groupIds, lows, count);
+      return;
+    }
+    if (scratch.length < count) {
+      scratch = new long[count];
+    }
+    for (int row = 0; row < count; row++) {
+      scratch[row] = lows[row] & LOW_MASK;
+      addCarry(
+          groupIds[row],
+          highs[row] >> CARRY_SHIFT,
+          (highs[row] << (Long.SIZE - CARRY_SHIFT)) | (lows[row] >>> CARRY_SHIFT));
+    }
+    addValues(groupIds, scratch, count);
+  }
+
+  private void addCarry(int groupId, long high, long low) {
+    if (carries == null) {
+      carries = new long[2 * sums.length];
+    }
+    long newLow = carries[2 * groupId + 1] + low;
+    carries[2 * groupId] += high + (Long.compareUnsigned(newLow, low) < 0 ? 1 : 0);
+    carries[2 * groupId + 1] = newLow;
+  }
+
+  @Override
+  public void mergeStates(int[] groupIds, List<? extends ColumnVector> states, int rowCount) {
+    boolean hasCarries = states.size() > 1 && !isZero(states.get(1), rowCount);
+    NonNullRows rows =
+        stateRows.load(groupIds, hasCarries ? states : states.subList(0, 1), rowCount);
+    addValues(rows.getGroupIds(), rows.getLongs(0), rows.getRowCount());
+    for (int row = 0; hasCarries && row < rows.getRowCount(); row++) {
+      if (rows.getColumn(1) instanceof Int128Vector wide) {
+        addCarry(rows.getGroupIds()[row], wide.getHighs()[row], wide.getLows()[row]);
+      } else {
+        addCarry(rows.getGroupIds()[row], rows.getLongs(1)[row] >> 63, rows.getLongs(1)[row]);
+      }
+    }
+  }
+
+  /** Returns true only if all rows are zero. */
+  private static boolean isZero(ColumnVector column, int rowCount) {
+    int count = column instanceof FlatVector ? rowCount : column.getBase().getSize();
+    return column.getBase() instanceof Int128Vector wide
+        ? isZero(wide.getHighs(), count) && isZero(wide.getLows(), count)
+        : isZero(((LongVector) column.getBase()).getValues(), count);
+  }
+
+  private static boolean isZero(long[] values, int count) {
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      bits |= values[i];
+    }
+    return bits == 0;
+  }
+
+  @Override
+  public void readStates(int[] groupIds, int count, List<FlatVector> states) {
+    if (states.size() == 1) {
+      readResults(groupIds, count, states.getFirst());
+      return;
+    }
+    readSums(groupIds, count, states.getFirst(), resetLongs(states.getFirst(), count));
+    FlatVector output = states.get(1);
+    output.reset(count);
+    if (output instanceof Int128Vector wide) {
+      Arrays.fill(wide.getHighs(), 0, count, 0);
+      Arrays.fill(wide.getLows(), 0, count, 0);
+    } else {
+      Arrays.fill(((LongVector) output).getValues(), 0, count, 0);
+    }
+    for (int i = 0; carries != null && i < count; i++) {
+      if (hasCarry(groupIds[i])) {
+        ExactValues.setUnscaled(output, i, getCarry(groupIds[i]));
+      }
+    }
+  }
+
+  @Override
+  public void readResults(int[] groupIds, int count, FlatVector results) {
+    results.reset(count);
+    if (results instanceof Int128Vector wide) {
+      long[] highs = wide.getHighs();
+      long[] lows = wide.getLows();
+      readSums(groupIds, count, results, lows);
+      for (int i = 0; i < count; i++) {
+        highs[i] = lows[i] >> 63;
+      }
+    } else {
+      readSums(groupIds, count, results, ((LongVector) results).getValues());
+    }
+    for (int i = 0; carries != null && i < count; i++) {
+      if (hasCarry(groupIds[i])) {
+        ExactValues.setUnscaled(results, i, getTotal(groupIds[i]));
+      }
+    }
+  }
+
+  private void readSums(int[] groupIds, int count, FlatVector vector, long[] output) {
+    for (int i = 0; i < count; i++) {
+      output[i] = sums[groupIds[i]];
+      if (output[i] == EMPTY) {
+        output[i] = 0;
+        vector.setNull(i);
+      }
+    }
+  }
+
+  @Override
+  public void writeAverage(int groupId, long rowCount, FlatVector results, int row) {
+    BigDecimal total =
+        hasCarry(groupId)
+            ? new BigDecimal(getTotal(groupId), scale)
+            : BigDecimal.valueOf(sums[groupId], scale);
+    ExactValues.setNumber(
+        results,
+        row,
+        total.divide(
+            BigDecimal.valueOf(rowCount), results.getType().scale(), RoundingMode.HALF_UP));
+  }
+
+  boolean isEmpty(int groupId) {
+    return sums[groupId] == EMPTY;
+  }
+
+  /** Returns the unscaled total of a non-empty group. */
+  BigInteger getTotal(int groupId) {
+    BigInteger sum = BigInteger.valueOf(sums[groupId]);
+    return hasCarry(groupId) ? getCarry(groupId).shiftLeft(CARRY_SHIFT).add(sum) : sum;
+  }
+
+  private boolean hasCarry(int groupId) {
+    return carries != null && (carries[2 * groupId] | carries[2 * groupId + 1]) != 0;
+  }
+
+  private BigInteger getCarry(int groupId) {
+    long[] words = Objects.requireNonNull(carries);
+    return ExactValues.toBigInteger(words[2 * groupId], words[2 * groupId + 1]);
+  }
+
+  @Override
+  public void clear() {
+    super.clear();
+    carries = null;
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return (long) sums.length * Long.BYTES * (carries == null ? 1 : 3);
+  }
+
+  @Override
+  void growArrays(int groupCapacity) {
+    sums = Arrays.copyOf(sums, groupCapacity);
+    if (carries != null) {
+      carries = Arrays.copyOf(carries, 2 * groupCapacity);
+    }
+  }
+
+  @Override
+  void initializeGroups(int start, int end) {
+    Arrays.fill(sums, start, end, EMPTY);
+  }
+}

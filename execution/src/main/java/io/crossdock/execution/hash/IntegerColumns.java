@@ -1,0 +1,99 @@
+package io.crossdock.execution.hash;
+
+import io.crossdock.vector.BooleanVector;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.ConstantVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.DictionaryVector;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.PhysicalType;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads vectors of physical type BOOLEAN, INT or LONG as {@code long} arrays, in any encoding. */
+public final class IntegerColumns {
+  private IntegerColumns() {}
+
+  public static boolean isSupported(DataType type) {
+    PhysicalType physicalType = type.getPhysicalType();
+    return physicalType == PhysicalType.LONG
+        || physicalType == PhysicalType.INT
+        || physicalType == PhysicalType.BOOLEAN;
+  }
+
+  /**
+   * Returns the vector's own array or else {@code scratch}, filled. The values of NULL rows are
+   * arbitrary.
+   */
+  public static long[] readValues(ColumnVector column, int rowCount, long[] scratch) {
+    if (column instanceof LongVector longs) {
+      return longs.getValues();
+    } else if (column instanceof IntVector ints) {
+      widenValues(ints.getValues(), rowCount, scratch);
+    } else if (column instanceof DictionaryVector dictionary
+        && column.getBase() instanceof IntVector ints) {
+      gatherValues(ints.getValues(), dictionary.getIndexes(), rowCount, scratch);
+    } else if (column instanceof DictionaryVector dictionary
+        && column.getBase() instanceof LongVector longs) {
+      gatherValues(longs.getValues(), dictionary.getIndexes(), rowCount, scratch);
+    } else if (column instanceof ConstantVector) {
+      Arrays.fill(scratch, 0, rowCount, readValue(column, 0));
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        scratch[row] = readValue(column, row);
+      }
+    }
+    return scratch;
+  }
+
+  /**
+   * Returns the vector's own NULL flags, or {@code scratch}, filled, or null if no row is NULL.
+   * Accepts any type.
+   */
+  public static boolean @Nullable [] readNulls(
+      ColumnVector column, int rowCount, boolean[] scratch) {
+    boolean[] nulls = column.getBase().getNulls();
+    if (nulls == null || column instanceof FlatVector) {
+      return nulls;
+    }
+    if (column instanceof DictionaryVector dictionary) {
+      int[] indexes = dictionary.getIndexes();
+      boolean hasNull = false;
+      for (int row = 0; row < rowCount; row++) {
+        boolean isNull = nulls[indexes[row]];
+        scratch[row] = isNull;
+        hasNull |= isNull;
+      }
+      return hasNull ? scratch : null;
+    }
+    Arrays.fill(scratch, 0, rowCount, nulls[0]);
+    return scratch;
+  }
+
+  private static long readValue(ColumnVector column, int row) {
+    if (column.getBase() instanceof BooleanVector) {
+      return column.getBoolean(row) ? 1 : 0;
+    }
+    return column.getLong(row);
+  }
+
+  private static void widenValues(int[] values, int rowCount, long[] output) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = values[row];
+    }
+  }
+
+  private static void gatherValues(int[] values, int[] indexes, int rowCount, long[] output) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = values[indexes[row]];
+    }
+  }
+
+  private static void gatherValues(long[] values, int[] indexes, int rowCount, long[] output) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = values[indexes[row]];
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.crossdock.execution.hash;
+
+import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.ConstantVector;
+import io.crossdock.vector.DictionaryVector;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.ValueOrder;
+import io.crossdock.vector.VectorHasher;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/** Compares a column of a batch with the stored keys of the rows' candidate groups. */
+final class KeyComparison {
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private KeyComparison() {}
+
+  /**
+   * Makes {@code differences[row]} non-zero where the values differ. Rows of group -1 get an
+   * arbitrary result. Requires one stored key.
+   */
+  static void markDifferences(
+      ColumnVector column, FlatVector stored, int[] groupIds, int rowCount, long[] differences) {
+    FlatVector base = column.getBase();
+    int[] indexes = column instanceof DictionaryVector dictionary ? dictionary.getIndexes() : null;
+    if (base.mayHaveNulls() || stored.mayHaveNulls() || column instanceof ConstantVector) {
+      compareValues(column, stored, groupIds, rowCount, differences);
+    } else if (base instanceof LongVector longs) {
+      compareLongs(
+          longs.getValues(),
+          indexes,
+          ((LongVector) stored).getValues(),
+          groupIds,
+          rowCount,
+          differences);
+    } else if (base instanceof IntVector ints) {
+      compareInts(
+          ints.getValues(),
+          indexes,
+          ((IntVector) stored).getValues(),
+          groupIds,
+          rowCount,
+          differences);
+    } else if (base instanceof BytesVector bytes) {
+      compareBytes(bytes, indexes, (BytesVector) stored, groupIds, rowCount, differences);
+    } else {
+      compareValues(column, stored, groupIds, rowCount, differences);
+    }
+  }
+
+  private static void compareLongs(
+      long[] values,
+      int @Nullable [] indexes,
+      long[] stored,
+      int[] groupIds,
+      int rowCount,
+      long[] differences) {
+    for (int row = 0; row < rowCount; row++) {
+      differences[row] |=
+          values[indexes == null ? row : indexes[row]] ^ stored[Math.max(groupIds[row], 0)];
+    }
+  }
+
+  private static void compareInts(
+      int[] values,
+      int @Nullable [] indexes,
+      int[] stored,
+      int[] groupIds,
+      int rowCount,
+      long[] differences) {
+    for (int row = 0; row < rowCount; row++) {
+      differences[row] |=
+          values[indexes == null ? row : indexes[row]] ^ stored[Math.max(groupIds[row], 0)];
+    }
+  }
+
+  private static void compareBytes(
+      BytesVector values,
+      int @Nullable [] indexes,
+      BytesVector stored,
+      int[] groupIds,
+      int rowCount,
+      long[] differences) {
+    int[] starts = values.getStarts();
+    int[] lengths = values.getLengths();
+    int[] storedStarts = stored.getStarts();
+    int[] storedLengths = stored.getLengths();
+    for (int row = 0; row < rowCount; row++) {
+      int groupId = groupIds[row];
+      if (groupId >= 0) {
+        int index = indexes == null ? row : indexes[row];
+        differences[row] |=
+            lengths[index] != storedLengths[groupId]
+                ? 1
+                : compareRanges(
+                    values.getData(),
+                    starts[index],
+                    stored.getData(),
+                    storedStarts[groupId],
+                    lengths[index]);
+      }
+    }
+  }
+
+  /** Returns 0 if the ranges are equal. */
+  private static long compareRanges(
+      byte[] left, int leftStart, byte[] right, int rightStart, int length) {
+    if (length < Long.BYTES) {
+      // The word of a short string is the string itself.
+      return VectorHasher.computeBytesWord(left, leftStart, length)
+          ^ VectorHasher.computeBytesWord(right, rightStart, length);
+    }
+    int lastOffset = length - Long.BYTES;
+    long difference =
+        (long) LONGS.get(left, leftStart + lastOffset)
+            ^ (long) LONGS.get(right, rightStart + lastOffset);
+    for (int offset = 0; offset < lastOffset; offset += Long.BYTES) {
+      difference |=
+          (long) LONGS.get(left, leftStart + offset) ^ (long) LONGS.get(right, rightStart + offset);
+    }
+    return difference;
+  }
+
+  private static void compareValues(
+      ColumnVector column, FlatVector stored, int[] groupIds, int rowCount, long[] differences) {
+    for (int row = 0; row < rowCount; row++) {
+      if (groupIds[row] >= 0) {
+        differences[row] |= ValueOrder.compareRows(column, row, stored, groupIds[row]);
+      }
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.crossdock.execution.operator;
+
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.WorkloadClass;
+import io.crossdock.vector.memory.MemoryReservation;
+import java.util.List;
+
+/** The services that a task offers its operators. */
+public interface OperatorContext {
+  EvaluationContext getEvaluationContext();
+
+  WorkloadClass getWorkloadClass();
+
+  /** Returns an empty reservation in the task's memory class, which the caller closes. */
+  MemoryReservation createReservation();
+
+  /** Returns an empty spill file for rows of {@code types}, which the caller closes. */
+  SpillFile createSpillFile(List<DataType> types, int partitionCount);
+
+  /** Adds {@code value} to the task's counter {@code name}. Not for per-row use. */
+  void addMetric(String name, long value);
+}

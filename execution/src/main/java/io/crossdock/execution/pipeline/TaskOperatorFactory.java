@@ -1,0 +1,37 @@
+package io.crossdock.execution.pipeline;
+
+import io.crossdock.execution.join.RuntimeFilter;
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.PlanNode;
+import java.util.List;
+
+/**
+ * Creates the operators through which one task reads and writes. Called on the task's thread, when
+ * the operator is about to run.
+ */
+public interface TaskOperatorFactory {
+  /**
+   * Returns a scan of the task's splits, or of all splits if the scan is replicated. A replicated
+   * scan can be created more than once.
+   *
+   * @param runtimeFilters filters on output columns of the scan, which it may apply
+   */
+  SourceOperator createScan(PlanNode.TableScan scan, List<RuntimeFilter> runtimeFilters);
+
+  /**
+   * Returns a reader of the task's partitions, or of all partitions if the read is replicated. A
+   * replicated read can be created more than once.
+   */
+  SourceOperator createExchangeRead(PlanNode.ExchangeRead read);
+
+  /** Returns an operator that consumes the output of {@code write.input()} and has no output. */
+  Operator createTableWrite(PlanNode.TableWrite write);
+
+  /**
+   * Returns the operator that consumes the rows of the root node. It is also created, without
+   * columns, above a table write.
+   */
+  Operator createSink(List<Column> columns);
+}

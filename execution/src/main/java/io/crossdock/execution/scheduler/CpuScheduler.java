@@ -1,0 +1,228 @@
+package io.crossdock.execution.scheduler;
+
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.WorkloadClass;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs all tasks of a worker in quanta on one thread per core, in the order of {@link RunQueue}.
+ * Thread-safe.
+ */
+public final class CpuScheduler implements AutoCloseable {
+  private static final long QUANTUM_NANOS = 2_000_000;
+  private static final ThreadMXBean THREAD_CLOCK = ManagementFactory.getThreadMXBean();
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition hasWork = lock.newCondition();
+  private final RunQueue<TaskHandle> runQueue = new RunQueue<>();
+  private final Map<Object, RunQueue.Job> jobs = new HashMap<>();
+  private final Set<TaskHandle> liveTasks = new HashSet<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private boolean isClosed;
+
+  public CpuScheduler(int threadCount) {
+    for (int i = 0; i < threadCount; i++) {
+      threads.add(Thread.ofPlatform().name("cpu-" + i).daemon().unstarted(this::runTasks));
+    }
+    threads.forEach(Thread::start);
+  }
+
+  /**
+   * Queues a task and takes ownership of it.
+   *
+   * @param jobId any value with {@code equals}; its CPU time accumulates until {@link #releaseJob}
+   */
+  public TaskHandle submit(Object jobId, WorkloadClass workloadClass, CooperativeTask task) {
+    lock.lock();
+    try {
+      if (isClosed) {
+        throw new QueryException(SqlState.ADMIN_SHUTDOWN, "the CPU scheduler is closed");
+      }
+      RunQueue.Job job = jobs.computeIfAbsent(jobId, _ -> new RunQueue.Job(workloadClass));
+      TaskHandle handle = new TaskHandle(this, job, task);
+      liveTasks.add(handle);
+      runQueue.addTask(job, handle, false);
+      hasWork.signal();
+      return handle;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Discards the CPU account of a job that has ended. Its tasks are unaffected. */
+  public void releaseJob(Object jobId) {
+    callLocked(() -> jobs.remove(jobId) != null);
+  }
+
+  public long getJobCpuNanos(Object jobId) {
+    return callLocked(() -> {
+      RunQueue.Job job = jobs.get(jobId);
+      return job == null ? 0L : job.cpuNanos;
+    });
+  }
+
+  public long getClassCpuNanos(WorkloadClass workloadClass) {
+    return callLocked(() -> runQueue.getCpuNanos(workloadClass));
+  }
+
+  /** Returns the number of runnable tasks that wait for a thread. */
+  public int getQueuedTaskCount() {
+    return callLocked(runQueue::getTaskCount);
+  }
+
+  public int getThreadCount() {
+    return threads.size();
+  }
+
+  /** Cancels all tasks and waits until they are closed. */
+  @Override
+  public void close() {
+    List<TaskHandle> handles =
+        callLocked(() -> {
+          isClosed = true;
+          hasWork.signalAll();
+          return List.copyOf(liveTasks);
+        });
+    handles.forEach(TaskHandle::cancel);
+    try {
+      for (Thread thread : threads) {
+        thread.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Records the first failure of a task, which its next quantum reports. */
+  void failTask(TaskHandle handle, Throwable failure) {
+    resumeTask(handle, failure);
+  }
+
+  private void resumeTask(TaskHandle handle, @Nullable Throwable failure) {
+    lock.lock();
+    try {
+      if (handle.failure == null) {
+        handle.failure = failure;
+      }
+      if (handle.state == TaskHandle.State.BLOCKED) {
+        handle.blockedNanos.addAndGet(System.nanoTime() - handle.blockedSinceNanos);
+        handle.state = TaskHandle.State.QUEUED;
+        runQueue.addTask(handle.job, handle, true);
+        hasWork.signal();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void runTasks() {
+    for (TaskHandle handle = takeTask(); handle != null; handle = takeTask()) {
+      runQuantum(handle);
+    }
+  }
+
+  /** Waits for a runnable task. Returns null once the scheduler is closed and has no tasks. */
+  private @Nullable TaskHandle takeTask() {
+    lock.lock();
+    try {
+      TaskHandle handle;
+      while ((handle = runQueue.pollTask()) == null) {
+        if (isClosed && liveTasks.isEmpty()) {
+          hasWork.signalAll();
+          return null;
+        }
+        hasWork.awaitUninterruptibly();
+      }
+      handle.state = TaskHandle.State.RUNNING;
+      return handle;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void runQuantum(TaskHandle handle) {
+    long startCpuNanos = THREAD_CLOCK.getCurrentThreadCpuTime();
+    Throwable failure = handle.failure;
+    CompletableFuture<?> blockingFuture = null;
+    boolean isDone = true;
+    if (failure == null) {
+      try {
+        blockingFuture = handle.task.runQuantum(System.nanoTime() + QUANTUM_NANOS);
+        isDone = handle.task.isFinished();
+      } catch (Throwable e) {
+        failure = e;
+      }
+    }
+    if (isDone) {
+      failure = closeTask(handle.task, failure);
+    }
+    long cpuNanos = THREAD_CLOCK.getCurrentThreadCpuTime() - startCpuNanos;
+    handle.cpuNanos.addAndGet(cpuNanos);
+    endQuantum(handle, cpuNanos, isDone, blockingFuture != null);
+
+    if (failure != null) {
+      handle.getCompletion().completeExceptionally(failure);
+    } else if (isDone) {
+      handle.getCompletion().complete(null);
+    } else if (blockingFuture != null) {
+      blockingFuture.whenComplete((_, cause) ->
+          resumeTask(handle, cause instanceof CompletionException ? cause.getCause() : cause));
+    }
+  }
+
+  private void endQuantum(TaskHandle handle, long cpuNanos, boolean isDone, boolean isBlocked) {
+    lock.lock();
+    try {
+      if (isDone) {
+        handle.state = TaskHandle.State.DONE;
+        liveTasks.remove(handle);
+      } else if (isBlocked && handle.failure == null) {
+        handle.state = TaskHandle.State.BLOCKED;
+        handle.blockedSinceNanos = System.nanoTime();
+      } else {
+        handle.state = TaskHandle.State.QUEUED;
+        runQueue.addTask(handle.job, handle, true);
+      }
+      runQueue.chargeQuantum(handle.job, cpuNanos);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private static @Nullable Throwable closeTask(CooperativeTask task, @Nullable Throwable failure) {
+    try {
+      task.close();
+    } catch (Throwable e) {
+      if (failure == null) {
+        return e;
+      }
+      if (failure != e) {
+        failure.addSuppressed(e);
+      }
+    }
+    return failure;
+  }
+
+  private <T> T callLocked(Supplier<T> action) {
+    lock.lock();
+    try {
+      return action.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+}

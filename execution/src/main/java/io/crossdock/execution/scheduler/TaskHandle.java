@@ -1,0 +1,62 @@
+package io.crossdock.execution.scheduler;
+
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** A task that was submitted to a {@link CpuScheduler}. Thread-safe. */
+public final class TaskHandle {
+  /** Transitions: QUEUED to RUNNING; RUNNING to QUEUED, BLOCKED or DONE; BLOCKED to QUEUED. */
+  enum State {
+    QUEUED,
+    RUNNING,
+    BLOCKED,
+    DONE
+  }
+
+  final CooperativeTask task;
+  final RunQueue.Job job;
+  final AtomicLong cpuNanos = new AtomicLong();
+  final AtomicLong blockedNanos = new AtomicLong();
+  // Written under the scheduler's lock.
+  volatile State state = State.QUEUED;
+  volatile @Nullable Throwable failure;
+  long blockedSinceNanos;
+
+  private final CpuScheduler scheduler;
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+  TaskHandle(CpuScheduler scheduler, RunQueue.Job job, CooperativeTask task) {
+    this.scheduler = scheduler;
+    this.job = job;
+    this.task = task;
+  }
+
+  /**
+   * Returns a future that completes on a scheduler thread after the task was closed. It fails with
+   * the task's failure, or with SQLSTATE 57014 after {@link #cancel()}.
+   */
+  public CompletableFuture<Void> getCompletion() {
+    return completion;
+  }
+
+  /** Closes the task after its current quantum, unless it has finished. */
+  public void cancel() {
+    scheduler.failTask(this, new QueryException(SqlState.QUERY_CANCELED, "the task was cancelled"));
+  }
+
+  public long getCpuNanos() {
+    return cpuNanos.get();
+  }
+
+  /** Returns the total duration of the waits that have ended. */
+  public long getBlockedNanos() {
+    return blockedNanos.get();
+  }
+
+  public boolean isBlocked() {
+    return state == State.BLOCKED;
+  }
+}
