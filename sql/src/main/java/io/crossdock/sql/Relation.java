@@ -1,0 +1,19 @@
+package io.crossdock.sql;
+
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
+import java.util.List;
+
+/** What a name in a FROM clause refers to. */
+public sealed interface Relation {
+  /** A table, materialized view, source or set of files. */
+  record Scan(ScanSource source, List<TableColumn> columns) implements Relation {}
+
+  /** A view, whose names the same resolver resolves. */
+  record View(ParsedQuery query) implements Relation {}
+
+  /** The current content of a system table. */
+  record Rows(List<DataType.Field> fields, List<List<ScalarValue>> rows) implements Relation {}
+}

@@ -1,0 +1,19 @@
+package io.crossdock.sql;
+
+import io.crossdock.sql.parser.TextParser;
+import java.util.List;
+
+/** Checks the syntax of SQL text. Every method throws {@code QueryException} for invalid text. */
+public final class SqlParser {
+  private SqlParser() {}
+
+  /** Returns the statements that semicolons separate, without the empty ones. */
+  public static List<ParsedStatement> parseStatements(String text) {
+    return TextParser.parseStatements(text);
+  }
+
+  public static ParsedQuery parseQuery(String text) {
+    TextParser.parseQuery(text);
+    return new ParsedQuery(text);
+  }
+}

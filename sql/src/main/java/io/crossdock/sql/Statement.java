@@ -1,0 +1,151 @@
+package io.crossdock.sql;
+
+import io.crossdock.vector.DataType;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One parsed statement. Names are case-folded and not yet resolved. Option maps keep the order of
+ * the text, and hold every value as text.
+ */
+public sealed interface Statement {
+  /** SELECT, VALUES, TABLE or WITH. */
+  record Query(ParsedQuery query) implements Statement {}
+
+  record Explain(Statement statement, boolean isAnalyze) implements Statement {}
+
+  record ColumnDefinition(String name, DataType type, boolean isNotNull) {}
+
+  record CreateTable(
+      QualifiedName name,
+      boolean ifNotExists,
+      List<ColumnDefinition> columns,
+      Map<String, String> options)
+      implements Statement {}
+
+  /** A column list in the text is already part of {@code query}, which names the columns. */
+  record CreateTableAs(
+      QualifiedName name,
+      boolean ifNotExists,
+      boolean orReplace,
+      Map<String, String> options,
+      ParsedQuery query)
+      implements Statement {}
+
+  /**
+   * INSERT, in any of its three forms.
+   *
+   * @param columnNames the target columns; empty for all
+   * @param isOverwrite whether the rows replace the whole table
+   * @param replaceCondition the condition of REPLACE WHERE
+   */
+  record Insert(
+      QualifiedName table,
+      List<String> columnNames,
+      boolean isOverwrite,
+      @Nullable ParsedExpression replaceCondition,
+      ParsedQuery query)
+      implements Statement {}
+
+  record Truncate(QualifiedName table) implements Statement {}
+
+  record CreateView(QualifiedName name, boolean orReplace, ParsedQuery query)
+      implements Statement {}
+
+  record CreateSchema(String name, boolean ifNotExists) implements Statement {}
+
+  /** The kinds of object that DROP and ALTER name. */
+  enum ObjectKind {
+    TABLE,
+    VIEW,
+    MATERIALIZED_VIEW,
+    SOURCE,
+    SINK,
+    JOB,
+    SCHEMA
+  }
+
+  /** The name of a job or schema has no schema part. */
+  record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean isCascade)
+      implements Statement {}
+
+  record Rename(ObjectKind kind, QualifiedName name, String newName) implements Statement {}
+
+  record AddColumn(ObjectKind kind, QualifiedName name, ColumnDefinition column)
+      implements Statement {}
+
+  record SwapViews(QualifiedName name, QualifiedName otherName) implements Statement {}
+
+  /** {@code WATERMARK FOR column AS column - delay}. */
+  record Watermark(String columnName, long delayMicros) {}
+
+  record CreateSource(
+      QualifiedName name,
+      boolean ifNotExists,
+      List<ColumnDefinition> columns,
+      @Nullable Watermark watermark,
+      Map<String, String> options)
+      implements Statement {}
+
+  record CreateMaterializedView(
+      QualifiedName name, boolean ifNotExists, Map<String, String> options, ParsedQuery query)
+      implements Statement {}
+
+  record CreateSink(
+      QualifiedName name,
+      boolean ifNotExists,
+      QualifiedName table,
+      List<String> columnNames,
+      Map<String, String> options,
+      ParsedQuery query)
+      implements Statement {}
+
+  /**
+   * A durable job.
+   *
+   * @param schedule a cron expression
+   * @param sql the text of {@code statement}
+   */
+  record CreateJob(
+      String name,
+      @Nullable String schedule,
+      @Nullable String timeZone,
+      String sql,
+      Statement statement)
+      implements Statement {}
+
+  /** {@code scheduledTime} is the text of the FOR TIMESTAMP literal. */
+  record ExecuteJob(String name, @Nullable String scheduledTime) implements Statement {}
+
+  record WaitForJob(String name) implements Statement {}
+
+  record CancelJob(String name) implements Statement {}
+
+  record PauseJob(String name) implements Statement {}
+
+  record ResumeJob(String name, boolean skipsMissingOffsets) implements Statement {}
+
+  /** A procedure call, whose arguments are literals. */
+  record Call(QualifiedName name, List<String> arguments) implements Statement {}
+
+  /**
+   * SET or RESET. SET TIME ZONE sets {@code timezone}.
+   *
+   * @param name lower case; {@code all} for RESET ALL and DISCARD ALL
+   * @param value null for the default; a list is joined by ", "
+   */
+  record SetVariable(String name, @Nullable String value, boolean isLocal) implements Statement {}
+
+  /** {@code name} is lower case; {@code all} for SHOW ALL. */
+  record ShowVariable(String name) implements Statement {}
+
+  record Begin(boolean isReadOnly) implements Statement {}
+
+  record Commit() implements Statement {}
+
+  record Rollback() implements Statement {}
+
+  /** DEALLOCATE of one prepared statement, or of all if {@code name} is null. */
+  record Deallocate(@Nullable String name) implements Statement {}
+}

@@ -1,0 +1,259 @@
+package io.crossdock.sql.parser;
+
+import com.google.common.base.Ascii;
+import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.Statement.ColumnDefinition;
+import io.crossdock.sql.Statement.ObjectKind;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.Intervals;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.ValueText;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Parses CREATE, DROP and ALTER statements, after their first word. */
+final class DefinitionParser {
+  private static final List<String> CONSTRAINT_KEYWORDS =
+      List.of(
+          "primary",
+          "unique",
+          "check",
+          "references",
+          "foreign",
+          "constraint",
+          "default",
+          "generated",
+          "like");
+
+  private final QueryGrammar cursor;
+  private final StatementParser statementParser;
+
+  DefinitionParser(QueryGrammar cursor, StatementParser statementParser) {
+    this.cursor = cursor;
+    this.statementParser = statementParser;
+  }
+
+  Statement parseCreate() throws ParseException {
+    boolean orReplace = cursor.acceptTokens("or", "replace");
+    ObjectKind kind = parseObjectKind("CREATE");
+    if (orReplace && kind != ObjectKind.VIEW && kind != ObjectKind.TABLE) {
+      throw QueryException.createUnsupported("CREATE OR REPLACE " + kind.name().replace('_', ' '));
+    }
+    boolean ifNotExists =
+        kind != ObjectKind.VIEW
+            && kind != ObjectKind.JOB
+            && cursor.acceptTokens("if", "not", "exists");
+    QualifiedName name = parseObjectName(kind);
+    return switch (kind) {
+      case TABLE -> parseCreateTable(name, ifNotExists, orReplace);
+      case VIEW ->
+          new Statement.CreateView(name, orReplace, parseDefiningQuery(cursor.parseColumnNames()));
+      case MATERIALIZED_VIEW -> {
+        List<String> columnNames = cursor.parseColumnNames();
+        yield new Statement.CreateMaterializedView(
+            name, ifNotExists, parseOptions(), parseDefiningQuery(columnNames));
+      }
+      case SOURCE -> parseCreateSource(name, ifNotExists);
+      case SINK -> {
+        cursor.expectTokens("into");
+        yield new Statement.CreateSink(
+            name,
+            ifNotExists,
+            cursor.parseQualifiedName(),
+            cursor.parseColumnNames(),
+            parseOptions(),
+            parseDefiningQuery(List.of()));
+      }
+      case JOB -> parseCreateJob(name.name());
+      case SCHEMA -> new Statement.CreateSchema(name.name(), ifNotExists);
+    };
+  }
+
+  Statement parseDrop() throws ParseException {
+    ObjectKind kind = parseObjectKind("DROP");
+    boolean ifExists = cursor.acceptTokens("if", "exists");
+    List<QualifiedName> names = cursor.parseList(() -> parseObjectName(kind));
+    return new Statement.Drop(
+        kind, names, ifExists, !cursor.acceptTokens("restrict") && cursor.acceptTokens("cascade"));
+  }
+
+  Statement parseAlter() throws ParseException {
+    ObjectKind kind = parseObjectKind("ALTER");
+    cursor.refuseTokens("if", "exists");
+    QualifiedName name = parseObjectName(kind);
+    if (cursor.acceptTokens("rename", "to")) {
+      return new Statement.Rename(kind, name, cursor.parseIdentifier());
+    } else if (cursor.acceptTokens("add")) {
+      cursor.acceptTokens("column");
+      return new Statement.AddColumn(kind, name, parseColumn());
+    } else if (kind == ObjectKind.MATERIALIZED_VIEW && cursor.acceptTokens("swap", "with")) {
+      return new Statement.SwapViews(name, cursor.parseQualifiedName());
+    }
+    throw QueryException.createUnsupported("ALTER ... " + Ascii.toUpperCase(cursor.parseLabel()));
+  }
+
+  private ObjectKind parseObjectKind(String commandName) throws ParseException {
+    for (ObjectKind kind : ObjectKind.values()) {
+      if (cursor.acceptTokens(Ascii.toLowerCase(kind.name()).split("_"))) {
+        return kind;
+      }
+    }
+    throw QueryException.createUnsupported(
+        commandName + " " + Ascii.toUpperCase(cursor.parseLabel()));
+  }
+
+  private QualifiedName parseObjectName(ObjectKind kind) throws ParseException {
+    return kind == ObjectKind.JOB || kind == ObjectKind.SCHEMA
+        ? new QualifiedName(null, cursor.parseIdentifier())
+        : cursor.parseQualifiedName();
+  }
+
+  private Statement parseCreateTable(QualifiedName name, boolean ifNotExists, boolean orReplace)
+      throws ParseException {
+    SqlToken afterFirstName = cursor.peekToken().getNext().getNext();
+    if (cursor.isAt("(") && !afterFirstName.matches(",") && !afterFirstName.matches(")")) {
+      if (orReplace) {
+        throw QueryException.createUnsupported("CREATE OR REPLACE TABLE without AS");
+      }
+      return new Statement.CreateTable(
+          name,
+          ifNotExists,
+          validateColumns(cursor.parseParenthesizedList(this::parseColumn)),
+          parseOptions());
+    }
+    List<String> columnNames = cursor.parseColumnNames();
+    Map<String, String> options = parseOptions();
+    ParsedQuery query = parseDefiningQuery(columnNames);
+    if (!cursor.acceptTokens("with", "data") && cursor.acceptTokens("with", "no", "data")) {
+      query = new ParsedQuery("SELECT * FROM (" + query.sql() + ") AS t LIMIT 0");
+    }
+    return new Statement.CreateTableAs(name, ifNotExists, orReplace, options, query);
+  }
+
+  private Statement parseCreateSource(QualifiedName name, boolean ifNotExists)
+      throws ParseException {
+    List<ColumnDefinition> columns = new ArrayList<>();
+    Statement.Watermark watermark = null;
+    cursor.expectTokens("(");
+    do {
+      if (watermark == null && cursor.acceptTokens("watermark", "for")) {
+        watermark = parseWatermark();
+      } else {
+        columns.add(parseColumn());
+      }
+    } while (cursor.acceptTokens(","));
+    cursor.expectTokens(")");
+    return new Statement.CreateSource(
+        name, ifNotExists, validateColumns(columns), watermark, parseOptions());
+  }
+
+  private Statement.Watermark parseWatermark() throws ParseException {
+    String columnName = cursor.parseIdentifier();
+    cursor.expectTokens("as");
+    if (cursor.parseIdentifier().equals(columnName)) {
+      if (!cursor.acceptTokens("-")) {
+        return new Statement.Watermark(columnName, 0);
+      }
+      if (SyntaxNodes.findConstruct(cursor.expressionParser.parseExpression())
+              instanceof Construct.Constant delay
+          && ValueText.parse(DataType.INTERVAL, delay.text(), java.time.ZoneOffset.UTC)
+              instanceof ScalarValue.Int128Value(long high, long micros)
+          && Intervals.getMonths(high) == 0
+          && Intervals.getDays(high) >= 0
+          && micros >= 0) {
+        return new Statement.Watermark(
+            columnName,
+            com.google.common.math.LongMath.saturatedAdd(
+                micros,
+                com.google.common.math.LongMath.saturatedMultiply(
+                    Intervals.getDays(high), Intervals.MICROS_PER_DAY)));
+      }
+    }
+    throw QueryException.createUnsupported(
+        "watermarks other than the column minus a constant, non-negative interval without months");
+  }
+
+  private Statement parseCreateJob(String name) throws ParseException {
+    String schedule = cursor.acceptTokens("schedule") ? cursor.parseString() : null;
+    String timeZone =
+        schedule != null && cursor.acceptTokens("time", "zone") ? cursor.parseString() : null;
+    cursor.expectTokens("as");
+    SqlToken first = cursor.peekToken();
+    Statement statement = statementParser.parseStatement();
+    return new Statement.CreateJob(
+        name, schedule, timeZone, statementParser.getTextFrom(first), statement);
+  }
+
+  private ColumnDefinition parseColumn() throws ParseException {
+    CONSTRAINT_KEYWORDS.stream().filter(Keywords::isReserved).forEach(this::refuseConstraint);
+    String name = cursor.parseIdentifier();
+    DataType type = cursor.expressionParser.typeParser.parseType().type();
+    boolean isNotNull = !cursor.acceptTokens("null") && cursor.acceptTokens("not", "null");
+    CONSTRAINT_KEYWORDS.forEach(this::refuseConstraint);
+    return new ColumnDefinition(name, type, isNotNull);
+  }
+
+  private void refuseConstraint(String keyword) {
+    if (cursor.isAt(keyword)) {
+      throw QueryException.createUnsupported(
+          Ascii.toUpperCase(keyword) + " clauses in a table definition");
+    }
+  }
+
+  private static List<ColumnDefinition> validateColumns(List<ColumnDefinition> columns) {
+    java.util.Set<String> names = new java.util.HashSet<>();
+    for (ColumnDefinition column : columns) {
+      if (!names.add(column.name())) {
+        throw new QueryException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + column.name() + "\" specified more than once");
+      }
+    }
+    return columns;
+  }
+
+  private ParsedQuery parseDefiningQuery(List<String> columnNames) throws ParseException {
+    cursor.expectTokens("as");
+    ParsedQuery query = statementParser.parseQuery();
+    if (columnNames.isEmpty()) {
+      return query;
+    }
+    String nameList =
+        columnNames.stream()
+            .map(name -> '"' + name.replace("\"", "\"\"") + '"')
+            .collect(Collectors.joining(", "));
+    return new ParsedQuery("SELECT * FROM (" + query.sql() + ") AS t (" + nameList + ")");
+  }
+
+  private Map<String, String> parseOptions() throws ParseException {
+    Map<String, String> options = new LinkedHashMap<>();
+    if (cursor.acceptTokens("with")) {
+      for (Map.Entry<String, String> option : cursor.parseParenthesizedList(this::parseOption)) {
+        if (options.put(option.getKey(), option.getValue()) != null) {
+          throw new QueryException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "option \"" + option.getKey() + "\" specified more than once");
+        }
+      }
+    }
+    return options;
+  }
+
+  private Map.Entry<String, String> parseOption() throws ParseException {
+    String name =
+        cursor.peekToken().category == SqlToken.Category.STRING
+            ? cursor.parseString()
+            : cursor.parseLabel();
+    cursor.expectTokens("=");
+    cursor.refuseTokens("secret");
+    return Map.entry(name, statementParser.parseValue());
+  }
+}

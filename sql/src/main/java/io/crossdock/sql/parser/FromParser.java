@@ -1,0 +1,310 @@
+package io.crossdock.sql.parser;
+
+import static io.crossdock.sql.syntax.SyntaxNodes.addAlias;
+import static io.crossdock.sql.syntax.SyntaxNodes.createCall;
+import static io.crossdock.sql.syntax.SyntaxNodes.createIdentifier;
+import static org.apache.calcite.sql.parser.SqlParserPos.ZERO;
+
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.Construct.Form;
+import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.sql.syntax.Queries;
+import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.sql.syntax.TableReference;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses FROM clauses and WITH items. A table function becomes a lateral subquery that calls it in
+ * its select list.
+ */
+final class FromParser {
+  private static final Set<String> FILE_FUNCTIONS = Set.of("read_parquet", "read_csv", "read_json");
+
+  private final QueryGrammar cursor;
+  private final List<QualifiedName> referencedNames = new ArrayList<>();
+  private int anonymousItemCount;
+
+  private record Alias(String name, List<String> columnNames) {}
+
+  FromParser(QueryGrammar cursor) {
+    this.cursor = cursor;
+  }
+
+  SqlNode parseFromList() throws ParseException {
+    SqlNode from = parseJoinedItems();
+    while (cursor.acceptTokens(",")) {
+      from = appendItem(from, parseJoinedItems());
+    }
+    return from;
+  }
+
+  SqlNode parseTableName() throws ParseException {
+    QualifiedName name = cursor.parseQualifiedName();
+    return addAlias(createReference(name), name.name());
+  }
+
+  /** Parses the part of a WITH item that follows its name. */
+  SqlWithItem parseWithItem(
+      SqlIdentifier identifier, boolean isRecursive, List<SqlWithItem> earlierItems)
+      throws ParseException {
+    String name = identifier.getSimple();
+    if (earlierItems.stream().anyMatch(item -> item.name.getSimple().equals(name))) {
+      throw new QueryException(
+          SqlState.DUPLICATE_ALIAS, "WITH query name \"" + name + "\" specified more than once");
+    }
+    List<String> columnNames = cursor.parseColumnNames();
+    cursor.expectTokens("as");
+    if (!cursor.acceptTokens("not", "materialized")) {
+      cursor.acceptTokens("materialized");
+    }
+    int referenceCount = referencedNames.size();
+    SqlNode query = cursor.parseParenthesizedQuery();
+    if (isRecursive
+        && referencedNames
+            .subList(referenceCount, referencedNames.size())
+            .contains(new QualifiedName(null, name))) {
+      throw QueryException.createUnsupported("recursive queries");
+    }
+    if (!columnNames.isEmpty()) {
+      query = Queries.selectRenamed(addAlias(query, name), name, columnNames);
+    }
+    return new SqlWithItem(ZERO, identifier, null, query, SqlLiteral.createBoolean(false, ZERO));
+  }
+
+  /**
+   * A comma binds less tightly than JOIN. Calcite shows a lateral item only the left side of its
+   * own join, so a chain that has one is attached item by item where that is equivalent.
+   */
+  private static SqlNode appendItem(SqlNode from, SqlNode item) {
+    if (item instanceof SqlJoin join && isLateralChain(join, false)) {
+      join.setLeft(appendItem(from, join.getLeft()));
+      return join;
+    }
+    return createJoin(from, false, JoinType.COMMA, item, JoinConditionType.NONE, null);
+  }
+
+  private static boolean isLateralChain(SqlNode item, boolean hasLateral) {
+    if (item instanceof SqlJoin join) {
+      return !join.getJoinType().generatesNullsOnLeft()
+          && !join.isNatural()
+          && join.getConditionType() != JoinConditionType.USING
+          && isLateralChain(join.getLeft(), hasLateral || isLateral(join.getRight()));
+    }
+    return hasLateral || isLateral(item);
+  }
+
+  private static boolean isLateral(SqlNode item) {
+    return item.getKind() == SqlKind.AS && ((SqlCall) item).operand(0).getKind() == SqlKind.LATERAL;
+  }
+
+  private SqlNode parseJoinedItems() throws ParseException {
+    cursor.enterNesting();
+    SqlNode left = parseItem();
+    while (true) {
+      boolean isNatural = cursor.acceptTokens("natural");
+      JoinType type = parseJoinType();
+      if (type == null) {
+        if (isNatural) {
+          throw new ParseException();
+        }
+        cursor.exitNesting();
+        return left;
+      } else if (isNatural || type == JoinType.CROSS) {
+        left = createJoin(left, isNatural, type, parseItem(), JoinConditionType.NONE, null);
+        continue;
+      }
+      SqlNode right = parseJoinedItems();
+      if (cursor.acceptTokens("using")) {
+        left =
+            createJoin(
+                left,
+                false,
+                type,
+                right,
+                JoinConditionType.USING,
+                Queries.createList(cursor.parseParenthesizedList(cursor::SimpleIdentifier)));
+      } else {
+        cursor.expectTokens("on");
+        left = createJoin(left, false, type, right, JoinConditionType.ON, parseExpression());
+      }
+    }
+  }
+
+  private @Nullable JoinType parseJoinType() throws ParseException {
+    JoinType type =
+        switch (cursor.peekToken().getKeyword()) {
+          case "join", "inner" -> JoinType.INNER;
+          case "cross" -> JoinType.CROSS;
+          case "left" -> JoinType.LEFT;
+          case "right" -> JoinType.RIGHT;
+          case "full" -> JoinType.FULL;
+          default -> null;
+        };
+    if (type != null && !cursor.readToken().matches("join")) {
+      if (type != JoinType.INNER && type != JoinType.CROSS) {
+        cursor.acceptTokens("outer");
+      }
+      cursor.expectTokens("join");
+    }
+    return type;
+  }
+
+  private SqlNode parseItem() throws ParseException {
+    boolean isLateral = cursor.acceptTokens("lateral");
+    cursor.acceptTokens("only");
+    if (cursor.isAtQuery()) {
+      return applyAlias(
+          cursor.parseParenthesizedQuery(), parseAlias(createAnonymousName()), isLateral);
+    } else if (cursor.acceptTokens("(")) {
+      SqlNode join = parseJoinedItems();
+      cursor.expectTokens(")");
+      return isAtAlias() ? applyAlias(Queries.selectAll(join), parseAlias(""), false) : join;
+    }
+    boolean hasTableKeyword = cursor.acceptTokens("table", "(");
+    QualifiedName name = cursor.parseQualifiedName();
+    SqlNode item =
+        hasTableKeyword || cursor.isAt("(") ? parseFunction(name.name()) : createReference(name);
+    if (hasTableKeyword) {
+      cursor.expectTokens(")");
+    }
+    if (item instanceof ConstructCall call) {
+      return parseFunctionItem(call, name.name());
+    }
+    item = applyAlias(item, parseAlias(name.name()), false);
+    cursor.refuseTokens("tablesample");
+    return item;
+  }
+
+  /** Returns a table reference, a query, or the call of a set-returning or scalar function. */
+  private SqlNode parseFunction(String name) throws ParseException {
+    if (name.equals("tumble") || name.equals("hop")) {
+      return parseTimeWindow(name.equals("hop"));
+    } else if (!FILE_FUNCTIONS.contains(name)) {
+      return cursor.expressionParser.functionParser.parseCall(List.of(name));
+    }
+    List<SqlNode> arguments = cursor.parseParenthesizedList(this::parseExpression);
+    if (arguments.size() == 1
+        && SyntaxNodes.findConstruct(arguments.getFirst()) instanceof Construct.Constant pattern
+        && pattern.kind() == Construct.ConstantKind.STRING) {
+      return new TableReference.Files(name, pattern.text()).toIdentifier();
+    }
+    throw QueryException.createUnsupported(name + " with arguments other than one string literal");
+  }
+
+  private SqlNode parseTimeWindow(boolean hasSlide) throws ParseException {
+    cursor.expectTokens("(");
+    cursor.acceptTokens("table");
+    SqlNode input =
+        cursor.isAtQuery()
+            ? addAlias(cursor.parseParenthesizedQuery(), createAnonymousName())
+            : parseTableName();
+    cursor.expectTokens(",", "descriptor", "(");
+    SqlNode time = createIdentifier(cursor.parseIdentifier());
+    cursor.expectTokens(")", ",");
+    SqlNode slide = parseExpression();
+    SqlNode size = slide;
+    if (hasSlide) {
+      cursor.expectTokens(",");
+      size = parseExpression();
+    }
+    if (cursor.isAt(",")) {
+      throw QueryException.createUnsupported("window offsets in TUMBLE and HOP");
+    }
+    cursor.expectTokens(")");
+    return Queries.createSelect(
+        List.of(
+            SqlIdentifier.star(ZERO),
+            addAlias(createCall(Form.WINDOW_START, time, slide, size), "window_start"),
+            addAlias(createCall(Form.WINDOW_END, time, slide, size), "window_end")),
+        input);
+  }
+
+  private SqlNode parseFunctionItem(ConstructCall call, String name) throws ParseException {
+    boolean hasOrdinality = cursor.acceptTokens("with", "ordinality");
+    Alias alias = parseAlias(name);
+    List<SqlNode> items = new ArrayList<>();
+    if (name.equals("unnest") && call.operandCount() > 1) {
+      call.getOperandList().forEach(array -> items.add(SyntaxNodes.createFunction(name, array)));
+    } else {
+      items.add(
+          addAlias(
+              call,
+              name.endsWith("_array_elements") || name.endsWith("_array_elements_text")
+                  ? "value"
+                  : alias.name()));
+    }
+    if (hasOrdinality) {
+      items.add(addAlias(createCall(Form.ORDINALITY), "ordinality"));
+    }
+    return applyAlias(Queries.createSelect(items, null), alias, true);
+  }
+
+  private boolean isAtAlias() {
+    return cursor.isAt("as") || cursor.peekToken().isIdentifier();
+  }
+
+  private Alias parseAlias(String defaultName) throws ParseException {
+    if (!isAtAlias()) {
+      return new Alias(defaultName, List.of());
+    }
+    cursor.acceptTokens("as");
+    return new Alias(cursor.parseIdentifier(), cursor.parseColumnNames());
+  }
+
+  private static SqlNode applyAlias(SqlNode item, Alias alias, boolean isLateral) {
+    SqlNode renamedItem =
+        alias.columnNames().isEmpty()
+            ? item
+            : Queries.selectRenamed(
+                addAlias(item, alias.name()), alias.name(), alias.columnNames());
+    return addAlias(
+        isLateral ? SqlStdOperatorTable.LATERAL.createCall(ZERO, renamedItem) : renamedItem,
+        alias.name());
+  }
+
+  private SqlNode createReference(QualifiedName name) {
+    referencedNames.add(name);
+    return new TableReference.Named(name).toIdentifier();
+  }
+
+  private String createAnonymousName() {
+    return "*SUBQUERY " + ++anonymousItemCount + "*";
+  }
+
+  private SqlNode parseExpression() throws ParseException {
+    return cursor.expressionParser.parseExpression();
+  }
+
+  private static SqlNode createJoin(
+      SqlNode left,
+      boolean isNatural,
+      JoinType type,
+      SqlNode right,
+      JoinConditionType conditionType,
+      @Nullable SqlNode condition) {
+    return new SqlJoin(
+        ZERO,
+        left,
+        SqlLiteral.createBoolean(isNatural, ZERO),
+        type.symbol(ZERO),
+        right,
+        conditionType.symbol(ZERO),
+        condition);
+  }
+}

@@ -1,0 +1,324 @@
+package io.crossdock.sql.parser;
+
+import static io.crossdock.sql.syntax.SyntaxNodes.createCall;
+import static io.crossdock.sql.syntax.SyntaxNodes.createConstant;
+import static io.crossdock.sql.syntax.SyntaxNodes.createFunction;
+
+import com.google.common.base.Ascii;
+import io.crossdock.plan.WindowCall.BoundKind;
+import io.crossdock.plan.WindowCall.Exclusion;
+import io.crossdock.plan.WindowCall.FrameMode;
+import io.crossdock.sql.parser.ExpressionParser.Precedence;
+import io.crossdock.sql.parser.SqlToken.Category;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.Construct.ConstantKind;
+import io.crossdock.sql.syntax.Construct.Form;
+import io.crossdock.sql.syntax.Construct.SortOrder;
+import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.sql.syntax.TypeName;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** Parses function calls: those with keywords among their arguments, aggregates and windows. */
+final class FunctionParser {
+  private static final Set<String> FUNCTION_SCHEMAS = Set.of("pg_catalog", "system");
+  private static final Set<String> WINDOW_CLAUSE_KEYWORDS =
+      Set.of("partition", "rows", "range", "groups");
+
+  private final QueryGrammar cursor;
+
+  FunctionParser(QueryGrammar cursor) {
+    this.cursor = cursor;
+  }
+
+  /** Parses a call that starts with a reserved word. */
+  SqlNode parseKeywordCall() throws ParseException {
+    String name = cursor.peekToken().image;
+    return switch (name) {
+      case "left", "right" -> parseCall(List.of(cursor.readToken().image));
+      case "current_date",
+          "current_user",
+          "current_role",
+          "session_user",
+          "user",
+          "current_catalog",
+          "current_schema" -> {
+        cursor.readToken();
+        cursor.acceptTokens("(", ")");
+        yield createFunction(name);
+      }
+      case "current_timestamp", "localtimestamp", "localtime" -> {
+        cursor.readToken();
+        if (!cursor.acceptTokens("(")) {
+          yield createFunction(name);
+        }
+        DataType type =
+            name.equals("localtime")
+                ? DataType.TIME
+                : name.equals("localtimestamp") ? DataType.TIMESTAMP : DataType.TIMESTAMPTZ;
+        TypeName roundedType = new TypeName(name, type, cursor.parseUnsignedInteger());
+        cursor.expectTokens(")");
+        yield SyntaxNodes.createCast(createFunction(name), roundedType);
+      }
+      case "current_time" -> throw QueryException.createUnsupported("type time with time zone");
+      default -> throw new ParseException();
+    };
+  }
+
+  /** Parses the part of a call that follows the function's name. */
+  SqlNode parseCall(List<String> names) throws ParseException {
+    String name = names.getLast();
+    if (names.size() > 1 && !FUNCTION_SCHEMAS.contains(names.get(names.size() - 2))) {
+      throw new QueryException(
+          SqlState.UNDEFINED_FUNCTION, "function " + String.join(".", names) + " does not exist");
+    }
+    if (name.equals("exists")) {
+      return createCall(Form.EXISTS, cursor.expressionParser.parseSubquery());
+    }
+    cursor.expectTokens("(");
+    SqlNode call =
+        switch (name) {
+          case "extract" -> parseExtract();
+          case "position" -> parsePosition();
+          case "substring" -> parseSubstring();
+          case "overlay" -> parseOverlay();
+          case "trim" -> parseTrim();
+          case "coalesce" -> createCall(Form.COALESCE, cursor.parseList(this::parseExpression));
+          case "nullif" -> {
+            SqlNode value = parseExpression();
+            cursor.expectTokens(",");
+            yield createCall(Form.NULLIF, value, parseExpression());
+          }
+          case "row" -> SyntaxNodes.createRow(cursor.parseList(this::parseExpression));
+          default -> null;
+        };
+    if (call == null) {
+      return parseOrdinaryCall(name);
+    }
+    cursor.expectTokens(")");
+    return call;
+  }
+
+  private SqlNode parseExtract() throws ParseException {
+    String field =
+        cursor.peekToken().category == Category.STRING
+            ? cursor.parseString()
+            : cursor.parseIdentifier();
+    cursor.expectTokens("from");
+    return createFunction(
+        "extract",
+        createConstant(ConstantKind.STRING, Ascii.toLowerCase(field)),
+        parseExpression());
+  }
+
+  private SqlNode parsePosition() throws ParseException {
+    SqlNode substring = cursor.expressionParser.parseAbove(Precedence.PREDICATE);
+    cursor.expectTokens("in");
+    return createFunction("position", parseExpression(), substring);
+  }
+
+  private SqlNode parseSubstring() throws ParseException {
+    List<SqlNode> arguments = cursor.parseList(this::parseExpression);
+    SqlNode start = parseOptionalArgument("from");
+    SqlNode length = parseOptionalArgument("for");
+    if (start == null) {
+      start = parseOptionalArgument("from");
+    }
+    if (start != null || length != null) {
+      arguments.add(start == null ? createConstant(ConstantKind.NUMBER, "1") : start);
+    }
+    if (length != null) {
+      arguments.add(length);
+    }
+    return createCall(new Construct.Function("substring"), arguments);
+  }
+
+  private SqlNode parseOverlay() throws ParseException {
+    List<SqlNode> arguments = cursor.parseList(this::parseExpression);
+    for (String keyword : List.of("placing", "from", "for")) {
+      if (cursor.acceptTokens(keyword)) {
+        arguments.add(parseExpression());
+      }
+    }
+    return createCall(new Construct.Function("overlay"), arguments);
+  }
+
+  private SqlNode parseTrim() throws ParseException {
+    String name =
+        cursor.acceptTokens("leading")
+            ? "ltrim"
+            : cursor.acceptTokens("trailing") ? "rtrim" : "btrim";
+    cursor.acceptTokens("both");
+    List<SqlNode> arguments =
+        cursor.isAt("from") ? new ArrayList<>() : cursor.parseList(this::parseExpression);
+    if (cursor.acceptTokens("from")) {
+      arguments.addAll(0, cursor.parseList(this::parseExpression));
+    }
+    return createCall(new Construct.Function(name), arguments);
+  }
+
+  private SqlNode parseOrdinaryCall(String name) throws ParseException {
+    boolean isDistinct = cursor.acceptTokens("distinct");
+    cursor.acceptTokens("all");
+    cursor.refuseTokens("variadic");
+    boolean hasStar = !isDistinct && cursor.acceptTokens("*");
+    List<SqlNode> arguments =
+        hasStar || cursor.isAt(")") ? new ArrayList<>() : cursor.parseList(this::parseExpression);
+    List<SqlNode> sortItems = parseSortItems();
+    boolean ignoresNulls = parseNullTreatment();
+    cursor.expectTokens(")");
+    boolean isWithinGroup = sortItems.isEmpty() && cursor.acceptTokens("within", "group", "(");
+    if (isWithinGroup) {
+      sortItems = cursor.OrderBy(true);
+      cursor.expectTokens(")");
+    }
+    SqlNode filter = null;
+    if (cursor.acceptTokens("filter", "(")) {
+      cursor.expectTokens("where");
+      filter = parseExpression();
+      cursor.expectTokens(")");
+    }
+    ignoresNulls |= parseNullTreatment();
+
+    boolean isAggregate =
+        name.equals("grouping") || Set.of("count", "sum", "min", "max", "avg").contains(name);
+    if (!isAggregate && (isDistinct || hasStar || !sortItems.isEmpty() || filter != null)) {
+      throw isWithinGroup
+          ? QueryException.createUnsupported("ordered-set aggregate " + name)
+          : new QueryException(SqlState.WRONG_OBJECT_TYPE, name + " is not an aggregate function");
+    }
+    List<SqlNode> operands = new ArrayList<>(arguments);
+    sortItems.forEach(item -> operands.add(SyntaxNodes.getSortKey(item)));
+    if (filter != null) {
+      operands.add(filter);
+    }
+    if (cursor.acceptTokens("over")) {
+      if (isDistinct || !sortItems.isEmpty()) {
+        throw QueryException.createUnsupported(
+            "DISTINCT or ORDER BY in the arguments of a window function");
+      }
+      operands.add(
+          cursor.isAt("(")
+              ? parseWindow()
+              : createCall(
+                  new Construct.WindowSpecification(cursor.parseIdentifier(), 0, List.of(), null)));
+      return createCall(
+          new Construct.WindowFunction(name, arguments.size(), filter != null, ignoresNulls),
+          operands);
+    } else if (ignoresNulls) {
+      throw TokenCursor.createSyntaxError("IGNORE NULLS requires an OVER clause");
+    } else if (isAggregate) {
+      return createCall(
+          new Construct.Aggregate(
+              name,
+              arguments.size(),
+              isDistinct,
+              getSortOrders(sortItems),
+              isWithinGroup,
+              filter != null),
+          operands);
+    }
+    TypeName type = arguments.size() == 1 ? TypeParser.findSimpleType(name) : null;
+    return type != null
+        ? SyntaxNodes.createCast(arguments.getFirst(), type)
+        : createCall(new Construct.Function(name), arguments);
+  }
+
+  private boolean parseNullTreatment() {
+    return !cursor.acceptTokens("respect", "nulls") && cursor.acceptTokens("ignore", "nulls");
+  }
+
+  /** Parses a window specification in parentheses. */
+  SqlNode parseWindow() throws ParseException {
+    cursor.expectTokens("(");
+    String baseName =
+        cursor.peekToken().isIdentifier()
+                && !WINDOW_CLAUSE_KEYWORDS.contains(cursor.peekToken().getKeyword())
+            ? cursor.parseIdentifier()
+            : null;
+    List<SqlNode> operands =
+        cursor.acceptTokens("partition", "by")
+            ? cursor.parseList(this::parseExpression)
+            : new ArrayList<>();
+    int partitionKeyCount = operands.size();
+    List<SqlNode> sortItems = parseSortItems();
+    sortItems.forEach(item -> operands.add(SyntaxNodes.getSortKey(item)));
+    Construct.Frame frame = cursor.isAt(")") ? null : parseFrame(operands);
+    cursor.expectTokens(")");
+    return createCall(
+        new Construct.WindowSpecification(
+            baseName, partitionKeyCount, getSortOrders(sortItems), frame),
+        operands);
+  }
+
+  /** Parses a frame and appends its offsets to {@code operands}. */
+  private Construct.Frame parseFrame(List<SqlNode> operands) throws ParseException {
+    FrameMode mode =
+        switch (cursor.peekToken().getKeyword()) {
+          case "rows" -> FrameMode.ROWS;
+          case "range" -> FrameMode.RANGE;
+          case "groups" -> FrameMode.GROUPS;
+          default -> throw new ParseException();
+        };
+    cursor.readToken();
+    boolean hasEnd = cursor.acceptTokens("between");
+    BoundKind start = parseBound(operands);
+    BoundKind end = BoundKind.CURRENT_ROW;
+    if (hasEnd) {
+      cursor.expectTokens("and");
+      end = parseBound(operands);
+    }
+    if (start == BoundKind.UNBOUNDED_FOLLOWING
+        || end == BoundKind.UNBOUNDED_PRECEDING
+        || start.compareTo(end) > 0) {
+      throw new QueryException(
+          SqlState.WINDOWING_ERROR,
+          "frame cannot start at %s and end at %s".formatted(start, end).replace('_', ' '));
+    }
+    Exclusion exclusion =
+        cursor.acceptTokens("exclude", "current", "row")
+            ? Exclusion.CURRENT_ROW
+            : cursor.acceptTokens("exclude", "group")
+                ? Exclusion.GROUP
+                : cursor.acceptTokens("exclude", "ties") ? Exclusion.TIES : Exclusion.NO_OTHERS;
+    cursor.acceptTokens("exclude", "no", "others");
+    return new Construct.Frame(mode, start, end, exclusion);
+  }
+
+  private BoundKind parseBound(List<SqlNode> operands) throws ParseException {
+    if (cursor.acceptTokens("current", "row")) {
+      return BoundKind.CURRENT_ROW;
+    }
+    boolean isUnbounded = cursor.acceptTokens("unbounded");
+    if (!isUnbounded) {
+      operands.add(parseExpression());
+    }
+    if (cursor.acceptTokens("preceding")) {
+      return isUnbounded ? BoundKind.UNBOUNDED_PRECEDING : BoundKind.PRECEDING;
+    }
+    cursor.expectTokens("following");
+    return isUnbounded ? BoundKind.UNBOUNDED_FOLLOWING : BoundKind.FOLLOWING;
+  }
+
+  private List<SqlNode> parseSortItems() throws ParseException {
+    return cursor.isAt("order") ? cursor.OrderBy(true) : List.of();
+  }
+
+  private @Nullable SqlNode parseOptionalArgument(String keyword) throws ParseException {
+    return cursor.acceptTokens(keyword) ? parseExpression() : null;
+  }
+
+  private SqlNode parseExpression() throws ParseException {
+    return cursor.expressionParser.parseExpression();
+  }
+
+  private static List<SortOrder> getSortOrders(List<SqlNode> sortItems) {
+    return sortItems.stream().map(SyntaxNodes::getSortOrder).toList();
+  }
+}

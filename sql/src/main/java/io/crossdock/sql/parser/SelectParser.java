@@ -1,0 +1,193 @@
+package io.crossdock.sql.parser;
+
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.Construct.Form;
+import io.crossdock.sql.syntax.Queries;
+import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.vector.QueryException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlSelectKeyword;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the clauses of a query for which PostgreSQL has its own syntax. */
+final class SelectParser {
+  private final QueryGrammar cursor;
+
+  SelectParser(QueryGrammar cursor) {
+    this.cursor = cursor;
+  }
+
+  /** Parses the part between SELECT and FROM. The keys of DISTINCT ON become the QUALIFY clause. */
+  SqlSelect parseSelectList() throws ParseException {
+    SqlSelect select = Queries.createSelect(List.of(), null);
+    if (cursor.acceptTokens("distinct", "on")) {
+      select.setQualify(
+          SyntaxNodes.createRow(cursor.parseParenthesizedList(this::parseExpression)));
+    } else if (cursor.acceptTokens("distinct")) {
+      select.setOperand(
+          0, Queries.createList(List.of(SqlSelectKeyword.DISTINCT.symbol(SqlParserPos.ZERO))));
+    } else {
+      cursor.acceptTokens("all");
+    }
+    // An empty select list occurs in EXISTS, where its columns do not matter.
+    select
+        .getSelectList()
+        .addAll(
+            cursor.isAt("from")
+                ? List.of(SyntaxNodes.createNull())
+                : cursor.parseList(this::parseSelectItem));
+    cursor.refuseTokens("into");
+    return select;
+  }
+
+  private SqlNode parseSelectItem() throws ParseException {
+    if (cursor.acceptTokens("*")) {
+      return SqlIdentifier.star(SqlParserPos.ZERO);
+    }
+    SqlNode item = parseExpression();
+    if (cursor.acceptTokens("as")) {
+      return SyntaxNodes.addAlias(item, cursor.parseLabel());
+    }
+    return cursor.peekToken().isIdentifier()
+        ? SyntaxNodes.addAlias(item, cursor.parseIdentifier())
+        : item;
+  }
+
+  /** Parses the rows of VALUES into a select list of one value list per column. */
+  SqlNode parseValues() throws ParseException {
+    List<List<SqlNode>> rows =
+        cursor.parseList(() -> cursor.parseParenthesizedList(this::parseExpression));
+    int columnCount = rows.getFirst().size();
+    if (rows.stream().anyMatch(row -> row.size() != columnCount)) {
+      throw TokenCursor.createSyntaxError("VALUES lists must all be the same length");
+    }
+    List<SqlNode> items = new ArrayList<>();
+    for (int i = 0; i < columnCount; i++) {
+      int index = i;
+      items.add(
+          SyntaxNodes.addAlias(
+              SyntaxNodes.createValueList(rows.stream().map(row -> row.get(index)).toList()),
+              "column" + (i + 1)));
+    }
+    return Queries.createSelect(items, null);
+  }
+
+  void parseWindowDefinitions(SqlSelect select) throws ParseException {
+    select
+        .getWindowList()
+        .addAll(
+            cursor.parseList(() -> {
+              String name = cursor.parseIdentifier();
+              cursor.expectTokens("as");
+              return SyntaxNodes.addAlias(
+                  refuseSubqueries(cursor.expressionParser.functionParser.parseWindow(), "WINDOW"),
+                  name);
+            }));
+  }
+
+  SqlNode parseSortOrder(SqlNode key) throws ParseException {
+    boolean isAscending =
+        cursor.acceptTokens("asc")
+            || cursor.acceptTokens("using", "<")
+            || !(cursor.acceptTokens("desc") || cursor.acceptTokens("using", ">"));
+    boolean nullsFirst =
+        cursor.acceptTokens("nulls", "first")
+            || (!cursor.acceptTokens("nulls", "last") && !isAscending);
+    return SyntaxNodes.createSortItem(key, new Construct.SortOrder(isAscending, nullsFirst));
+  }
+
+  /** Parses LIMIT, OFFSET and FETCH, and applies them and {@code orderBy} to {@code query}. */
+  SqlNode parseLimit(SqlNode query, @Nullable SqlNodeList orderBy) throws ParseException {
+    SqlNode offset = parseOffset();
+    SqlNode count = parseCount();
+    if (offset == null) {
+      offset = parseOffset();
+    }
+    cursor.refuseTokens("for", "update");
+    cursor.refuseTokens("for", "share");
+    return orderBy == null && offset == null && count == null
+        ? query
+        : applyOrder(query, orderBy, offset, count);
+  }
+
+  private @Nullable SqlNode parseOffset() throws ParseException {
+    if (!cursor.acceptTokens("offset")) {
+      return null;
+    }
+    SqlNode offset = refuseSubqueries(parseExpression(), "OFFSET");
+    acceptRowKeyword();
+    return offset;
+  }
+
+  private @Nullable SqlNode parseCount() throws ParseException {
+    if (cursor.acceptTokens("limit")) {
+      return cursor.acceptTokens("all") ? null : refuseSubqueries(parseExpression(), "LIMIT");
+    } else if (!cursor.acceptTokens("fetch", "first") && !cursor.acceptTokens("fetch", "next")) {
+      return null;
+    }
+    SqlNode count = SyntaxNodes.createConstant(Construct.ConstantKind.NUMBER, "1");
+    if (!acceptRowKeyword()) {
+      count = refuseSubqueries(parseExpression(), "FETCH");
+      if (!acceptRowKeyword()) {
+        throw new ParseException();
+      }
+    }
+    cursor.refuseTokens("with", "ties");
+    cursor.expectTokens("only");
+    return count;
+  }
+
+  private boolean acceptRowKeyword() {
+    return cursor.acceptTokens("row") || cursor.acceptTokens("rows");
+  }
+
+  private static SqlNode applyOrder(
+      SqlNode query,
+      @Nullable SqlNodeList orderBy,
+      @Nullable SqlNode offset,
+      @Nullable SqlNode count) {
+    if (query instanceof SqlWith with) {
+      with.body = applyOrder(with.body, orderBy, offset, count);
+      return with;
+    }
+    SqlSelect select =
+        query instanceof SqlSelect inner && canTakeOrder(inner, orderBy != null)
+            ? inner
+            : Queries.selectAll(SyntaxNodes.addAlias(query, "*SELECT*"));
+    if (orderBy != null) {
+      select.setOrderBy(orderBy);
+    }
+    select.setOffset(offset);
+    select.setFetch(count);
+    return select;
+  }
+
+  private static boolean canTakeOrder(SqlSelect select, boolean hasOrderBy) {
+    boolean isValues =
+        SyntaxNodes.findConstruct(SqlUtil.stripAs(select.getSelectList().getFirst()))
+            instanceof Construct.ValueList;
+    return !isValues
+        && select.getOffset() == null
+        && select.getFetch() == null
+        && !(hasOrderBy && select.hasOrderBy());
+  }
+
+  private static SqlNode refuseSubqueries(SqlNode expression, String clauseName) {
+    if (SyntaxNodes.containsConstruct(expression, construct -> construct == Form.QUERY)) {
+      throw QueryException.createUnsupported("subqueries in " + clauseName);
+    }
+    return expression;
+  }
+
+  private SqlNode parseExpression() throws ParseException {
+    return cursor.expressionParser.parseExpression();
+  }
+}

@@ -1,0 +1,288 @@
+package io.crossdock.sql.parser;
+
+import com.google.common.base.Ascii;
+import io.crossdock.sql.ParsedExpression;
+import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.parser.SqlToken.Category;
+import io.crossdock.vector.QueryException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Parses statements, apart from those that {@link DefinitionParser} parses. */
+final class StatementParser {
+  private static final Set<String> UNSUPPORTED_COMMANDS =
+      Set.of(
+          "update",
+          "delete",
+          "merge",
+          "copy",
+          "grant",
+          "revoke",
+          "prepare",
+          "declare",
+          "fetch",
+          "move",
+          "close",
+          "savepoint",
+          "release",
+          "listen",
+          "unlisten",
+          "notify",
+          "lock",
+          "vacuum",
+          "analyze",
+          "comment",
+          "do",
+          "refresh",
+          "reindex",
+          "cluster",
+          "checkpoint",
+          "execute");
+
+  private final QueryGrammar cursor;
+  private final String text;
+
+  StatementParser(QueryGrammar cursor, String text) {
+    this.cursor = cursor;
+    this.text = text;
+  }
+
+  List<ParsedStatement> parseStatements() throws ParseException {
+    List<ParsedStatement> statements = new ArrayList<>();
+    do {
+      if (!isAtEnd()) {
+        SqlToken first = cursor.peekToken();
+        Statement statement = parseStatement();
+        statements.add(
+            new ParsedStatement(
+                getTextFrom(first), statement, cursor.expressionParser.takeParameterCount()));
+      }
+    } while (cursor.acceptTokens(";"));
+    return statements;
+  }
+
+  Statement parseStatement() throws ParseException {
+    cursor.enterNesting();
+    Statement statement = parseCommand();
+    cursor.exitNesting();
+    return statement;
+  }
+
+  ParsedQuery parseQuery() throws ParseException {
+    SqlToken first = cursor.peekToken();
+    cursor.FullQuery();
+    return new ParsedQuery(getTextFrom(first));
+  }
+
+  /** Returns the text from {@code first} to the last consumed token. */
+  String getTextFrom(SqlToken first) {
+    return text.substring(first.startOffset, cursor.getPreviousToken().endOffset);
+  }
+
+  /** Parses a string, a number or a word. */
+  String parseValue() throws ParseException {
+    String sign = cursor.acceptTokens("-") ? "-" : "";
+    Category category = cursor.peekToken().category;
+    return sign
+        + (category == Category.STRING || category == Category.NUMBER
+            ? cursor.readToken().image
+            : cursor.parseLabel());
+  }
+
+  private Statement parseCommand() throws ParseException {
+    if (cursor.acceptTokens("create")) {
+      return new DefinitionParser(cursor, this).parseCreate();
+    } else if (cursor.acceptTokens("drop")) {
+      return new DefinitionParser(cursor, this).parseDrop();
+    } else if (cursor.acceptTokens("alter")) {
+      return new DefinitionParser(cursor, this).parseAlter();
+    } else if (cursor.acceptTokens("insert")) {
+      return parseInsert();
+    } else if (cursor.acceptTokens("truncate")) {
+      cursor.acceptTokens("table");
+      return new Statement.Truncate(cursor.parseQualifiedName());
+    } else if (cursor.acceptTokens("explain")) {
+      return parseExplain();
+    } else if (cursor.acceptTokens("call")) {
+      return new Statement.Call(
+          cursor.parseQualifiedName(),
+          cursor.acceptTokens("(", ")")
+              ? List.of()
+              : cursor.parseParenthesizedList(this::parseValue));
+    }
+    Statement statement = parseJobCommand();
+    if (statement == null) {
+      statement = parseSessionCommand();
+    }
+    if (statement != null) {
+      return statement;
+    }
+    String keyword = cursor.peekToken().getKeyword();
+    if (UNSUPPORTED_COMMANDS.contains(keyword)) {
+      throw QueryException.createUnsupported(Ascii.toUpperCase(keyword));
+    }
+    return new Statement.Query(parseQuery());
+  }
+
+  private Statement parseInsert() throws ParseException {
+    boolean isOverwrite = cursor.acceptTokens("overwrite");
+    if (!isOverwrite) {
+      cursor.expectTokens("into");
+    } else if (!cursor.acceptTokens("into")) {
+      cursor.acceptTokens("table");
+    }
+    QualifiedName table = cursor.parseQualifiedName();
+    List<String> columnNames = cursor.parseColumnNames();
+    ParsedExpression replaceCondition = null;
+    if (!isOverwrite && cursor.acceptTokens("replace", "where")) {
+      SqlToken first = cursor.peekToken();
+      cursor.expressionParser.parseExpression();
+      replaceCondition = new ParsedExpression(getTextFrom(first));
+    }
+    ParsedQuery query =
+        cursor.acceptTokens("default", "values")
+            ? new ParsedQuery("VALUES (DEFAULT)")
+            : parseQuery();
+    cursor.refuseTokens("on", "conflict");
+    cursor.refuseTokens("returning");
+    return new Statement.Insert(table, columnNames, isOverwrite, replaceCondition, query);
+  }
+
+  private Statement parseExplain() throws ParseException {
+    boolean isAnalyze = cursor.acceptTokens("analyze") || cursor.acceptTokens("analyse");
+    if (!isAnalyze && cursor.isAt("(") && !cursor.isAtQuery()) {
+      isAnalyze = cursor.parseParenthesizedList(this::parseExplainOption).contains(true);
+    }
+    cursor.acceptTokens("verbose");
+    return new Statement.Explain(parseStatement(), isAnalyze);
+  }
+
+  /** Returns true if the option enables ANALYZE. The text format has one level of detail. */
+  private boolean parseExplainOption() throws ParseException {
+    String name = cursor.parseLabel();
+    String value = cursor.isAt(",") || cursor.isAt(")") ? "true" : parseValue();
+    if (name.equals("format") && !value.equals("text")) {
+      throw QueryException.createUnsupported("EXPLAIN format " + value);
+    }
+    return name.equals("analyze") && Set.of("true", "on", "1").contains(value);
+  }
+
+  private @Nullable Statement parseJobCommand() throws ParseException {
+    if (cursor.acceptTokens("execute", "job")) {
+      return new Statement.ExecuteJob(
+          cursor.parseIdentifier(),
+          cursor.acceptTokens("for", "timestamp") ? cursor.parseString() : null);
+    } else if (cursor.acceptTokens("wait", "for", "job")) {
+      return new Statement.WaitForJob(cursor.parseIdentifier());
+    } else if (cursor.acceptTokens("cancel", "job")) {
+      return new Statement.CancelJob(cursor.parseIdentifier());
+    } else if (cursor.acceptTokens("pause", "job")) {
+      return new Statement.PauseJob(cursor.parseIdentifier());
+    } else if (cursor.acceptTokens("resume", "job")) {
+      return new Statement.ResumeJob(
+          cursor.parseIdentifier(), cursor.acceptTokens("skip", "missing", "offsets"));
+    }
+    return null;
+  }
+
+  private @Nullable Statement parseSessionCommand() throws ParseException {
+    if (cursor.acceptTokens("set")) {
+      return parseSet();
+    } else if (cursor.acceptTokens("reset") || cursor.acceptTokens("discard")) {
+      return new Statement.SetVariable(parseVariableName(), null, false);
+    } else if (cursor.acceptTokens("show")) {
+      return new Statement.ShowVariable(parseVariableName());
+    } else if (cursor.acceptTokens("deallocate")) {
+      cursor.acceptTokens("prepare");
+      return new Statement.Deallocate(cursor.acceptTokens("all") ? null : cursor.parseIdentifier());
+    } else if (cursor.acceptTokens("start", "transaction") || acceptTransactionCommand("begin")) {
+      return new Statement.Begin(parseTransactionModes());
+    } else if (acceptTransactionCommand("commit") || acceptTransactionCommand("end")) {
+      return new Statement.Commit();
+    } else if (acceptTransactionCommand("rollback") || acceptTransactionCommand("abort")) {
+      if (cursor.isAt("to")) {
+        throw QueryException.createUnsupported("savepoints");
+      }
+      return new Statement.Rollback();
+    }
+    return null;
+  }
+
+  private boolean acceptTransactionCommand(String keyword) {
+    return cursor.acceptTokens(keyword, "work")
+        || cursor.acceptTokens(keyword, "transaction")
+        || cursor.acceptTokens(keyword);
+  }
+
+  /**
+   * Returns true for READ ONLY. A transaction reads one snapshot, which satisfies the lower levels.
+   */
+  private boolean parseTransactionModes() throws ParseException {
+    boolean isReadOnly = false;
+    while (!isAtEnd()) {
+      cursor.refuseTokens("isolation", "level", "serializable");
+      if (cursor.acceptTokens("read", "only")) {
+        isReadOnly = true;
+      } else if (!cursor.acceptTokens(",")
+          && !cursor.acceptTokens("read", "write")
+          && !cursor.acceptTokens("not", "deferrable")
+          && !cursor.acceptTokens("deferrable")) {
+        cursor.expectTokens("isolation", "level");
+        if (!cursor.acceptTokens("read", "committed")
+            && !cursor.acceptTokens("read", "uncommitted")) {
+          cursor.expectTokens("repeatable", "read");
+        }
+      }
+    }
+    return isReadOnly;
+  }
+
+  private Statement parseSet() throws ParseException {
+    if (cursor.acceptTokens("session", "characteristics", "as", "transaction")) {
+      return new Statement.SetVariable(
+          "default_transaction_read_only", parseTransactionModes() ? "on" : "off", false);
+    } else if (cursor.acceptTokens("transaction")) {
+      return new Statement.SetVariable(
+          "transaction_read_only", parseTransactionModes() ? "on" : "off", true);
+    }
+    boolean isLocal = !cursor.acceptTokens("session") && cursor.acceptTokens("local");
+    cursor.refuseTokens("role");
+    cursor.refuseTokens("authorization");
+    boolean isTimeZone = cursor.isAt("time", "zone");
+    String name;
+    if (cursor.acceptTokens("schema")) {
+      name = "search_path";
+    } else if (cursor.acceptTokens("names")) {
+      name = "client_encoding";
+    } else {
+      name = parseVariableName();
+      if (!isTimeZone && !cursor.acceptTokens("=")) {
+        cursor.expectTokens("to");
+      }
+    }
+    boolean isDefault =
+        cursor.acceptTokens("default") || (isTimeZone && cursor.acceptTokens("local"));
+    return new Statement.SetVariable(
+        name, isDefault ? null : String.join(", ", cursor.parseList(this::parseValue)), isLocal);
+  }
+
+  private String parseVariableName() throws ParseException {
+    if (cursor.acceptTokens("time", "zone")) {
+      return "timezone";
+    } else if (cursor.acceptTokens("transaction", "isolation", "level")) {
+      return "transaction_isolation";
+    }
+    return cursor.acceptTokens("all")
+        ? "all"
+        : Ascii.toLowerCase(cursor.parseQualifiedName().toString());
+  }
+
+  private boolean isAtEnd() {
+    return cursor.isAt(";") || cursor.peekToken().category == Category.END;
+  }
+}

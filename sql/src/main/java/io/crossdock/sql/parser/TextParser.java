@@ -1,0 +1,50 @@
+package io.crossdock.sql.parser;
+
+import com.google.common.base.Ascii;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.parser.SqlToken.Category;
+import java.util.List;
+import org.apache.calcite.sql.SqlNode;
+
+/** The entry points of this package. Each parses a whole text or throws {@code QueryException}. */
+public final class TextParser {
+  private interface Production<T> {
+    T parse(QueryGrammar grammar) throws ParseException;
+  }
+
+  private TextParser() {}
+
+  public static List<ParsedStatement> parseStatements(String text) {
+    return parseText(text, grammar -> new StatementParser(grammar, text).parseStatements());
+  }
+
+  public static SqlNode parseQuery(String text) {
+    return parseText(text, QueryGrammar::FullQuery);
+  }
+
+  private static <T> T parseText(String text, Production<T> production) {
+    SqlToken firstToken = Lexer.tokenize(text);
+    // The tokens are linked, so the grammar asks only for those beyond the last.
+    QueryGrammar grammar =
+        new QueryGrammar(() -> new SqlToken(Category.END, "", text.length(), text.length()));
+    grammar.token = new SqlToken(Category.PUNCTUATION, ";", 0, 0);
+    grammar.token.next = firstToken;
+    try {
+      T result = production.parse(grammar);
+      if (grammar.peekToken().category != Category.END) {
+        throw new ParseException();
+      }
+      return result;
+    } catch (ParseException _) {
+      SqlToken token = grammar.peekToken();
+      throw TokenCursor.createSyntaxError(
+          token.category == Category.END
+              ? "syntax error at end of input"
+              : "syntax error at or near \"%s\" (line %d)"
+                  .formatted(
+                      Ascii.truncate(
+                          text.substring(token.startOffset, token.endOffset), 100, "..."),
+                      text.substring(0, token.endOffset).lines().count()));
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package io.crossdock.sql.parser;
+
+import com.google.common.base.Ascii;
+import com.google.common.primitives.Ints;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.parser.SqlToken.Category;
+import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.apache.calcite.sql.SqlNode;
+
+/** The position in the tokens, which the generated grammar and the Java parsers share. */
+abstract class TokenCursor {
+  private static final Set<String> QUERY_CONTINUATIONS =
+      Set.of("union", "intersect", "except", "order", "limit", "offset", "fetch", ")");
+
+  private int nestingDepth;
+
+  /** Parses one element of a list. */
+  interface ElementParser<T> {
+    T parseElement() throws ParseException;
+  }
+
+  public abstract Token getToken(int index);
+
+  public abstract Token getNextToken();
+
+  public abstract SqlNode FullQuery() throws ParseException;
+
+  SqlToken peekToken() {
+    return (SqlToken) getToken(1);
+  }
+
+  SqlToken getPreviousToken() {
+    return (SqlToken) getToken(0);
+  }
+
+  SqlToken readToken() {
+    return (SqlToken) getNextToken();
+  }
+
+  /** Returns true if the next tokens are {@code keywords}. */
+  boolean isAt(String... keywords) {
+    SqlToken token = peekToken();
+    for (String keyword : keywords) {
+      if (!token.matches(keyword)) {
+        return false;
+      }
+      token = token.getNext();
+    }
+    return true;
+  }
+
+  /** Consumes {@code keywords} if they are the next tokens. */
+  boolean acceptTokens(String... keywords) {
+    if (!isAt(keywords)) {
+      return false;
+    }
+    for (int i = 0; i < keywords.length; i++) {
+      readToken();
+    }
+    return true;
+  }
+
+  void expectTokens(String... keywords) throws ParseException {
+    for (String keyword : keywords) {
+      if (!acceptTokens(keyword)) {
+        throw new ParseException();
+      }
+    }
+  }
+
+  /** Throws the error for an unsupported feature if {@code keywords} are the next tokens. */
+  void refuseTokens(String... keywords) {
+    if (isAt(keywords)) {
+      throw QueryException.createUnsupported(Ascii.toUpperCase(String.join(" ", keywords)));
+    }
+  }
+
+  /** Returns true if a query in parentheses is next, and not an expression or a join. */
+  boolean isAtQuery() {
+    SqlToken token = peekToken();
+    if (!token.matches("(")) {
+      return false;
+    }
+    token = token.getNext();
+    for (int depth = 0; token.closingToken != null && depth < ConstructCall.MAX_DEPTH; depth++) {
+      if (!QUERY_CONTINUATIONS.contains(token.closingToken.getNext().getKeyword())) {
+        return false;
+      }
+      token = token.getNext();
+    }
+    return token.matches("select")
+        || token.matches("with")
+        || token.kind == QueryGrammarConstants.VALUES
+        || (token.matches("table") && !token.getNext().matches("("));
+  }
+
+  SqlNode parseParenthesizedQuery() throws ParseException {
+    expectTokens("(");
+    SqlNode query = FullQuery();
+    expectTokens(")");
+    return query;
+  }
+
+  String parseIdentifier() throws ParseException {
+    if (!peekToken().isIdentifier()) {
+      throw new ParseException();
+    }
+    return readToken().image;
+  }
+
+  /** Parses an identifier at a position where a reserved word is one too. */
+  String parseLabel() throws ParseException {
+    return peekToken().category == Category.RESERVED_WORD ? readToken().image : parseIdentifier();
+  }
+
+  /** Parses {@code [[database.]schema.]name}. There is one database, so its name is ignored. */
+  QualifiedName parseQualifiedName() throws ParseException {
+    QualifiedName name = new QualifiedName(null, parseIdentifier());
+    for (int i = 0; i < 2 && acceptTokens("."); i++) {
+      name = new QualifiedName(name.name(), parseLabel());
+    }
+    return name;
+  }
+
+  String parseString() throws ParseException {
+    if (peekToken().category != Category.STRING) {
+      throw new ParseException();
+    }
+    return readToken().image;
+  }
+
+  int parseUnsignedInteger() throws ParseException {
+    Integer value =
+        peekToken().category == Category.NUMBER ? Ints.tryParse(peekToken().image) : null;
+    if (value == null) {
+      throw new ParseException();
+    }
+    readToken();
+    return value;
+  }
+
+  <T> List<T> parseList(ElementParser<T> parser) throws ParseException {
+    List<T> elements = new ArrayList<>();
+    do {
+      elements.add(parser.parseElement());
+    } while (acceptTokens(","));
+    return elements;
+  }
+
+  <T> List<T> parseParenthesizedList(ElementParser<T> parser) throws ParseException {
+    expectTokens("(");
+    List<T> elements = parseList(parser);
+    expectTokens(")");
+    return elements;
+  }
+
+  /** Parses a list of names in parentheses, if there is one. */
+  List<String> parseColumnNames() throws ParseException {
+    return isAt("(") && !isAtQuery() ? parseParenthesizedList(this::parseIdentifier) : List.of();
+  }
+
+  void enterNesting() {
+    if (++nestingDepth > ConstructCall.MAX_DEPTH) {
+      throw ConstructCall.createDepthError();
+    }
+  }
+
+  void exitNesting() {
+    nestingDepth--;
+  }
+
+  static QueryException createSyntaxError(String message) {
+    return new QueryException(SqlState.SYNTAX_ERROR, message);
+  }
+}

@@ -1,0 +1,246 @@
+package io.crossdock.sql.parser;
+
+import static io.crossdock.sql.syntax.TypeName.NO_MODIFIER;
+
+import io.crossdock.sql.parser.SqlToken.Category;
+import io.crossdock.sql.syntax.Construct.ConstantKind;
+import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.sql.syntax.TypeName;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** Parses type names and the literals that start with one. */
+final class TypeParser {
+  /** Stands in for NUMERIC without a precision where no value decides the scale. */
+  private static final DataType DEFAULT_NUMERIC = DataType.ofNumeric(DataType.MAX_PRECISION, 15);
+
+  private static final Set<String> INTERVAL_FIELDS =
+      Set.of("year", "month", "day", "hour", "minute", "second");
+  private static final Set<String> UNSUPPORTED_TYPES =
+      Set.of(
+          "bit",
+          "varbit",
+          "money",
+          "inet",
+          "cidr",
+          "macaddr",
+          "xml",
+          "timetz",
+          "point",
+          "serial",
+          "bigserial",
+          "smallserial",
+          "regclass",
+          "regtype",
+          "regproc",
+          "regnamespace",
+          "tsvector",
+          "tsquery");
+  private static final Pattern NUMBER = Pattern.compile("[+-]?\\d+(\\.\\d*)?");
+
+  private final TokenCursor cursor;
+
+  TypeParser(TokenCursor cursor) {
+    this.cursor = cursor;
+  }
+
+  TypeName parseType() throws ParseException {
+    cursor.enterNesting();
+    cursor.acceptTokens("pg_catalog", ".");
+    TypeName type = parseElementType();
+    cursor.exitNesting();
+    boolean isArray = cursor.acceptTokens("array");
+    while (cursor.acceptTokens("[")) {
+      if (!cursor.isAt("]")) {
+        cursor.parseUnsignedInteger();
+      }
+      cursor.expectTokens("]");
+      isArray = true;
+    }
+    return isArray ? new TypeName(type.name(), DataType.ofArray(type.type()), NO_MODIFIER) : type;
+  }
+
+  /** Returns true if a type name and a string are next. */
+  boolean isAtTypedLiteral() {
+    SqlToken first = cursor.peekToken();
+    SqlToken next = first.getNext();
+    if (next.closingToken != null) {
+      next = next.closingToken.getNext();
+    }
+    return next.category == Category.STRING
+        || (first.matches("double") && next.matches("precision"))
+        || (first.matches("character") && next.matches("varying"))
+        || ((first.matches("timestamp") || first.matches("time"))
+            && (next.matches("with") || next.matches("without"))
+            && next.getNext().matches("time"));
+  }
+
+  SqlNode parseTypedLiteral() throws ParseException {
+    TypeName type = parseElementType();
+    String text = cursor.parseString();
+    if (!type.type().equals(DataType.INTERVAL) || !isAtIntervalField()) {
+      return createLiteral(text, type);
+    }
+    String firstField = cursor.readToken().image;
+    String lastField = firstField;
+    if (cursor.acceptTokens("to")) {
+      if (!isAtIntervalField()) {
+        throw new ParseException();
+      }
+      lastField = cursor.readToken().image;
+    }
+    type = new TypeName(type.name(), type.type(), parseModifier());
+    text = text.strip();
+    // The last field is the unit of a final number, and smaller fields are discarded.
+    String lastPart = text.substring(text.lastIndexOf(' ') + 1);
+    if (NUMBER.matcher(lastPart).matches()) {
+      String firstPart = text.substring(0, text.length() - lastPart.length()).strip();
+      boolean isExact = firstPart.isEmpty() && lastPart.indexOf('.') < 0;
+      text =
+          firstPart
+              + (NUMBER.matcher(firstPart).matches() && lastField.equals("hour") ? " day " : " ")
+              + lastPart
+              + " "
+              + lastField;
+      if (isExact) {
+        return createLiteral(text.strip(), type);
+      }
+    } else if (firstField.equals("minute")
+        && lastField.equals("second")
+        && text.matches("[+-]?\\d+:\\d+")) {
+      text += ".0";
+    }
+    SqlNode literal = createLiteral(text.strip(), type);
+    return lastField.equals("second")
+        ? literal
+        : SyntaxNodes.createCast(
+            SyntaxNodes.createFunction(
+                "date_trunc", SyntaxNodes.createConstant(ConstantKind.STRING, lastField), literal),
+            type);
+  }
+
+  /** Returns the type that has the one-word name {@code name} and no modifier. */
+  static @Nullable TypeName findSimpleType(String name) {
+    return switch (name) {
+      case "bool", "boolean" -> createType("bool", DataType.BOOLEAN);
+      case "int2", "smallint" -> createType("int2", DataType.SMALLINT);
+      case "int4", "int", "integer" -> createType("int4", DataType.INTEGER);
+      case "int8", "bigint" -> createType("int8", DataType.BIGINT);
+      case "oid" -> createType(name, DataType.BIGINT);
+      case "float4", "real" -> createType("float4", DataType.REAL);
+      case "float8" -> createType(name, DataType.DOUBLE);
+      case "text", "name" -> createType(name, DataType.TEXT);
+      case "bytea" -> createType(name, DataType.BYTEA);
+      case "uuid" -> createType(name, DataType.UUID);
+      case "json", "jsonb" -> createType(name, DataType.JSON);
+      case "date" -> createType(name, DataType.DATE);
+      default -> null;
+    };
+  }
+
+  private TypeName parseElementType() throws ParseException {
+    String name = cursor.parseIdentifier();
+    TypeName simpleType = findSimpleType(name);
+    if (simpleType != null) {
+      return simpleType;
+    }
+    return switch (name) {
+      case "double" -> {
+        cursor.acceptTokens("precision");
+        yield createType("float8", DataType.DOUBLE);
+      }
+      case "float" -> {
+        int bitCount = parseModifier();
+        yield bitCount != NO_MODIFIER && bitCount <= 24
+            ? createType("float4", DataType.REAL)
+            : createType("float8", DataType.DOUBLE);
+      }
+      case "numeric", "decimal", "dec" -> parseNumeric();
+      case "varchar", "bpchar" -> new TypeName(name, DataType.TEXT, parseModifier());
+      case "char", "character" ->
+          cursor.acceptTokens("varying")
+              ? new TypeName("varchar", DataType.TEXT, parseModifier())
+              : new TypeName(
+                  "bpchar",
+                  DataType.TEXT,
+                  cursor.isAt("(") || cursor.peekToken().category == Category.STRING
+                      ? parseModifier()
+                      : 1);
+      case "timestamptz" -> new TypeName(name, DataType.TIMESTAMPTZ, parseModifier());
+      case "timestamp", "time" -> parseTimeType(name);
+      case "interval" -> {
+        if (isAtIntervalField()) {
+          throw QueryException.createUnsupported("interval types with fields");
+        }
+        yield new TypeName(name, DataType.INTERVAL, parseModifier());
+      }
+      case "row", "struct" ->
+          createType(
+              "row",
+              DataType.ofRow(
+                  cursor.parseParenthesizedList(
+                      () -> new DataType.Field(cursor.parseLabel(), parseType().type()))));
+      case "map" -> {
+        List<TypeName> types = cursor.parseParenthesizedList(this::parseType);
+        if (types.size() != 2) {
+          throw TokenCursor.createSyntaxError("type map requires a key type and a value type");
+        }
+        yield createType(name, DataType.ofMap(types.getFirst().type(), types.getLast().type()));
+      }
+      default ->
+          throw UNSUPPORTED_TYPES.contains(name)
+              ? QueryException.createUnsupported("type " + name)
+              : new QueryException(
+                  SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
+    };
+  }
+
+  private TypeName parseNumeric() throws ParseException {
+    if (!cursor.acceptTokens("(")) {
+      return createType("numeric", DEFAULT_NUMERIC);
+    }
+    int precision = cursor.parseUnsignedInteger();
+    int scale = cursor.acceptTokens(",") ? cursor.parseUnsignedInteger() : 0;
+    cursor.expectTokens(")");
+    return new TypeName("numeric", DataType.ofNumeric(precision, scale), precision);
+  }
+
+  private TypeName parseTimeType(String name) throws ParseException {
+    int precision = parseModifier();
+    if (cursor.acceptTokens("with", "time", "zone")) {
+      if (name.equals("time")) {
+        throw QueryException.createUnsupported("type time with time zone");
+      }
+      return new TypeName("timestamptz", DataType.TIMESTAMPTZ, precision);
+    }
+    cursor.acceptTokens("without", "time", "zone");
+    return new TypeName(name, name.equals("time") ? DataType.TIME : DataType.TIMESTAMP, precision);
+  }
+
+  private int parseModifier() throws ParseException {
+    if (!cursor.acceptTokens("(")) {
+      return NO_MODIFIER;
+    }
+    int modifier = cursor.parseUnsignedInteger();
+    cursor.expectTokens(")");
+    return modifier;
+  }
+
+  private boolean isAtIntervalField() {
+    return INTERVAL_FIELDS.contains(cursor.peekToken().getKeyword());
+  }
+
+  private static SqlNode createLiteral(String text, TypeName type) {
+    return SyntaxNodes.createCast(SyntaxNodes.createConstant(ConstantKind.STRING, text), type);
+  }
+
+  private static TypeName createType(String name, DataType type) {
+    return new TypeName(name, type, NO_MODIFIER);
+  }
+}

@@ -1,0 +1,128 @@
+package io.crossdock.sql.syntax;
+
+import io.crossdock.plan.WindowCall;
+import java.util.List;
+import org.apache.calcite.sql.validate.SqlValidatorNamespace;
+import org.jspecify.annotations.Nullable;
+
+/** What a scalar expression is, apart from its operands. Equal constructs have equal meaning. */
+public sealed interface Construct {
+  /** The constructs that have no attributes. */
+  enum Form implements Construct {
+    AND,
+    OR,
+    NOT,
+    IS_NULL,
+    IS_NOT_NULL,
+    IS_TRUE,
+    IS_FALSE,
+    IS_UNKNOWN,
+    NOT_DISTINCT,
+    COALESCE,
+    NULLIF,
+    ARRAY,
+    SUBSCRIPT,
+    /** Operands: the value and the two bounds. */
+    BETWEEN,
+    /** Like {@link #BETWEEN}, with the bounds in either order. */
+    BETWEEN_SYMMETRIC,
+    /** Operands: pairs of a condition and a result, then the default result. */
+    CASE,
+    /** Operands: the value, pairs of a compared value and a result, then the default result. */
+    SIMPLE_CASE,
+    /** Operands: the value and a {@link ValueList}. */
+    IN,
+    /** Holds a query, as the last operand of a subquery expression. */
+    QUERY,
+    EXISTS,
+    SCALAR_SUBQUERY,
+    ARRAY_SUBQUERY,
+    /** The keyword DEFAULT in the VALUES of an INSERT. */
+    DEFAULT,
+    /** The position of a row among those of the set-returning functions of its select list. */
+    ORDINALITY,
+    /** A column of TUMBLE or HOP. Operands: the time, the slide and the size. */
+    WINDOW_START,
+    /** Like {@link #WINDOW_START}. */
+    WINDOW_END,
+    /** In a {@link ValueList}, the next operand. */
+    OPERAND
+  }
+
+  /** The lexical class of a constant. */
+  enum ConstantKind {
+    NULL,
+    BOOLEAN,
+    NUMBER,
+    STRING
+  }
+
+  /** A literal. {@code type} is that of {@code type 'text'} or {@code 'text'::type}. */
+  record Constant(ConstantKind kind, String text, @Nullable TypeName type) implements Construct {}
+
+  /** {@code $number}. */
+  record Parameter(int number) implements Construct {}
+
+  /** A scalar or set-returning function. */
+  record Function(String name) implements Construct {}
+
+  /** A prefix or infix operator. */
+  record Operator(String name) implements Construct {}
+
+  record Cast(TypeName type) implements Construct {}
+
+  record Row(List<String> fieldNames) implements Construct {}
+
+  record Field(String name) implements Construct {}
+
+  /**
+   * An IN list, or one column of VALUES. Constants and parameters are items and not operands, so
+   * that Calcite does no work for them.
+   */
+  record ValueList(List<Construct> items) implements Construct {}
+
+  /** {@code value operator ANY | ALL (array or query)}. */
+  record Quantified(String operator, boolean isAll) implements Construct {}
+
+  /** The direction of a sort key. */
+  record SortOrder(boolean isAscending, boolean nullsFirst) {}
+
+  /** Operands: the arguments, the sort keys, then the filter. */
+  record Aggregate(
+      String name,
+      int argumentCount,
+      boolean isDistinct,
+      List<SortOrder> sortOrders,
+      boolean isWithinGroup,
+      boolean hasFilter)
+      implements Construct {}
+
+  /** Operands: the arguments, the filter, then a {@link WindowSpecification}. */
+  record WindowFunction(String name, int argumentCount, boolean hasFilter, boolean ignoresNulls)
+      implements Construct {}
+
+  /** A window frame without its offsets. */
+  record Frame(
+      WindowCall.FrameMode mode,
+      WindowCall.BoundKind start,
+      WindowCall.BoundKind end,
+      WindowCall.Exclusion exclusion) {}
+
+  /**
+   * Operands: the partition keys, the sort keys, then the offsets of the frame.
+   *
+   * @param baseName a window of the WINDOW clause that this one extends
+   */
+  record WindowSpecification(
+      @Nullable String baseName,
+      int partitionKeyCount,
+      List<SortOrder> sortOrders,
+      @Nullable Frame frame)
+      implements Construct {}
+
+  /** A select item: all columns, of which the first have new names. */
+  record RenamedStar(String relationName, List<String> names) implements Construct {}
+
+  /** A column of an enclosing query, or of an earlier FROM item, after name resolution. */
+  record OuterColumn(SqlValidatorNamespace fromItem, int index, String name) implements Construct {}
+}

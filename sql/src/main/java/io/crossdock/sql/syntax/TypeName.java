@@ -1,0 +1,18 @@
+package io.crossdock.sql.syntax;
+
+import io.crossdock.vector.DataType;
+
+/**
+ * A type as it is written.
+ *
+ * @param name PostgreSQL's internal name, such as {@code int4}, which names a cast's result column
+ * @param modifier the length of a character type or the precision of another, or {@link
+ *     #NO_MODIFIER}
+ */
+public record TypeName(String name, DataType type, int modifier) {
+  public static final int NO_MODIFIER = -1;
+
+  public boolean hasModifier() {
+    return modifier != NO_MODIFIER;
+  }
+}
