@@ -2,9 +2,11 @@ package io.crossdock.storage;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -106,7 +108,17 @@ final class DirectoryBlobStore implements BlobStore {
 
   @Override
   public void delete(String location) throws IOException {
-    Files.deleteIfExists(toPath(location));
+    Path file = toPath(location).toAbsolutePath();
+    Files.deleteIfExists(file);
+    try {
+      // As in an object store, a directory ends with its last object.
+      Path directory = Objects.requireNonNull(file.getParent());
+      if (Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
+        Files.deleteIfExists(directory);
+      }
+    } catch (DirectoryNotEmptyException e) {
+      // Other objects remain.
+    }
   }
 
   @Override
@@ -134,9 +146,22 @@ final class DirectoryBlobStore implements BlobStore {
       this.target = target;
       directory = Objects.requireNonNull(target.getParent());
       temporaryFile = directory.resolve("." + UUID.randomUUID() + TEMPORARY_SUFFIX);
-      LocalFiles.createDurableDirectories(directory);
-      channel =
-          FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+      channel = createTemporaryFile();
+    }
+
+    /** Retries if a concurrent deletion removes the empty directory. */
+    private FileChannel createTemporaryFile() throws IOException {
+      for (int attempt = 1; ; attempt++) {
+        try {
+          LocalFiles.createDurableDirectories(directory);
+          return FileChannel.open(
+              temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        } catch (NoSuchFileException e) {
+          if (attempt == 5) {
+            throw e;
+          }
+        }
+      }
     }
 
     @Override

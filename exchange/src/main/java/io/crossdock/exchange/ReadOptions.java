@@ -1,0 +1,19 @@
+package io.crossdock.exchange;
+
+import io.crossdock.storage.IoClass;
+
+/**
+ * What a {@link SegmentReader} reads of each segment, and how.
+ *
+ * @param endPartition exclusive; {@link Integer#MAX_VALUE} for all partitions
+ * @param isOrdered true to return the segments in list order; false to read from all holders at
+ *     once
+ * @param prefetchBytes the bound on fetched blocks that the consumer has not yet taken
+ */
+public record ReadOptions(
+    int firstPartition, int endPartition, IoClass ioClass, boolean isOrdered, int prefetchBytes) {
+  /** Reads all partitions of all segments in order. */
+  public static ReadOptions forAllInOrder(IoClass ioClass) {
+    return new ReadOptions(0, Integer.MAX_VALUE, ioClass, true, 1 << 20);
+  }
+}

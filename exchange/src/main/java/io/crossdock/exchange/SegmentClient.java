@@ -1,0 +1,129 @@
+package io.crossdock.exchange;
+
+import io.crossdock.exchange.SegmentMessage.PageHeader;
+import io.crossdock.exchange.SegmentMessage.ReadBlocks;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.rpc.Transport;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.IoScheduler;
+import io.crossdock.vector.DataType;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens readers on segments anywhere in the cluster. Thread-safe. A master uses one to read
+ * results.
+ */
+public final class SegmentClient {
+  /** One location from which pages can be read. Sources that are equal can share a request. */
+  interface BlockSource {
+    CompletableFuture<BlockPage> readPage(ReadBlocks request);
+  }
+
+  /**
+   * Only a stalled disk reaches this timeout: a closed connection or a lost worker fails a read
+   * sooner.
+   */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration UNAVAILABLE_PERIOD = Duration.ofSeconds(30);
+
+  private final Transport transport;
+  private final BlobStore blobStore;
+  private final IoScheduler ioScheduler;
+  private final BlockPage.@Nullable SegmentLookup localSegments;
+  private final Map<NodeAddress, Long> unavailableUntilNanos = new ConcurrentHashMap<>();
+
+  public SegmentClient(Transport transport, BlobStore blobStore, IoScheduler ioScheduler) {
+    this(transport, blobStore, ioScheduler, null);
+  }
+
+  SegmentClient(
+      Transport transport,
+      BlobStore blobStore,
+      IoScheduler ioScheduler,
+      BlockPage.@Nullable SegmentLookup localSegments) {
+    this.transport = transport;
+    this.blobStore = blobStore;
+    this.ioScheduler = ioScheduler;
+    this.localSegments = localSegments;
+  }
+
+  /** Returns a reader of rows of {@code types}, which starts to prefetch at once. */
+  public SegmentReader openReader(
+      List<SegmentRef> segments, List<DataType> types, ReadOptions options) {
+    return new SegmentReader(new BlockFetcher(segments, this::listSources, options), types);
+  }
+
+  /** Fails the pending reads from a lost worker, and makes new reads skip it for a while. */
+  public void markUnavailable(NodeAddress worker) {
+    unavailableUntilNanos.put(worker, System.nanoTime() + UNAVAILABLE_PERIOD.toNanos());
+    transport.disconnect(worker);
+  }
+
+  public void markAvailable(NodeAddress worker) {
+    unavailableUntilNanos.remove(worker);
+  }
+
+  private boolean isUnavailable(NodeAddress worker) {
+    return unavailableUntilNanos.computeIfPresent(
+            worker, (_, untilNanos) -> untilNanos - System.nanoTime() > 0 ? untilNanos : null)
+        != null;
+  }
+
+  /** Returns the sources of a segment, cheapest first. */
+  private List<BlockSource> listSources(SegmentRef segment) {
+    byte[] inlineBytes = segment.inlineBytes();
+    if (inlineBytes != null) {
+      return List.of(new DirectSource(_ -> new SegmentContents.Inline(inlineBytes), ioScheduler));
+    }
+    List<BlockSource> sources = new ArrayList<>();
+    for (NodeAddress holder : segment.holders()) {
+      if (localSegments != null && holder.equals(transport.getLocalAddress())) {
+        sources.addFirst(new DirectSource(localSegments, ioScheduler));
+      } else {
+        sources.add(new RemoteSource(this, holder));
+      }
+    }
+    if (segment.blobLocation() != null) {
+      // The blob store always has the segment, so a worker that may be frozen is not worth waiting
+      // for.
+      sources.removeIf(source -> source instanceof RemoteSource);
+      SegmentContents blob = new SegmentContents.Blob(blobStore, segment.blobLocation());
+      sources.add(new DirectSource(_ -> blob, ioScheduler));
+    }
+    return sources;
+  }
+
+  private record DirectSource(BlockPage.SegmentLookup lookup, IoScheduler ioScheduler)
+      implements BlockSource {
+    @Override
+    public CompletableFuture<BlockPage> readPage(ReadBlocks request) {
+      return BlockPage.read(request, lookup, ioScheduler);
+    }
+  }
+
+  private record RemoteSource(SegmentClient client, NodeAddress address) implements BlockSource {
+    @Override
+    public CompletableFuture<BlockPage> readPage(ReadBlocks request) {
+      if (client.isUnavailable(address)) {
+        return CompletableFuture.failedFuture(
+            new IOException("worker %s is lost".formatted(address)));
+      }
+      return client
+          .transport
+          .getConnection(address)
+          .request(
+              SegmentMessage.getLane(request.ioClass()), request, PageHeader.class, READ_TIMEOUT)
+          .thenApply(response ->
+              new BlockPage(response.message(), List.of(ByteBuffer.wrap(response.payload()))));
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.crossdock.exchange;
+
+import io.crossdock.rpc.Lane;
+import io.crossdock.storage.IoClass;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between segment stores, and from a master that reads a result. */
+sealed interface SegmentMessage {
+  /**
+   * Requests the next frames of a range of partitions from several segments, in order. Answered by
+   * a {@link PageHeader} and the frames.
+   *
+   * @param skipCounts per segment, the frames of the range that the reader already has
+   * @param maxBytes the size of the reply, which only a single frame may exceed
+   */
+  record ReadBlocks(
+      List<SegmentId> segments,
+      int[] skipCounts,
+      int firstPartition,
+      int endPartition,
+      int maxBytes,
+      IoClass ioClass)
+      implements SegmentMessage {}
+
+  /**
+   * Describes a reply to {@link ReadBlocks}.
+   *
+   * @param frameCounts the frames returned of each requested segment
+   * @param finishedCount the number of leading segments that have no further frames in the range
+   * @param error why the segment after the finished ones cannot be read
+   */
+  record PageHeader(int[] frameCounts, int finishedCount, @Nullable String error) {}
+
+  /**
+   * Appends the payload to a replica. Answered by {@link Acknowledgement} once the bytes are on
+   * disk.
+   */
+  record AppendReplica(SegmentId id, long position, boolean isLast, IoClass ioClass)
+      implements SegmentMessage {}
+
+  /** A reply without contents. */
+  record Acknowledgement() {}
+
+  /** Deletes the replicas of segments that their writer has deleted. */
+  record DeleteReplicas(List<SegmentId> segments) implements SegmentMessage {}
+
+  /** Returns the lane that carries segment bytes of {@code ioClass}. */
+  static Lane getLane(IoClass ioClass) {
+    return ioClass == IoClass.CHECKPOINT || ioClass == IoClass.QUERY ? Lane.QUERY : Lane.BULK;
+  }
+}

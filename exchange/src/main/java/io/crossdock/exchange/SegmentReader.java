@@ -1,0 +1,46 @@
+package io.crossdock.exchange;
+
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.encoding.BlockDecoder;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the rows of a list of segments. One thread calls it at a time, and no method blocks. Within
+ * a segment, rows arrive by partition and then in the order of writing.
+ */
+public final class SegmentReader implements AutoCloseable {
+  private final BlockFetcher fetcher;
+  private final BlockDecoder decoder;
+
+  SegmentReader(BlockFetcher fetcher, List<DataType> types) {
+    this.fetcher = fetcher;
+    decoder = new BlockDecoder(types);
+  }
+
+  /**
+   * Returns the rows of the next block, valid until the next call, or null if none is ready.
+   *
+   * @throws SegmentLostException if a segment has no readable copy
+   */
+  public @Nullable RowBatch pollBatch() {
+    Block block = fetcher.pollBlock();
+    return block == null ? null : decoder.decode(block.bytes(), block.offset());
+  }
+
+  public boolean isFinished() {
+    return fetcher.isFinished();
+  }
+
+  /** Returns a future if no block is ready, and otherwise null. The future never fails. */
+  public @Nullable CompletableFuture<?> getBlockingFuture() {
+    return fetcher.getBlockingFuture();
+  }
+
+  @Override
+  public void close() {
+    fetcher.close();
+  }
+}

@@ -1,0 +1,174 @@
+package io.crossdock.exchange;
+
+import io.crossdock.exchange.SegmentMessage.Acknowledgement;
+import io.crossdock.exchange.SegmentMessage.AppendReplica;
+import io.crossdock.exchange.SegmentMessage.DeleteReplicas;
+import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.Failures;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.rpc.RpcException;
+import io.crossdock.rpc.Transport;
+import io.crossdock.storage.IoClass;
+import io.crossdock.storage.IoScheduler;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies segments that are on the local disk to a peer. A failed transfer moves to another peer.
+ */
+final class SegmentReplicator {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentReplicator.class);
+  private static final int PIECE_BYTES = 1 << 20;
+  private static final int MAX_BACKGROUND_TRANSFERS = 3;
+  private static final int MAX_ATTEMPTS = 3;
+  private static final Duration PIECE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Transport transport;
+  private final IoScheduler ioScheduler;
+  private final PeerSelector peers;
+  private final BiConsumer<SegmentId, NodeAddress> replicaListener;
+  private final Map<StoredSegment, CompletableFuture<Void>> unfinished = new HashMap<>();
+  private final Deque<StoredSegment> backgroundQueue = new ArrayDeque<>();
+  private int backgroundTransferCount;
+
+  SegmentReplicator(
+      Transport transport,
+      IoScheduler ioScheduler,
+      PeerSelector peers,
+      BiConsumer<SegmentId, NodeAddress> replicaListener) {
+    this.transport = transport;
+    this.ioScheduler = ioScheduler;
+    this.peers = peers;
+    this.replicaListener = replicaListener;
+  }
+
+  /**
+   * Replicates {@code segment} unless that is already under way. The future never fails; afterwards
+   * the segment's replica holder is null if no peer accepted it.
+   */
+  CompletableFuture<Void> replicate(StoredSegment segment) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    boolean isAwaited = segment.getOptions().replication() == Replication.AWAITED;
+    synchronized (this) {
+      CompletableFuture<Void> running = unfinished.putIfAbsent(segment, result);
+      if (running != null) {
+        return running;
+      }
+      if (!isAwaited) {
+        backgroundQueue.add(segment);
+      }
+    }
+    if (isAwaited) {
+      startTransfer(segment, segment.getOptions().ioClass(), 1);
+    } else {
+      startBackgroundTransfers();
+    }
+    return result;
+  }
+
+  private void startBackgroundTransfers() {
+    StoredSegment segment;
+    synchronized (this) {
+      if (backgroundTransferCount == MAX_BACKGROUND_TRANSFERS || backgroundQueue.isEmpty()) {
+        return;
+      }
+      backgroundTransferCount++;
+      segment = backgroundQueue.remove();
+    }
+    // On an I/O thread, so that a long queue of deleted segments does not recurse.
+    ioScheduler.run(IoClass.REPLICATION, () -> startTransfer(segment, IoClass.REPLICATION, 1));
+  }
+
+  private void startTransfer(StoredSegment segment, IoClass ioClass, int attempt) {
+    NodeAddress plannedPeer = segment.getReplicaHolder();
+    NodeAddress peer =
+        plannedPeer != null && peers.isUsable(plannedPeer) ? plannedPeer : peers.selectPeer();
+    if (peer == null || attempt > MAX_ATTEMPTS || !segment.isReadable()) {
+      segment.setReplicaHolder(null);
+      finishTransfer(segment, ioClass);
+      return;
+    }
+    segment.setReplicaHolder(peer);
+    long sizeBytes = segment.getSizeBytes();
+    peers.addQueuedBytes(peer, sizeBytes);
+    CompletableFuture<Void> transfer = new CompletableFuture<>();
+    transfer.whenComplete((_, failure) -> {
+      peers.addQueuedBytes(peer, -sizeBytes);
+      if (failure == null && segment.isReadable()) {
+        replicaListener.accept(segment.getId(), peer);
+        finishTransfer(segment, ioClass);
+        return;
+      }
+      deleteReplicas(peer, List.of(segment.getId()));
+      if (failure != null
+          && segment.isReadable()
+          && Failures.unwrap(failure) instanceof RpcException rpcFailure) {
+        LOG.info(
+            "Replication of {} to {} failed: {}", segment.getId(), peer, rpcFailure.getMessage());
+        peers.recordFailure(peer);
+      }
+      startTransfer(segment, ioClass, attempt + 1);
+    });
+    sendPiece(segment, transport.getConnection(peer), ioClass, 0, transfer);
+  }
+
+  private void sendPiece(
+      StoredSegment segment,
+      Connection connection,
+      IoClass ioClass,
+      long position,
+      CompletableFuture<Void> transfer) {
+    ioScheduler
+        .submit(ioClass, () -> segment.readChunks(position, PIECE_BYTES))
+        .thenCompose(chunks -> {
+          long end = position + chunks.stream().mapToLong(chunk -> chunk.length).sum();
+          AppendReplica message =
+              new AppendReplica(segment.getId(), position, end == segment.getSizeBytes(), ioClass);
+          ByteBuffer[] payload = chunks.stream().map(ByteBuffer::wrap).toArray(ByteBuffer[]::new);
+          return connection
+              .request(
+                  SegmentMessage.getLane(ioClass),
+                  message,
+                  Acknowledgement.class,
+                  PIECE_TIMEOUT,
+                  payload)
+              .thenApply(_ -> end);
+        })
+        .whenComplete((end, failure) -> {
+          if (failure != null) {
+            transfer.completeExceptionally(failure);
+          } else if (end == segment.getSizeBytes()) {
+            transfer.complete(null);
+          } else {
+            sendPiece(segment, connection, ioClass, end, transfer);
+          }
+        });
+  }
+
+  private void finishTransfer(StoredSegment segment, IoClass ioClass) {
+    CompletableFuture<Void> result;
+    synchronized (this) {
+      result = Objects.requireNonNull(unfinished.remove(segment));
+      if (ioClass == IoClass.REPLICATION) {
+        backgroundTransferCount--;
+      }
+    }
+    result.complete(null);
+    startBackgroundTransfers();
+  }
+
+  void deleteReplicas(NodeAddress peer, List<SegmentId> segments) {
+    transport.getConnection(peer).send(Lane.BULK, new DeleteReplicas(segments));
+  }
+}

@@ -1,0 +1,330 @@
+package io.crossdock.exchange;
+
+import io.crossdock.exchange.SegmentMessage.Acknowledgement;
+import io.crossdock.exchange.SegmentMessage.AppendReplica;
+import io.crossdock.exchange.SegmentMessage.DeleteReplicas;
+import io.crossdock.exchange.SegmentMessage.ReadBlocks;
+import io.crossdock.rpc.MessageContext;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.rpc.Transport;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.BlobWriter;
+import io.crossdock.storage.IoScheduler;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.memory.MemoryPool;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's part of the exchange store: the shuffle output, spills and snapshots that it wrote,
+ * and the replicas that its peers sent. Thread-safe; no method blocks.
+ *
+ * <p>A segment goes from memory to the local disk, and then to a peer or the blob store. It exists
+ * until a caller deletes it, never until a timeout.
+ */
+public final class SegmentStore implements AutoCloseable {
+  private static final int UPLOAD_PIECE_BYTES = 4 << 20;
+
+  private final Transport transport;
+  private final BlobStore blobStore;
+  private final StoredSegment.Resources resources;
+  private final PeerSelector peers;
+  private final SegmentReplicator replicator;
+  private final SegmentClient client;
+
+  /** By job id, then by name. Guarded by this. */
+  private final Map<String, Map<String, StoredSegment>> segments = new HashMap<>();
+
+  private volatile BiConsumer<SegmentId, NodeAddress> replicaListener = (_, _) -> {};
+
+  /** Empties {@code directory} and registers the store's handlers with {@code transport}. */
+  public SegmentStore(
+      Path directory,
+      long diskLimitBytes,
+      MemoryPool memoryPool,
+      IoScheduler ioScheduler,
+      BlobStore blobStore,
+      Transport transport)
+      throws IOException {
+    this.transport = transport;
+    this.blobStore = blobStore;
+    SegmentDisk disk = new SegmentDisk(directory, diskLimitBytes);
+    ScheduledThreadPoolExecutor timer =
+        new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().daemon().name("segment-timer").factory());
+    timer.setRemoveOnCancelPolicy(true);
+    resources =
+        new StoredSegment.Resources(new SegmentMemory(memoryPool), disk, ioScheduler, timer);
+    peers = new PeerSelector(transport.getLocalAddress());
+    replicator =
+        new SegmentReplicator(
+            transport, ioScheduler, peers, (id, holder) -> replicaListener.accept(id, holder));
+    client = new SegmentClient(transport, blobStore, ioScheduler, this::getReadableSegment);
+    transport.registerHandler(SegmentMessage.class, this::handleMessage);
+  }
+
+  /** Returns a client that reads this worker's segments without the network. */
+  public SegmentClient getClient() {
+    return client;
+  }
+
+  public long getDiskUsedBytes() {
+    return resources.disk().getUsedBytes();
+  }
+
+  /** Sets the callback for each completed replica, rebuilt ones included. It must not block. */
+  public void setReplicaListener(BiConsumer<SegmentId, NodeAddress> listener) {
+    replicaListener = listener;
+  }
+
+  /** Sets the workers that may hold replicas, and rebuilds the replicas that are on any other. */
+  public void setPeers(Collection<NodeAddress> addresses) {
+    peers.setCandidates(addresses);
+    for (StoredSegment segment : listReplicatedSegments()) {
+      NodeAddress holder = segment.getReplicaHolder();
+      if ((holder == null || !addresses.contains(holder)) && segment.getWrittenFuture().isDone()) {
+        segment.setReplicaHolder(null);
+        replicator.replicate(segment);
+      }
+    }
+  }
+
+  /**
+   * Writes and replicates all sealed segments now. Completes when that has ended, successfully or
+   * not.
+   */
+  public CompletableFuture<Void> flushReplicas() {
+    List<CompletableFuture<?>> copies = new ArrayList<>();
+    for (StoredSegment segment : listReplicatedSegments()) {
+      segment.startWriting();
+      copies.add(
+          segment
+              .getWrittenFuture()
+              .thenCompose(_ -> replicator.replicate(segment))
+              .exceptionally(_ -> null));
+    }
+    return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private synchronized List<StoredSegment> listReplicatedSegments() {
+    return segments.values().stream()
+        .flatMap(job -> job.values().stream())
+        .filter(segment ->
+            segment.getOptions().replication() != Replication.NONE && segment.isReadable())
+        .toList();
+  }
+
+  public SegmentWriter createWriter(
+      SegmentId id, List<DataType> types, int partitionCount, SegmentOptions options) {
+    return new SegmentWriter(this, addSegment(id, options, false), types, partitionCount);
+  }
+
+  private synchronized StoredSegment addSegment(
+      SegmentId id, SegmentOptions options, boolean isReplica) {
+    StoredSegment segment = new StoredSegment(id, options, isReplica, resources);
+    if (segments.computeIfAbsent(id.jobId(), _ -> new HashMap<>()).putIfAbsent(id.name(), segment)
+        != null) {
+      throw new IllegalStateException("segment %s already exists".formatted(id));
+    }
+    return segment;
+  }
+
+  private synchronized @Nullable StoredSegment findSegment(SegmentId id) {
+    return segments.getOrDefault(id.jobId(), Map.of()).get(id.name());
+  }
+
+  private StoredSegment getReadableSegment(SegmentId id) throws IOException {
+    StoredSegment segment = findSegment(id);
+    if (segment == null || !segment.isReadable()) {
+      throw new IOException(
+          "worker %s does not have the segment".formatted(transport.getLocalAddress()));
+    }
+    return segment;
+  }
+
+  /** Arranges the copies that the policy of a newly sealed segment requires. */
+  SealedSegment startCopies(
+      StoredSegment segment, long[] partitionBytes, long[] partitionRowCounts) {
+    SegmentOptions options = segment.getOptions();
+    if (options.replication() != Replication.NONE) {
+      segment.setReplicaHolder(peers.selectPeer());
+    }
+    SegmentRef ref = createRef(segment);
+    CompletableFuture<Void> written = segment.getWrittenFuture();
+    CompletableFuture<SegmentRef> completion = CompletableFuture.completedFuture(ref);
+    String blobLocation = options.blobLocation();
+    if (blobLocation != null) {
+      completion =
+          written
+              .thenCompose(_ ->
+                  resources
+                      .ioScheduler()
+                      .run(options.ioClass(), () -> uploadSegment(segment, blobLocation)))
+              .thenApply(_ -> ref);
+    } else if (options.replication() == Replication.AWAITED) {
+      completion =
+          written
+              .thenCompose(_ -> replicator.replicate(segment))
+              .thenApply(_ -> createRef(segment));
+    } else if (options.replication() == Replication.BACKGROUND) {
+      written.thenRun(() ->
+          resources
+              .timer()
+              .schedule(
+                  () -> replicator.replicate(segment),
+                  options.replicationDelay().toMillis(),
+                  TimeUnit.MILLISECONDS));
+    }
+    return new SealedSegment(ref, partitionBytes, partitionRowCounts, completion);
+  }
+
+  private SegmentRef createRef(StoredSegment segment) {
+    NodeAddress peer = segment.getReplicaHolder();
+    List<NodeAddress> holders =
+        peer == null
+            ? List.of(transport.getLocalAddress())
+            : List.of(transport.getLocalAddress(), peer);
+    return new SegmentRef(segment.getId(), holders, segment.getOptions().blobLocation(), null);
+  }
+
+  private void uploadSegment(StoredSegment segment, String blobLocation) throws IOException {
+    try (BlobWriter writer = blobStore.createWriter(blobLocation)) {
+      while (writer.getPosition() < segment.getSizeBytes()) {
+        for (byte[] chunk : segment.readChunks(writer.getPosition(), UPLOAD_PIECE_BYTES)) {
+          writer.write(chunk);
+        }
+      }
+      writer.commit();
+    }
+  }
+
+  /** Returns the jobs of which this worker has a segment or a replica. */
+  public synchronized Set<String> listJobs() {
+    return Set.copyOf(segments.keySet());
+  }
+
+  /** Returns a job's complete segments and replicas on this worker. */
+  public synchronized List<SegmentId> listSegments(String jobId) {
+    return segments.getOrDefault(jobId, Map.of()).values().stream()
+        .filter(StoredSegment::isReadable)
+        .map(StoredSegment::getId)
+        .toList();
+  }
+
+  /**
+   * Deletes the local copy and the replica that this worker made, but no copy in the blob store.
+   */
+  public void deleteSegment(SegmentId id) {
+    StoredSegment segment = findSegment(id);
+    if (segment != null) {
+      deleteAll(List.of(segment));
+    }
+  }
+
+  /**
+   * Applies {@link #deleteSegment} to a job's segments whose name starts with {@code namePrefix}.
+   */
+  public void deleteSegments(String jobId, String namePrefix) {
+    List<StoredSegment> selected;
+    synchronized (this) {
+      selected =
+          segments.getOrDefault(jobId, Map.of()).values().stream()
+              .filter(segment -> segment.getId().name().startsWith(namePrefix))
+              .toList();
+    }
+    deleteAll(selected);
+  }
+
+  private void deleteAll(List<StoredSegment> selected) {
+    Map<NodeAddress, List<SegmentId>> replicasByPeer = new HashMap<>();
+    for (StoredSegment segment : selected) {
+      SegmentId id = segment.getId();
+      synchronized (this) {
+        segments.computeIfPresent(
+            id.jobId(), (_, job) -> job.remove(id.name(), segment) && job.isEmpty() ? null : job);
+      }
+      segment.discard(new SegmentDeletedException(id));
+      NodeAddress holder = segment.getReplicaHolder();
+      if (holder != null && segment.getWrittenFuture().state() == Future.State.SUCCESS) {
+        replicasByPeer.computeIfAbsent(holder, _ -> new ArrayList<>()).add(id);
+      }
+    }
+    replicasByPeer.forEach(replicator::deleteReplicas);
+  }
+
+  private void handleMessage(SegmentMessage message, MessageContext context) {
+    switch (message) {
+      case ReadBlocks request ->
+          BlockPage.read(request, this::getReadableSegment, resources.ioScheduler())
+              .thenAccept(
+                  page -> context.reply(page.header(), page.frames().toArray(ByteBuffer[]::new)))
+              .exceptionally(failure -> replyFailure(context, failure));
+      case AppendReplica append ->
+          appendReplica(append, context.getPayload())
+              .thenRun(() -> context.reply(new Acknowledgement()))
+              .exceptionally(failure -> replyFailure(context, failure));
+      case DeleteReplicas(List<SegmentId> ids) -> ids.forEach(this::deleteReplica);
+    }
+  }
+
+  private static @Nullable Void replyFailure(MessageContext context, Throwable failure) {
+    context.replyFailure(failure);
+    return null;
+  }
+
+  private void deleteReplica(SegmentId id) {
+    StoredSegment segment = findSegment(id);
+    if (segment != null && segment.isReplica()) {
+      deleteAll(List.of(segment));
+    }
+  }
+
+  private CompletableFuture<Void> appendReplica(AppendReplica append, byte[] bytes) {
+    if (append.position() == 0) {
+      deleteReplica(append.id());
+      addSegment(append.id(), SegmentOptions.forReplica(append.ioClass()), true);
+    }
+    StoredSegment replica = findSegment(append.id());
+    if (replica == null || !replica.isReplica() || replica.getSizeBytes() != append.position()) {
+      throw new IllegalStateException(
+          "replica %s does not end at position %d".formatted(append.id(), append.position()));
+    }
+    replica.appendChunk(bytes);
+    return append.isLast()
+        ? replica.awaitNextWrite().thenRun(() -> replica.seal(null))
+        : replica.awaitNextWrite();
+  }
+
+  /**
+   * Frees the memory. The files stay until the next start, and the replicas until their job is
+   * released.
+   */
+  @Override
+  public void close() {
+    resources.timer().shutdownNow();
+    resources.memory().close();
+  }
+
+  /**
+   * The cause with which the futures of a deleted segment fail. It has no stack trace, which is
+   * costly.
+   */
+  private static final class SegmentDeletedException extends RuntimeException {
+    SegmentDeletedException(SegmentId id) {
+      super("segment " + id + " was deleted", null, false, false);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.crossdock.exchange;
+
+import io.crossdock.storage.DirectWriter;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.encoding.BlockEncoder;
+import io.crossdock.vector.encoding.ByteSink;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes rows into one segment. Not thread-safe; no method blocks. Each append makes its own
+ * blocks, so callers pass many rows at a time, and wait for {@link #getBlockingFuture} between
+ * appends.
+ */
+public final class SegmentWriter implements AutoCloseable {
+  /** Chunks stay below half of G1's smallest region, so that they are not humongous objects. */
+  private static final int CHUNK_BYTES = 192 * 1024;
+
+  private final SegmentStore store;
+  private final StoredSegment segment;
+  private final BlockEncoder encoder;
+  private final SegmentIndex.Builder indexBuilder = new SegmentIndex.Builder();
+  private final ByteSink chunk = new ByteSink();
+  private final long[] partitionBytes;
+  private final long[] partitionRowCounts;
+  private long chunkPosition;
+  private boolean isSealed;
+
+  SegmentWriter(
+      SegmentStore store, StoredSegment segment, List<DataType> types, int partitionCount) {
+    this.store = store;
+    this.segment = segment;
+    encoder = new BlockEncoder(types);
+    partitionBytes = new long[partitionCount];
+    partitionRowCounts = new long[partitionCount];
+  }
+
+  public void appendBatch(int partition, RowBatch batch) {
+    appendRange(partition, batch, 0, batch.rowCount());
+  }
+
+  /** Appends {@code count} consecutive rows of {@code batch}, which may have any number of rows. */
+  public void appendRange(int partition, RowBatch batch, int offset, int count) {
+    for (int done = 0; done < count; done += RowBatch.MAX_ROW_COUNT) {
+      int rowCount = Math.min(count - done, RowBatch.MAX_ROW_COUNT);
+      int start = BlockFrames.startFrame(chunk);
+      encoder.encodeRange(batch, offset + done, rowCount, chunk);
+      finishBlock(partition, start, rowCount);
+    }
+  }
+
+  /** Appends the rows {@code rows[offset]} to {@code rows[offset + count - 1]} of {@code batch}. */
+  public void appendRows(int partition, RowBatch batch, int[] rows, int offset, int count) {
+    for (int done = 0; done < count; done += RowBatch.MAX_ROW_COUNT) {
+      int rowCount = Math.min(count - done, RowBatch.MAX_ROW_COUNT);
+      int start = BlockFrames.startFrame(chunk);
+      encoder.encodeRows(batch, rows, offset + done, rowCount, chunk);
+      finishBlock(partition, start, rowCount);
+    }
+  }
+
+  private void finishBlock(int partition, int start, int rowCount) {
+    int frameLength = BlockFrames.finishFrame(chunk, start, partition);
+    indexBuilder.addFrame(partition, chunkPosition + start, frameLength);
+    partitionBytes[partition] += frameLength;
+    partitionRowCounts[partition] += rowCount;
+    if (chunk.getSize() >= CHUNK_BYTES) {
+      padChunk(0);
+      storeChunk();
+    }
+  }
+
+  /** Adds zeros so that the chunk is aligned after {@code trailerBytes} more bytes. */
+  private void padChunk(int trailerBytes) {
+    int start =
+        chunk.allocate(
+            Math.floorMod(-(chunk.getSize() + trailerBytes), DirectWriter.ALIGNMENT_BYTES));
+    Arrays.fill(chunk.getBytes(), start, chunk.getSize(), (byte) 0);
+  }
+
+  private void storeChunk() {
+    segment.appendChunk(chunk.toByteArray());
+    chunkPosition += chunk.getSize();
+    chunk.clear();
+  }
+
+  /**
+   * Returns a future if too many bytes wait for the disk, and otherwise null. Also valid after
+   * {@link #seal}. The future fails if the disk is full or has failed.
+   */
+  public @Nullable CompletableFuture<?> getBlockingFuture() {
+    return segment.getBlockingFuture();
+  }
+
+  /** Makes the segment readable. It then exists until it is deleted from the store. */
+  public SealedSegment seal() {
+    SegmentIndex index = indexBuilder.build();
+    if (chunkPosition == 0
+        && chunk.getSize() + index.getTrailerBytes() <= segment.getOptions().inlineLimitBytes()) {
+      index.writeTrailer(chunk);
+      SegmentRef ref = new SegmentRef(segment.getId(), List.of(), null, chunk.toByteArray());
+      close();
+      return new SealedSegment(
+          ref, partitionBytes, partitionRowCounts, CompletableFuture.completedFuture(ref));
+    }
+    padChunk(index.getTrailerBytes());
+    index.writeTrailer(chunk);
+    storeChunk();
+    segment.seal(index);
+    isSealed = true;
+    return store.startCopies(segment, partitionBytes, partitionRowCounts);
+  }
+
+  /** Deletes the segment unless it was sealed. */
+  @Override
+  public void close() {
+    if (!isSealed) {
+      store.deleteSegment(segment.getId());
+    }
+  }
+}

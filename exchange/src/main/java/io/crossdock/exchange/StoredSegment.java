@@ -1,0 +1,288 @@
+package io.crossdock.exchange;
+
+import io.crossdock.exchange.SegmentMemory.Chunk;
+import io.crossdock.rpc.Failures;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.BlobReader;
+import io.crossdock.storage.IoClass;
+import io.crossdock.storage.IoScheduler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A segment or replica on this worker: a sequence of chunks that move from memory to one file, in
+ * order. Thread-safe.
+ *
+ * <p>A failed write discards the whole segment. Its writer sees the failure, and its readers see a
+ * loss.
+ */
+final class StoredSegment extends SegmentContents {
+  /** The resources that all segments of a store share. */
+  record Resources(
+      SegmentMemory memory,
+      SegmentDisk disk,
+      IoScheduler ioScheduler,
+      ScheduledExecutorService timer) {}
+
+  private static final int MAX_WRITE_BYTES = 4 << 20;
+
+  private final SegmentId id;
+  private final SegmentOptions options;
+  private final boolean isReplica;
+  private final Resources resources;
+  private final SegmentDisk.SegmentFile file;
+  private final TreeMap<Long, Chunk> chunks = new TreeMap<>();
+  private final CompletableFuture<Void> written = new CompletableFuture<>();
+  private CompletableFuture<Void> nextWrite = new CompletableFuture<>();
+  private @Nullable ScheduledFuture<?> writeTimer;
+  private @Nullable Throwable failure;
+  private long sizeBytes;
+  private long writtenBytes;
+  private boolean isWriting;
+  private boolean isSealed;
+
+  /** The peer that has the replica or is receiving it. */
+  private volatile @Nullable NodeAddress replicaHolder;
+
+  StoredSegment(SegmentId id, SegmentOptions options, boolean isReplica, Resources resources) {
+    this.id = id;
+    this.options = options;
+    this.isReplica = isReplica;
+    this.resources = resources;
+    file = resources.disk().createFile(id);
+  }
+
+  SegmentId getId() {
+    return id;
+  }
+
+  SegmentOptions getOptions() {
+    return options;
+  }
+
+  boolean isReplica() {
+    return isReplica;
+  }
+
+  @Nullable NodeAddress getReplicaHolder() {
+    return replicaHolder;
+  }
+
+  void setReplicaHolder(@Nullable NodeAddress holder) {
+    replicaHolder = holder;
+  }
+
+  synchronized long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  synchronized boolean isReadable() {
+    return isSealed && failure == null;
+  }
+
+  /** Completes when the segment is sealed and on disk, and fails if it is discarded first. */
+  CompletableFuture<Void> getWrittenFuture() {
+    return written;
+  }
+
+  /** Takes ownership of {@code bytes}, whose length is aligned for direct I/O. */
+  void appendChunk(byte[] bytes) {
+    synchronized (this) {
+      throwIfDiscarded();
+      Chunk chunk = new Chunk(sizeBytes, bytes);
+      chunks.put(chunk.position, chunk);
+      sizeBytes += bytes.length;
+      resources.memory().addDirty(chunk, options.ioClass());
+      if (options.writeDelay().isZero() || resources.memory().isUnderPressure(options.ioClass())) {
+        startWriting();
+      } else if (writeTimer == null && !isWriting) {
+        writeTimer =
+            resources
+                .timer()
+                .schedule(
+                    this::startWriting, options.writeDelay().toMillis(), TimeUnit.MILLISECONDS);
+      }
+    }
+    resources.memory().updateReservations();
+  }
+
+  /** Ends the appends. Without {@code index}, the first reader loads it from the file. */
+  void seal(@Nullable SegmentIndex index) {
+    synchronized (this) {
+      throwIfDiscarded();
+      if (index != null) {
+        setIndex(index);
+      }
+      isSealed = true;
+      if (writtenBytes < sizeBytes) {
+        return;
+      }
+    }
+    written.complete(null);
+  }
+
+  private void throwIfDiscarded() {
+    if (failure != null) {
+      throw new CompletionException(failure);
+    }
+  }
+
+  /**
+   * Returns a future if the writer must wait for the disk. Each writer waits only for its own
+   * bytes.
+   */
+  synchronized @Nullable CompletableFuture<?> getBlockingFuture() {
+    return resources.memory().isFull(options.ioClass()) && writtenBytes < sizeBytes
+        ? awaitNextWrite()
+        : null;
+  }
+
+  /** Returns a future that completes after the next write, or at once if nothing is unwritten. */
+  synchronized CompletableFuture<Void> awaitNextWrite() {
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    if (writtenBytes == sizeBytes) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> future = nextWrite;
+    startWriting();
+    return future;
+  }
+
+  synchronized void startWriting() {
+    cancelWriteTimer();
+    if (isWriting || failure != null || writtenBytes == sizeBytes) {
+      return;
+    }
+    isWriting = true;
+    resources
+        .ioScheduler()
+        .run(options.ioClass(), this::writeChunks)
+        .exceptionally(cause -> {
+          discard(Failures.unwrap(cause));
+          return null;
+        });
+  }
+
+  private void cancelWriteTimer() {
+    if (writeTimer != null) {
+      writeTimer.cancel(false);
+      writeTimer = null;
+    }
+  }
+
+  private void writeChunks() throws IOException {
+    List<Chunk> batch = new ArrayList<>();
+    List<byte[]> batchBytes = new ArrayList<>();
+    long length = 0;
+    synchronized (this) {
+      for (Iterator<Chunk> unwritten = chunks.tailMap(writtenBytes).values().iterator();
+          unwritten.hasNext() && length < MAX_WRITE_BYTES; ) {
+        Chunk chunk = unwritten.next();
+        batch.add(chunk);
+        batchBytes.add(Objects.requireNonNull(chunk.bytes));
+        length += chunk.length;
+      }
+    }
+    if (batch.isEmpty()) {
+      return; // The segment was discarded.
+    }
+    file.append(batchBytes, options.ioClass(), options.blobLocation() != null);
+
+    CompletableFuture<Void> finishedWrite;
+    boolean isComplete;
+    synchronized (this) {
+      for (Chunk chunk : batch) {
+        if (isReplica) {
+          resources.memory().release(chunk, options.ioClass());
+          chunks.remove(chunk.position);
+        } else {
+          resources.memory().markWritten(chunk, options.ioClass());
+        }
+      }
+      writtenBytes += length;
+      isWriting = false;
+      isComplete = isReadable() && writtenBytes == sizeBytes;
+      finishedWrite = nextWrite;
+      nextWrite = new CompletableFuture<>();
+      startWriting();
+    }
+    resources.memory().updateReservations();
+    finishedWrite.complete(null);
+    if (isComplete) {
+      written.complete(null);
+    }
+  }
+
+  /** Frees the memory and the file, and fails the pending futures with {@code cause}. */
+  void discard(Throwable cause) {
+    CompletableFuture<Void> pendingWrite;
+    synchronized (this) {
+      if (failure != null) {
+        return;
+      }
+      failure = cause;
+      pendingWrite = nextWrite;
+      cancelWriteTimer();
+      chunks.values().forEach(chunk -> resources.memory().release(chunk, options.ioClass()));
+      chunks.clear();
+      if (isWriting || writtenBytes > 0) {
+        resources.ioScheduler().run(IoClass.BATCH, file::delete);
+      }
+    }
+    resources.memory().updateReservations();
+    pendingWrite.completeExceptionally(cause);
+    written.completeExceptionally(cause);
+  }
+
+  @Override
+  synchronized @Nullable ByteBuffer readCached(long position, int length) {
+    Map.Entry<Long, Chunk> entry = chunks.floorEntry(position);
+    byte[] bytes = entry == null ? null : entry.getValue().bytes;
+    if (entry == null || bytes == null || position + length > entry.getKey() + bytes.length) {
+      return null;
+    }
+    return ByteBuffer.wrap(bytes, (int) (position - entry.getKey()), length);
+  }
+
+  @Override
+  BlobReader openReader() throws IOException {
+    return file.openReader();
+  }
+
+  /**
+   * Returns the whole chunks from {@code position} on, about {@code targetBytes} in all. Blocks.
+   */
+  List<byte[]> readChunks(long position, int targetBytes) throws IOException {
+    List<Chunk> selected = new ArrayList<>();
+    synchronized (this) {
+      throwIfDiscarded();
+      selected.addAll(chunks.subMap(position, position + targetBytes).values());
+    }
+    List<byte[]> contents = new ArrayList<>();
+    for (Chunk chunk : selected) {
+      byte[] bytes = chunk.bytes;
+      if (bytes == null) {
+        bytes = new byte[chunk.length];
+        try (BlobReader reader = openReader()) {
+          reader.readFully(chunk.position, bytes, 0, bytes.length);
+        }
+      }
+      contents.add(bytes);
+    }
+    return contents;
+  }
+}
