@@ -20,6 +20,7 @@
     <module>rpc</module>
     <module>protocol</module>
     <module>storage</module>
+    <module>parquet</module>
     <module>exchange</module>
     <module>execution</module>
     <module>connectors</module>

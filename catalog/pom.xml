@@ -12,13 +12,26 @@
   <dependencies>
     <dependency>
       <groupId>io.crossdock</groupId>
-      <artifactId>crossdock-plan</artifactId>
+      <artifactId>crossdock-parquet</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>io.crossdock</groupId>
-      <artifactId>crossdock-storage</artifactId>
-      <version>${project.version}</version>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-core</artifactId>
+      <version>1.12.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-api</artifactId>
+      <version>1.12.0</version>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
     </dependency>
   </dependencies>
 </project>

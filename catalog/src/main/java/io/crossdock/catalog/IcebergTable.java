@@ -1,0 +1,160 @@
+package io.crossdock.catalog;
+
+import com.google.common.base.Suppliers;
+import io.crossdock.parquet.pruning.ColumnBounds;
+import io.crossdock.plan.TableStatistics;
+import io.crossdock.plan.TableStatistics.ColumnStatistics;
+import io.crossdock.plan.table.DeletionVectorLocation;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/** One version of a table. Immutable and thread-safe. Its manifests are read on first use. */
+public final class IcebergTable {
+  private final TableMetadata metadata;
+  private final List<TableColumn> columns;
+  private final Supplier<List<ManifestContents>> manifests;
+  private final Supplier<Map<String, DeleteFile>> deletionVectors =
+      Suppliers.memoize(this::indexDeletionVectors);
+  private final Supplier<TableStatistics> statistics = Suppliers.memoize(this::computeStatistics);
+
+  IcebergTable(TableMetadata metadata, Supplier<List<ManifestContents>> manifestLoader) {
+    this.metadata = metadata;
+    this.columns = IcebergTypes.toColumns(metadata.schema().columns(), metadata.properties());
+    this.manifests = Suppliers.memoize(manifestLoader::get);
+  }
+
+  public String getMetadataLocation() {
+    return metadata.metadataFileLocation();
+  }
+
+  /** Returns the directory that holds all metadata and data files. */
+  public String getRootDirectory() {
+    return metadata.location();
+  }
+
+  public List<TableColumn> getColumns() {
+    return columns;
+  }
+
+  public int getSnapshotCount() {
+    return metadata.snapshots().size();
+  }
+
+  public TableStatistics getStatistics() {
+    return statistics.get();
+  }
+
+  /** Returns a target whose files go to the directory {@code data/<writeId>} of the table. */
+  public WriteTarget createWriteTarget(String writeId) {
+    return TableOptions.createWriteTarget(
+        metadata, columns, getRootDirectory() + "/data/" + writeId);
+  }
+
+  /** Returns the data files, roughly from the oldest to the newest. */
+  public List<DataFileInfo> listDataFiles() {
+    List<DataFileInfo> files = new ArrayList<>();
+    for (ManifestContents manifest : getManifests()) {
+      for (DataFile file : manifest.getDataFiles()) {
+        List<ScalarValue> partitionValues = new ArrayList<>();
+        for (NestedField field : metadata.spec(file.specId()).partitionType().fields()) {
+          partitionValues.add(
+              IcebergTypes.toSqlValue(
+                  field.type(), file.partition().get(partitionValues.size(), Object.class)));
+        }
+        files.add(
+            new DataFileInfo(
+                file.location(),
+                file.fileSizeInBytes(),
+                file.recordCount(),
+                partitionValues,
+                findDeletionVectorLocation(file)));
+      }
+    }
+    return files;
+  }
+
+  TableMetadata getMetadata() {
+    return metadata;
+  }
+
+  List<ManifestContents> getManifests() {
+    return manifests.get();
+  }
+
+  @Nullable DeleteFile findDeletionVector(DataFile file) {
+    return deletionVectors.get().get(file.location());
+  }
+
+  @Nullable DeletionVectorLocation findDeletionVectorLocation(DataFile file) {
+    DeleteFile vector = findDeletionVector(file);
+    return vector == null
+        ? null
+        : new DeletionVectorLocation(
+            vector.location(),
+            vector.contentOffset(),
+            Math.toIntExact(vector.contentSizeInBytes()),
+            vector.recordCount());
+  }
+
+  private Map<String, DeleteFile> indexDeletionVectors() {
+    Map<String, DeleteFile> vectors = new HashMap<>();
+    for (ManifestContents manifest : getManifests()) {
+      for (DeleteFile file : manifest.getDeleteFiles()) {
+        if (file.format() != FileFormat.PUFFIN) {
+          throw QueryException.createUnsupported(
+              file.content() == FileContent.EQUALITY_DELETES
+                  ? "Iceberg equality deletes"
+                  : "Iceberg position delete files");
+        }
+        vectors.put(file.referencedDataFile(), file);
+      }
+    }
+    return vectors;
+  }
+
+  private TableStatistics computeStatistics() {
+    long storedRowCount = getManifests().stream().mapToLong(ManifestContents::getRowCount).sum();
+    long rowCount =
+        storedRowCount
+            - deletionVectors.get().values().stream().mapToLong(DeleteFile::recordCount).sum();
+    Map<String, ColumnStatistics> columnStatistics = new HashMap<>();
+    for (TableColumn column : columns) {
+      if (!column.type().isNested()) {
+        ColumnBounds bounds = ColumnBounds.ONLY_NULLS;
+        long nullCount = 0;
+        for (ManifestContents manifest : getManifests()) {
+          ManifestContents.ColumnSummary summary =
+              manifest.getSummary(metadata.schema().findField(column.fieldId()));
+          bounds = bounds.merge(column.type(), summary.bounds());
+          nullCount += summary.nullCount();
+        }
+        long distinctCount =
+            Math.min(
+                rowCount,
+                DistinctCounts.estimateDistinctCount(metadata.properties(), column.fieldId()));
+        columnStatistics.put(
+            column.name(),
+            new ColumnStatistics(
+                bounds.limitDistinctCount(distinctCount),
+                Math.min(nullCount, rowCount),
+                bounds.min(),
+                bounds.max()));
+      }
+    }
+    return new TableStatistics(rowCount, Map.copyOf(columnStatistics));
+  }
+}

@@ -1,0 +1,233 @@
+package io.crossdock.catalog;
+
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.ByteBuffers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts types and values between SQL and Iceberg. Iceberg has no SMALLINT, JSON or INTERVAL, so
+ * these are stored as int, string and fixed[16], and a table property records the SQL type.
+ */
+final class IcebergTypes {
+  private static final String TYPE_PROPERTY_PREFIX = "crossdock.field-type.";
+  private static final int INT128_BYTES = 16;
+
+  private IcebergTypes() {}
+
+  /**
+   * Returns a schema with new field ids, and adds the properties that it needs to {@code
+   * properties}.
+   */
+  static Schema createSchema(List<TableColumn> columns, Map<String, String> properties) {
+    if (columns.isEmpty()) {
+      throw QueryException.createUnsupported("tables without columns");
+    }
+    Schema schema =
+        TypeUtil.assignIncreasingFreshIds(new Schema(toFields(columns, new AtomicInteger())));
+    recordSqlTypes(columns, schema.columns(), properties);
+    return schema;
+  }
+
+  private static List<NestedField> toFields(List<TableColumn> columns, AtomicInteger lastId) {
+    Set<String> names = new HashSet<>();
+    List<NestedField> fields = new ArrayList<>();
+    for (TableColumn column : columns) {
+      if (!names.add(column.name())) {
+        throw new QueryException(
+            SqlState.DUPLICATE_COLUMN,
+            "column \"%s\" specified more than once".formatted(column.name()));
+      }
+      Type type = toIcebergType(column, lastId);
+      int id = lastId.incrementAndGet();
+      fields.add(
+          column.nullable()
+              ? NestedField.optional(id, column.name(), type)
+              : NestedField.required(id, column.name(), type));
+    }
+    return fields;
+  }
+
+  private static Type toIcebergType(TableColumn column, AtomicInteger lastId) {
+    List<TableColumn> children = column.children();
+    return switch (column.type().kind()) {
+      case BOOLEAN -> Types.BooleanType.get();
+      case SMALLINT, INTEGER -> Types.IntegerType.get();
+      case BIGINT -> Types.LongType.get();
+      case REAL -> Types.FloatType.get();
+      case DOUBLE -> Types.DoubleType.get();
+      case NUMERIC -> Types.DecimalType.of(column.type().precision(), column.type().scale());
+      case TEXT, JSON -> Types.StringType.get();
+      case BYTEA -> Types.BinaryType.get();
+      case UUID -> Types.UUIDType.get();
+      case DATE -> Types.DateType.get();
+      case TIME -> Types.TimeType.get();
+      case TIMESTAMP -> Types.TimestampType.withoutZone();
+      case TIMESTAMPTZ -> Types.TimestampType.withZone();
+      case INTERVAL -> Types.FixedType.ofLength(INT128_BYTES);
+      case ARRAY ->
+          Types.ListType.ofOptional(
+              lastId.incrementAndGet(), toIcebergType(children.getFirst(), lastId));
+      case MAP ->
+          Types.MapType.ofOptional(
+              lastId.incrementAndGet(),
+              lastId.incrementAndGet(),
+              toIcebergType(children.getFirst(), lastId),
+              toIcebergType(children.getLast(), lastId));
+      case ROW -> {
+        if (children.isEmpty()) {
+          throw QueryException.createUnsupported("table columns of a row type without fields");
+        }
+        yield Types.StructType.of(toFields(children, lastId));
+      }
+      case UNKNOWN ->
+          throw new QueryException(
+              SqlState.INVALID_TABLE_DEFINITION,
+              "column \"%s\" has type unknown; add a cast".formatted(column.name()));
+    };
+  }
+
+  private static void recordSqlTypes(
+      List<TableColumn> columns, List<NestedField> fields, Map<String, String> properties) {
+    for (int i = 0; i < columns.size(); i++) {
+      TypeKind kind = columns.get(i).type().kind();
+      NestedField field = fields.get(i);
+      if (field.type().isNestedType()) {
+        recordSqlTypes(columns.get(i).children(), field.type().asNestedType().fields(), properties);
+      } else if (kind == TypeKind.SMALLINT || kind == TypeKind.JSON || kind == TypeKind.INTERVAL) {
+        properties.put(TYPE_PROPERTY_PREFIX + field.fieldId(), kind.name());
+      }
+    }
+  }
+
+  static List<TableColumn> toColumns(List<NestedField> fields, Map<String, String> properties) {
+    return fields.stream().map(field -> toColumn(field, properties)).toList();
+  }
+
+  private static TableColumn toColumn(NestedField field, Map<String, String> properties) {
+    if (field.initialDefault() != null) {
+      throw QueryException.createUnsupported("Iceberg columns with an initial default");
+    }
+    List<TableColumn> children =
+        field.type().isNestedType()
+            ? toColumns(field.type().asNestedType().fields(), properties)
+            : List.of();
+    String recordedKind = properties.get(TYPE_PROPERTY_PREFIX + field.fieldId());
+    DataType type =
+        switch (field.type().typeId()) {
+          case LIST -> DataType.ofArray(children.getFirst().type());
+          case MAP -> DataType.ofMap(children.getFirst().type(), children.getLast().type());
+          case STRUCT ->
+              DataType.ofRow(
+                  children.stream()
+                      .map(child -> new DataType.Field(child.name(), child.type()))
+                      .toList());
+          default ->
+              recordedKind == null
+                  ? toSqlType(field.type())
+                  : DataType.of(TypeKind.valueOf(recordedKind));
+        };
+    return new TableColumn(field.fieldId(), field.name(), type, field.isOptional(), children);
+  }
+
+  static DataType toSqlType(Type primitiveType) {
+    return switch (primitiveType.typeId()) {
+      case BOOLEAN -> DataType.BOOLEAN;
+      case INTEGER -> DataType.INTEGER;
+      case LONG -> DataType.BIGINT;
+      case FLOAT -> DataType.REAL;
+      case DOUBLE -> DataType.DOUBLE;
+      case DECIMAL ->
+          DataType.ofNumeric(
+              ((Types.DecimalType) primitiveType).precision(),
+              ((Types.DecimalType) primitiveType).scale());
+      case STRING -> DataType.TEXT;
+      case BINARY, FIXED -> DataType.BYTEA;
+      case UUID -> DataType.UUID;
+      case DATE -> DataType.DATE;
+      case TIME -> DataType.TIME;
+      case TIMESTAMP ->
+          ((Types.TimestampType) primitiveType).shouldAdjustToUTC()
+              ? DataType.TIMESTAMPTZ
+              : DataType.TIMESTAMP;
+      default -> throw QueryException.createUnsupported("the Iceberg type " + primitiveType);
+    };
+  }
+
+  /** Returns a value of a primitive type in Iceberg's internal representation. */
+  static @Nullable Object toIcebergValue(Type type, ScalarValue value) {
+    if (type.typeId() == Type.TypeID.DECIMAL && !value.isNull()) {
+      return value.toBigDecimal(toSqlType(type));
+    }
+    return switch (value) {
+      case ScalarValue.NullValue() -> null;
+      case ScalarValue.BooleanValue(boolean flag) -> flag;
+      case ScalarValue.LongValue(long number) when type.typeId().javaClass() == Integer.class ->
+          Integer.valueOf((int) number);
+      case ScalarValue.LongValue(long number) -> Long.valueOf(number);
+      case ScalarValue.DoubleValue(double number) when type.typeId() == Type.TypeID.FLOAT ->
+          Float.valueOf((float) number);
+      case ScalarValue.DoubleValue(double number) -> Double.valueOf(number);
+      case ScalarValue.Int128Value(long high, long low) ->
+          type.typeId() == Type.TypeID.UUID
+              ? new UUID(high, low)
+              : ByteBuffer.allocate(INT128_BYTES).putLong(high).putLong(low).flip();
+      case ScalarValue.BytesValue bytes ->
+          type.typeId() == Type.TypeID.STRING ? bytes.toString() : ByteBuffer.wrap(bytes.value());
+      case ScalarValue.ListValue _ ->
+          throw new IllegalArgumentException("type %s is not primitive".formatted(type));
+    };
+  }
+
+  static ScalarValue toSqlValue(Type type, @Nullable Object value) {
+    return switch (value) {
+      case null -> ScalarValue.ofNull();
+      case Boolean flag -> new ScalarValue.BooleanValue(flag);
+      case BigDecimal decimal -> ScalarValue.ofNumeric(toSqlType(type), decimal);
+      case Float _, Double _ -> new ScalarValue.DoubleValue(((Number) value).doubleValue());
+      case Number number -> new ScalarValue.LongValue(number.longValue());
+      case CharSequence text -> ScalarValue.ofText(text.toString());
+      case UUID uuid ->
+          new ScalarValue.Int128Value(
+              uuid.getMostSignificantBits(), uuid.getLeastSignificantBits());
+      case ByteBuffer bytes -> new ScalarValue.BytesValue(ByteBuffers.toByteArray(bytes));
+      default ->
+          throw new IllegalArgumentException(
+              "unexpected %s for type %s".formatted(value.getClass(), type));
+    };
+  }
+
+  static ByteBuffer encodeBound(Type type, ScalarValue value) {
+    return value instanceof ScalarValue.BytesValue(byte[] bytes)
+        ? ByteBuffer.wrap(bytes)
+        : Conversions.toByteBuffer(type, toIcebergValue(type, value));
+  }
+
+  static ScalarValue decodeBound(Type type, @Nullable ByteBuffer bytes) {
+    // A string bound is compared as bytes, so it need not be valid UTF-8.
+    return toSqlValue(
+        type,
+        bytes == null || type.typeId() == Type.TypeID.STRING
+            ? bytes
+            : Conversions.fromByteBuffer(type, bytes));
+  }
+}

@@ -1,0 +1,60 @@
+package io.crossdock.catalog;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.util.Map;
+
+/** Reads and writes immutable metadata files through a cache of their bytes. Thread-safe. */
+final class MetadataFiles {
+  private static final long CACHE_BYTES = 16 << 20;
+
+  private final BlobStore blobStore;
+  private final Cache<String, byte[]> cache =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHE_BYTES)
+          .<String, byte[]>weigher((_, bytes) -> bytes.length)
+          .build();
+
+  MetadataFiles(BlobStore blobStore) {
+    this.blobStore = blobStore;
+  }
+
+  byte[] readFile(String location) {
+    byte[] bytes = cache.getIfPresent(location);
+    if (bytes == null) {
+      try {
+        bytes = blobStore.readAll(location);
+      } catch (IOException failure) {
+        throw new QueryException(
+            SqlState.IO_ERROR,
+            "could not read table metadata %s: %s".formatted(location, failure),
+            failure);
+      }
+      cache.put(location, bytes);
+    }
+    return bytes;
+  }
+
+  /** Makes all files durable, concurrently. */
+  void writeFiles(Map<String, byte[]> files) {
+    cache.putAll(files);
+    var _ =
+        ConcurrentCalls.mapAll(
+            files.entrySet(),
+            file -> {
+              try {
+                blobStore.writeAll(file.getKey(), file.getValue());
+                return file.getKey();
+              } catch (IOException failure) {
+                throw new QueryException(
+                    SqlState.IO_ERROR,
+                    "could not write table metadata %s: %s".formatted(file.getKey(), failure),
+                    failure);
+              }
+            });
+  }
+}

@@ -1,0 +1,173 @@
+package io.crossdock.catalog;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import io.crossdock.plan.table.WrittenDeletionVector;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.RowDelta;
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types.NestedField;
+
+/** Applies a {@link TableChange} as one Iceberg snapshot. */
+final class SnapshotWriter {
+  private final IcebergTable base;
+  private final TableMetadata metadata;
+
+  SnapshotWriter(IcebergTable base) {
+    this.base = base;
+    this.metadata = base.getMetadata();
+  }
+
+  /** Iceberg polls its thread pools every 10 ms, so its tasks run on the calling thread. */
+  static ExecutorService createExecutor() {
+    return MoreExecutors.newDirectExecutorService();
+  }
+
+  void applyChange(Table table, TableChange change) {
+    SnapshotUpdate<?> update =
+        change.isAppend() || metadata.currentSnapshot() == null
+            ? createAppend(table, change)
+            : createRowDelta(table, change);
+    update.scanManifestsWith(createExecutor());
+    update.writeManifestsWith(createExecutor(), 1);
+    update.commit();
+  }
+
+  private AppendFiles createAppend(Table table, TableChange change) {
+    var _ = findChangedFiles(change);
+    AppendFiles append = table.newAppend();
+    change.addedFiles().forEach(file -> append.appendFile(toDataFile(file)));
+    return append;
+  }
+
+  private RowDelta createRowDelta(Table table, TableChange change) {
+    // The master's compare-and-swap detects conflicts, so no history is validated.
+    RowDelta delta =
+        table.newRowDelta().validateFromSnapshot(metadata.currentSnapshot().snapshotId());
+    change.addedFiles().forEach(file -> delta.addRows(toDataFile(file)));
+    Map<String, WrittenDeletionVector> newVectors = new HashMap<>();
+    for (WrittenDeletionVector vector : change.deletionVectors()) {
+      if (newVectors.put(vector.dataFilePath(), vector) != null) {
+        throw new IllegalArgumentException(
+            "a change has two deletion vectors for " + vector.dataFilePath());
+      }
+    }
+    change.removedFilePaths().forEach(newVectors::remove);
+    for (DataFile file : findChangedFiles(change)) {
+      DeleteFile oldVector = base.findDeletionVector(file);
+      if (oldVector != null) {
+        delta.removeDeletes(oldVector);
+      }
+      WrittenDeletionVector newVector = newVectors.get(file.location());
+      if (newVector == null || change.replacesAllFiles()) {
+        delta.removeRows(file);
+      } else {
+        delta.addDeletes(toDeleteFile(file, newVector));
+      }
+    }
+    return delta;
+  }
+
+  /** Returns the files of the base snapshot that are removed or get a new deletion vector. */
+  private List<DataFile> findChangedFiles(TableChange change) {
+    if (change.isAppend()) {
+      return List.of();
+    }
+    Set<String> missingPaths = new HashSet<>(change.removedFilePaths());
+    change.deletionVectors().forEach(vector -> missingPaths.add(vector.dataFilePath()));
+    List<DataFile> files =
+        base.getManifests().stream()
+            .flatMap(manifest -> manifest.getDataFiles().stream())
+            .filter(file -> missingPaths.remove(file.location()) || change.replacesAllFiles())
+            .toList();
+    if (!missingPaths.isEmpty()) {
+      throw new QueryException(
+          SqlState.SERIALIZATION_FAILURE,
+          "data file %s was removed by a concurrent change of the table"
+              .formatted(missingPaths.iterator().next()));
+    }
+    return files;
+  }
+
+  private DataFile toDataFile(WrittenFile file) {
+    PartitionSpec spec = metadata.spec();
+    DataFiles.Builder builder =
+        DataFiles.builder(spec)
+            .withPath(file.path())
+            .withFormat(FileFormat.PARQUET)
+            .withFileSizeInBytes(file.sizeBytes())
+            .withMetrics(toMetrics(file))
+            .withSplitOffsets(file.splitOffsets());
+    if (!spec.fields().isEmpty()) {
+      PartitionData partition = new PartitionData(spec.partitionType());
+      List<NestedField> fields = spec.partitionType().fields();
+      for (int i = 0; i < fields.size(); i++) {
+        partition.set(
+            i, IcebergTypes.toIcebergValue(fields.get(i).type(), file.partitionValues().get(i)));
+      }
+      builder.withPartition(partition);
+    }
+    return builder.build();
+  }
+
+  private Metrics toMetrics(WrittenFile file) {
+    Map<Integer, Long> sizes = new HashMap<>();
+    Map<Integer, Long> valueCounts = new HashMap<>();
+    Map<Integer, Long> nullCounts = new HashMap<>();
+    Map<Integer, Long> nanCounts = new HashMap<>();
+    Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
+    Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
+    for (WrittenFile.ColumnMetrics column : file.columns()) {
+      int id = column.fieldId();
+      Type type = metadata.schema().findType(id);
+      sizes.put(id, column.sizeBytes());
+      valueCounts.put(id, file.rowCount());
+      nullCounts.put(id, column.nullCount());
+      if (type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE) {
+        nanCounts.put(id, column.nanCount());
+      }
+      if (!column.lowerBound().isNull()) {
+        lowerBounds.put(id, IcebergTypes.encodeBound(type, column.lowerBound()));
+      }
+      if (!column.upperBound().isNull()) {
+        upperBounds.put(id, IcebergTypes.encodeBound(type, column.upperBound()));
+      }
+    }
+    return new Metrics(
+        file.rowCount(), sizes, valueCounts, nullCounts, nanCounts, lowerBounds, upperBounds);
+  }
+
+  private DeleteFile toDeleteFile(DataFile dataFile, WrittenDeletionVector vector) {
+    return FileMetadata.deleteFileBuilder(metadata.spec(dataFile.specId()))
+        .ofPositionDeletes()
+        .withFormat(FileFormat.PUFFIN)
+        .withPath(vector.location().path())
+        .withPartition(dataFile.partition())
+        .withFileSizeInBytes(vector.fileSizeBytes())
+        .withReferencedDataFile(dataFile.location())
+        .withContentOffset(vector.location().offset())
+        .withContentSizeInBytes(vector.location().length())
+        .withRecordCount(vector.location().deletedRowCount())
+        .build();
+  }
+}

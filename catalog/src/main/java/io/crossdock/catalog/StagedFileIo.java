@@ -1,0 +1,95 @@
+package io.crossdock.catalog;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.PositionOutputStream;
+
+/**
+ * Iceberg's view of the blob store. New files stay in memory until {@link #flushFiles}, so that a
+ * commit waits for one round of writes and never writes its intermediate manifests.
+ */
+final class StagedFileIo implements FileIO {
+  private final transient MetadataFiles metadataFiles;
+  private final Map<String, byte[]> stagedFiles = new ConcurrentHashMap<>();
+
+  StagedFileIo(MetadataFiles metadataFiles) {
+    this.metadataFiles = metadataFiles;
+  }
+
+  @Override
+  public InputFile newInputFile(String location) {
+    byte[] staged = stagedFiles.get(location);
+    return new InMemoryInputFile(
+        location, staged == null ? metadataFiles.readFile(location) : staged);
+  }
+
+  @Override
+  public OutputFile newOutputFile(String location) {
+    return new OutputFile() {
+      @Override
+      public PositionOutputStream create() {
+        return new StagedOutput(location);
+      }
+
+      @Override
+      public PositionOutputStream createOrOverwrite() {
+        return create();
+      }
+
+      @Override
+      public String location() {
+        return location;
+      }
+
+      @Override
+      public InputFile toInputFile() {
+        return newInputFile(location);
+      }
+    };
+  }
+
+  /** Discards a staged file. Stored files are deleted only by the master, after a logged commit. */
+  @Override
+  public void deleteFile(String location) {
+    stagedFiles.remove(location);
+  }
+
+  void flushFiles() {
+    metadataFiles.writeFiles(stagedFiles);
+    stagedFiles.clear();
+  }
+
+  private final class StagedOutput extends PositionOutputStream {
+    private final String location;
+    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+
+    StagedOutput(String location) {
+      this.location = location;
+    }
+
+    @Override
+    public long getPos() {
+      return bytes.size();
+    }
+
+    @Override
+    public void write(int value) {
+      bytes.write(value);
+    }
+
+    @Override
+    public void write(byte[] source, int offset, int length) {
+      bytes.write(source, offset, length);
+    }
+
+    @Override
+    public void close() {
+      stagedFiles.put(location, bytes.toByteArray());
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.crossdock.catalog;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.LocationProvider;
+
+/** A private copy of a table to which Iceberg's operations commit, until {@link #writeMetadata}. */
+final class StagedTable implements TableOperations {
+  private static final Pattern METADATA_FILE_NAME =
+      Pattern.compile("/(\\d{1,18})-[^/]*\\.metadata\\.json$");
+
+  private final StagedFileIo fileIo;
+  private final long version;
+  private TableMetadata metadata;
+
+  StagedTable(MetadataFiles metadataFiles, TableMetadata base) {
+    this.fileIo = new StagedFileIo(metadataFiles);
+    this.version =
+        base.metadataFileLocation() == null ? 0 : parseVersion(base.metadataFileLocation()) + 1;
+    this.metadata = base;
+  }
+
+  /** Returns the number of commits that precede a metadata file, or -1 for any other file. */
+  static long parseVersion(String location) {
+    Matcher name = METADATA_FILE_NAME.matcher(location);
+    return name.find() ? Long.parseLong(name.group(1)) : -1;
+  }
+
+  Table getTable() {
+    return new BaseTable(this, metadata.location(), _ -> {});
+  }
+
+  void setProperties(Map<String, String> properties) {
+    metadata = TableMetadata.buildFrom(metadata).setProperties(properties).build();
+  }
+
+  /** Makes the staged files and the new metadata durable, and returns the metadata's location. */
+  String writeMetadata() {
+    String location =
+        metadataFileLocation(
+            String.format(Locale.ROOT, "%05d-%s.metadata.json", version, UUID.randomUUID()));
+    TableMetadataParser.write(metadata, fileIo.newOutputFile(location));
+    fileIo.flushFiles();
+    return location;
+  }
+
+  @Override
+  public TableMetadata current() {
+    return metadata;
+  }
+
+  @Override
+  public TableMetadata refresh() {
+    return metadata;
+  }
+
+  @Override
+  public void commit(TableMetadata base, TableMetadata updated) {
+    metadata = updated;
+  }
+
+  @Override
+  public FileIO io() {
+    return fileIo;
+  }
+
+  @Override
+  public String metadataFileLocation(String fileName) {
+    return metadata.location() + "/metadata/" + fileName;
+  }
+
+  @Override
+  public LocationProvider locationProvider() {
+    return LocationProviders.locationsFor(metadata.location(), Map.of());
+  }
+}

@@ -1,0 +1,226 @@
+package io.crossdock.catalog;
+
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.plan.table.WriteTarget.Compression;
+import io.crossdock.plan.table.WriteTarget.PartitionField;
+import io.crossdock.plan.table.WriteTarget.SortField;
+import io.crossdock.plan.table.WriteTarget.Transform;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.NullOrder;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortDirection;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types.NestedField;
+
+/** Converts the {@code WITH} options of a table to Iceberg metadata, and that to a write target. */
+final class TableOptions {
+  private static final String IDENTIFIER = "\"(?:[^\"]|\"\")++\"|[\\p{L}_][\\p{L}\\d_$]*+";
+  private static final String SEPARATOR = "\\s*(?:,|$)";
+  private static final Pattern PARTITION_TERM =
+      Pattern.compile(
+          "\\G\\s*(?:(?<transform>\\w+)\\s*\\(\\s*(?:(?<before>\\d{1,9})\\s*,\\s*)?(?<argument>"
+              + IDENTIFIER
+              + ")\\s*(?:,\\s*(?<after>\\d{1,9})\\s*)?\\)|(?<column>"
+              + IDENTIFIER
+              + "))"
+              + SEPARATOR);
+  private static final Pattern SORT_TERM =
+      Pattern.compile(
+          "\\G\\s*(?<column>"
+              + IDENTIFIER
+              + ")(?:\\s+(?<direction>asc|desc))?(?:\\s+nulls\\s+(?<nulls>first|last))?"
+              + SEPARATOR,
+          Pattern.CASE_INSENSITIVE);
+  private static final Pattern TRANSFORM_NAME = Pattern.compile("([a-z]+)(?:\\[(\\d+)])?");
+  private static final Map<String, Compression> CODECS =
+      Map.of(
+          "zstd",
+          Compression.ZSTD,
+          "lz4",
+          Compression.LZ4,
+          "snappy",
+          Compression.SNAPPY,
+          "gzip",
+          Compression.GZIP,
+          "uncompressed",
+          Compression.NONE);
+
+  /**
+   * A row-level change rewrites the manifests of the files that it removes, so they are kept small.
+   */
+  private static final Map<String, String> DEFAULT_PROPERTIES =
+      Map.of(
+          TableProperties.FORMAT_VERSION, "3",
+          TableProperties.MANIFEST_TARGET_SIZE_BYTES, Integer.toString(128 << 10),
+          TableProperties.MANIFEST_MIN_MERGE_COUNT, "16",
+          TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "1");
+
+  private TableOptions() {}
+
+  static TableMetadata createMetadata(
+      String rootDirectory, List<TableColumn> columns, Map<String, String> options) {
+    Map<String, String> properties = new HashMap<>(DEFAULT_PROPERTIES);
+    Schema schema = IcebergTypes.createSchema(columns, properties);
+    PartitionSpec spec = PartitionSpec.unpartitioned();
+    SortOrder sortOrder = SortOrder.unsorted();
+    for (Map.Entry<String, String> option : options.entrySet()) {
+      String value = option.getValue().strip();
+      try {
+        switch (option.getKey().toLowerCase(Locale.ROOT)) {
+          case "partitioning" -> spec = parsePartitioning(schema, value);
+          case "sorted_by" -> sortOrder = parseSortOrder(schema, value);
+          case "compression" ->
+              properties.put(TableProperties.PARQUET_COMPRESSION, parseCodec(value));
+          case "target_file_size_bytes" ->
+              properties.put(TableProperties.WRITE_TARGET_FILE_SIZE_BYTES, parseSize(value));
+          default ->
+              throw new IllegalArgumentException(
+                  "the table options are partitioning, sorted_by, compression and target_file_size_bytes");
+        }
+      } catch (IllegalArgumentException | ValidationException failure) {
+        throw new QueryException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "invalid table option %s = '%s': %s"
+                .formatted(option.getKey(), value, failure.getMessage()),
+            failure);
+      }
+    }
+    return TableMetadata.newTableMetadata(schema, spec, sortOrder, rootDirectory, properties);
+  }
+
+  private static String parseCodec(String value) {
+    String codec = value.toLowerCase(Locale.ROOT);
+    if (!CODECS.containsKey(codec)) {
+      throw new IllegalArgumentException("expected zstd, lz4, snappy, gzip or uncompressed");
+    }
+    return codec;
+  }
+
+  private static String parseSize(String value) {
+    if (!value.matches("[1-9]\\d{0,17}")) {
+      throw new IllegalArgumentException("expected a positive integer");
+    }
+    return value;
+  }
+
+  private static PartitionSpec parsePartitioning(Schema schema, String text) {
+    PartitionSpec.Builder builder = PartitionSpec.builderFor(schema);
+    Matcher term = PARTITION_TERM.matcher(text);
+    for (int position = 0; position < text.length(); position = term.end()) {
+      if (!term.find()) {
+        throw new IllegalArgumentException(
+            "expected a column or a transform such as day(column) at character " + (position + 1));
+      }
+      boolean isIdentity = term.group("column") != null;
+      NestedField field = findColumn(schema, term.group(isIdentity ? "column" : "argument"));
+      if (field.type().typeId() == Type.TypeID.FIXED) {
+        throw QueryException.createUnsupported("partitioning by an interval");
+      }
+      String transform = isIdentity ? "identity" : term.group("transform").toLowerCase(Locale.ROOT);
+      String parameter = term.group("before") != null ? term.group("before") : term.group("after");
+      if ((transform.equals("bucket") || transform.equals("truncate")) != (parameter != null)) {
+        throw new IllegalArgumentException(
+            "bucket and truncate take a column and a number; the other transforms take only a column");
+      }
+      switch (transform) {
+        case "identity" -> builder.identity(field.name());
+        case "year", "years" -> builder.year(field.name());
+        case "month", "months" -> builder.month(field.name());
+        case "day", "days" -> builder.day(field.name());
+        case "hour", "hours" -> builder.hour(field.name());
+        case "bucket" -> builder.bucket(field.name(), Integer.parseInt(parameter));
+        case "truncate" -> builder.truncate(field.name(), Integer.parseInt(parameter));
+        default ->
+            throw new IllegalArgumentException(
+                "the transforms are year, month, day, hour, bucket and truncate");
+      }
+    }
+    return builder.build();
+  }
+
+  private static SortOrder parseSortOrder(Schema schema, String text) {
+    SortOrder.Builder builder = SortOrder.builderFor(schema);
+    Matcher term = SORT_TERM.matcher(text);
+    for (int position = 0; position < text.length(); position = term.end()) {
+      if (!term.find()) {
+        throw new IllegalArgumentException(
+            "expected column [ASC | DESC] [NULLS FIRST | LAST] at character " + (position + 1));
+      }
+      boolean isDescending = "desc".equalsIgnoreCase(term.group("direction"));
+      boolean nullsFirst =
+          term.group("nulls") == null
+              ? isDescending
+              : term.group("nulls").equalsIgnoreCase("first");
+      builder.sortBy(
+          findColumn(schema, term.group("column")).name(),
+          isDescending ? SortDirection.DESC : SortDirection.ASC,
+          nullsFirst ? NullOrder.NULLS_FIRST : NullOrder.NULLS_LAST);
+    }
+    return builder.build();
+  }
+
+  private static NestedField findColumn(Schema schema, String identifier) {
+    String name =
+        identifier.startsWith("\"")
+            ? identifier.substring(1, identifier.length() - 1).replace("\"\"", "\"")
+            : identifier.toLowerCase(Locale.ROOT);
+    NestedField field = schema.asStruct().field(name);
+    if (field == null) {
+      throw new QueryException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" named in a table option does not exist".formatted(name));
+    }
+    return field;
+  }
+
+  static WriteTarget createWriteTarget(
+      TableMetadata metadata, List<TableColumn> columns, String directory) {
+    List<Integer> fieldIds = columns.stream().map(TableColumn::fieldId).toList();
+    List<PartitionField> partitionFields = new ArrayList<>();
+    for (var field : metadata.spec().fields()) {
+      Matcher name = TRANSFORM_NAME.matcher(field.transform().toString());
+      if (!name.matches() || !fieldIds.contains(field.sourceId())) {
+        throw QueryException.createUnsupported(
+            "writing to a table that is partitioned by " + field);
+      }
+      Transform transform = Transform.valueOf(name.group(1).toUpperCase(Locale.ROOT));
+      partitionFields.add(
+          new PartitionField(
+              fieldIds.indexOf(field.sourceId()),
+              transform,
+              name.group(2) == null ? 0 : Integer.parseInt(name.group(2))));
+    }
+    List<SortField> sortFields =
+        metadata.sortOrder().fields().stream()
+            .takeWhile(
+                field -> field.transform().isIdentity() && fieldIds.contains(field.sourceId()))
+            .map(field ->
+                new SortField(
+                    fieldIds.indexOf(field.sourceId()),
+                    field.direction() == SortDirection.DESC,
+                    field.nullOrder() == NullOrder.NULLS_FIRST))
+            .toList();
+    Compression compression =
+        CODECS.getOrDefault(
+            metadata.property(TableProperties.PARQUET_COMPRESSION, "zstd"), Compression.ZSTD);
+    long fileSizeBytes =
+        metadata.propertyAsLong(
+            TableProperties.WRITE_TARGET_FILE_SIZE_BYTES, WriteTarget.DEFAULT_FILE_SIZE_BYTES);
+    return new WriteTarget(
+        directory, columns, List.copyOf(partitionFields), sortFields, compression, fileSizeBytes);
+  }
+}

@@ -1,0 +1,242 @@
+package io.crossdock.catalog;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.TableStatistics;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.BlobInfo;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Iceberg tables and Parquet files on the blob store. Thread-safe; every method can block.
+ *
+ * <p>It holds no state except caches of immutable files. A change writes new metadata and returns
+ * its location, and takes effect when the master swaps that location into its log.
+ */
+public final class TableStore implements ScanPlanner {
+  private static final int MAX_CACHED_TABLE_COUNT = 1024;
+  private static final Duration CACHE_IDLE_TIMEOUT = Duration.ofMinutes(30);
+
+  /** Cached manifests take about a tenth of the heap, at 4 KB for each file. */
+  private static final long MAX_CACHED_FILE_COUNT = Runtime.getRuntime().maxMemory() / 10 / 4096;
+
+  /**
+   * The result of expiring snapshots.
+   *
+   * @param unreferencedFiles safe to delete once {@code metadataLocation} is committed and no query
+   *     reads an expired snapshot
+   */
+  public record Expiry(String metadataLocation, List<String> unreferencedFiles) {}
+
+  private final BlobStore blobStore;
+  private final MetadataFiles metadataFiles;
+  private final StagedFileIo readOnlyIo;
+  private final ParquetFileFinder parquetFileFinder;
+  private final Cache<String, IcebergTable> tables =
+      Caffeine.newBuilder()
+          .maximumSize(MAX_CACHED_TABLE_COUNT)
+          .expireAfterAccess(CACHE_IDLE_TIMEOUT)
+          .softValues()
+          .build();
+  private final Cache<String, ManifestContents> manifests =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_FILE_COUNT)
+          .<String, ManifestContents>weigher((_, contents) ->
+              1 + contents.getDataFiles().size() + contents.getDeleteFiles().size())
+          .expireAfterAccess(CACHE_IDLE_TIMEOUT)
+          .build();
+
+  public TableStore(BlobStore blobStore) {
+    this.blobStore = blobStore;
+    this.metadataFiles = new MetadataFiles(blobStore);
+    this.readOnlyIo = new StagedFileIo(metadataFiles);
+    this.parquetFileFinder = new ParquetFileFinder(blobStore);
+  }
+
+  /**
+   * Writes the metadata of an empty table and returns its location.
+   *
+   * @param rootDirectory a directory that no other table uses
+   * @param options the {@code WITH} clause
+   */
+  public String createTable(
+      String rootDirectory, List<TableColumn> columns, Map<String, String> options) {
+    return new StagedTable(
+            metadataFiles, TableOptions.createMetadata(rootDirectory, columns, options))
+        .writeMetadata();
+  }
+
+  public IcebergTable loadTable(String metadataLocation) {
+    IcebergTable table = tables.getIfPresent(metadataLocation);
+    if (table == null) {
+      TableMetadata metadata = parseMetadata(metadataLocation);
+      table = new IcebergTable(metadata, () -> loadManifests(metadata, metadata.currentSnapshot()));
+      tables.put(metadataLocation, table);
+      // A view has a new version every few seconds, and the one before it is rarely read again.
+      metadata.previousFiles().forEach(previous -> tables.invalidate(previous.file()));
+    }
+    return table;
+  }
+
+  private TableMetadata parseMetadata(String location) {
+    try {
+      return TableMetadataParser.read(readOnlyIo, location);
+    } catch (QueryException failure) {
+      throw failure;
+    } catch (RuntimeException failure) {
+      throw new QueryException(
+          SqlState.DATA_CORRUPTED,
+          "invalid table metadata %s: %s".formatted(location, failure.getMessage()),
+          failure);
+    }
+  }
+
+  private List<ManifestContents> loadManifests(
+      TableMetadata metadata, @Nullable Snapshot snapshot) {
+    if (snapshot == null) {
+      return List.of();
+    }
+    List<ManifestFile> liveManifests =
+        snapshot.allManifests(readOnlyIo).reversed().stream()
+            .filter(manifest -> manifest.hasAddedFiles() || manifest.hasExistingFiles())
+            .toList();
+    Map<String, ManifestContents> contents =
+        new HashMap<>(
+            manifests.getAllPresent(liveManifests.stream().map(ManifestFile::path).toList()));
+    List<ManifestFile> missing =
+        liveManifests.stream().filter(manifest -> !contents.containsKey(manifest.path())).toList();
+    List<ManifestContents> loaded =
+        ConcurrentCalls.mapAll(
+            missing, manifest -> new ManifestContents(manifest, readOnlyIo, metadata.specsById()));
+    for (int i = 0; i < missing.size(); i++) {
+      contents.put(missing.get(i).path(), loaded.get(i));
+      manifests.put(missing.get(i).path(), loaded.get(i));
+    }
+    return liveManifests.stream()
+        .map(manifest -> Objects.requireNonNull(contents.get(manifest.path())))
+        .toList();
+  }
+
+  /**
+   * Writes the version that follows {@code baseLocation} and returns its location, or returns
+   * {@code baseLocation} for an empty append. Fails with 40001 if the change names a data file that
+   * the base does not have.
+   */
+  public String prepareCommit(String baseLocation, TableChange change) {
+    if (change.isAppend() && change.addedFiles().isEmpty()) {
+      return baseLocation;
+    }
+    IcebergTable base = loadTable(baseLocation);
+    StagedTable staged = new StagedTable(metadataFiles, base.getMetadata());
+    new SnapshotWriter(base).applyChange(staged.getTable(), change);
+    staged.setProperties(
+        DistinctCounts.mergeSketches(base.getMetadata().properties(), base.getColumns(), change));
+    return staged.writeMetadata();
+  }
+
+  /**
+   * Returns the metadata files that {@code preparedLocation} adds, to delete if it is never
+   * committed.
+   */
+  public List<String> listCommitFiles(String baseLocation, String preparedLocation) {
+    Set<String> files = listCurrentMetadataFiles(preparedLocation);
+    files.removeAll(listCurrentMetadataFiles(baseLocation));
+    return List.copyOf(files);
+  }
+
+  private Set<String> listCurrentMetadataFiles(String metadataLocation) {
+    Set<String> files = new HashSet<>(Set.of(metadataLocation));
+    Snapshot snapshot = parseMetadata(metadataLocation).currentSnapshot();
+    if (snapshot != null) {
+      files.add(snapshot.manifestListLocation());
+      snapshot.allManifests(readOnlyIo).forEach(manifest -> files.add(manifest.path()));
+    }
+    return files;
+  }
+
+  /**
+   * Writes a version that has only the newest snapshots, and deletes nothing. Returns {@code
+   * baseLocation} and no files if there are no more than {@code retainedSnapshotCount}.
+   */
+  public Expiry expireSnapshots(String baseLocation, int retainedSnapshotCount) {
+    IcebergTable base = loadTable(baseLocation);
+    if (base.getSnapshotCount() <= retainedSnapshotCount) {
+      return new Expiry(baseLocation, List.of());
+    }
+    StagedTable staged = new StagedTable(metadataFiles, base.getMetadata());
+    Set<String> unreferencedFiles =
+        new TreeSet<>(
+            SnapshotExpiry.expireSnapshots(
+                staged,
+                retainedSnapshotCount,
+                snapshot -> loadManifests(base.getMetadata(), snapshot)));
+    // Each retained snapshot had a version of its own, and perhaps one more from an expiry.
+    long oldestRetainedVersion =
+        StagedTable.parseVersion(baseLocation) - 2L * retainedSnapshotCount;
+    for (BlobInfo file : listMetadataDirectory(staged)) {
+      long version = StagedTable.parseVersion(file.location());
+      if (version >= 0 && version < oldestRetainedVersion) {
+        unreferencedFiles.add(file.location());
+      }
+    }
+    return new Expiry(staged.writeMetadata(), new ArrayList<>(unreferencedFiles));
+  }
+
+  private List<BlobInfo> listMetadataDirectory(StagedTable table) {
+    String directory = table.current().location() + "/metadata";
+    try {
+      return blobStore.list(directory);
+    } catch (IOException failure) {
+      throw new QueryException(
+          SqlState.IO_ERROR, "could not list %s: %s".formatted(directory, failure), failure);
+    }
+  }
+
+  /** Lists the files that match a path, a directory or a glob, and reads their footers. */
+  public ParquetFileSet openParquetFiles(String pattern) {
+    return parquetFileFinder.openFiles(pattern);
+  }
+
+  @Override
+  public TableStatistics getStatistics(ScanSource source) {
+    return switch (source) {
+      case ScanSource.IcebergTable table -> loadTable(table.metadataLocation()).getStatistics();
+      case ScanSource.ParquetFiles files -> openParquetFiles(files.pattern()).getStatistics();
+      default ->
+          throw new IllegalArgumentException("source %s is not stored in files".formatted(source));
+    };
+  }
+
+  @Override
+  public List<Split> planSplits(PlanNode.TableScan scan) {
+    return switch (scan.source()) {
+      case ScanSource.IcebergTable table ->
+          new SplitPlanner(loadTable(table.metadataLocation()), scan).planSplits();
+      case ScanSource.ParquetFiles files -> openParquetFiles(files.pattern()).planSplits(scan);
+      default ->
+          throw new IllegalArgumentException(
+              "source %s is not stored in files".formatted(scan.source()));
+    };
+  }
+}

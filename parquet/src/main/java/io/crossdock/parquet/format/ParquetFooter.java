@@ -1,0 +1,185 @@
+package io.crossdock.parquet.format;
+
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.BlobReader;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.vector.QueryException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The validated metadata of a file. Immutable; the Thrift objects must not be modified.
+ *
+ * @param rowGroups the row groups that have rows
+ * @param hasColumnOrders whether the writer declared the sort order of its statistics
+ */
+public record ParquetFooter(
+    List<ParquetField> fields,
+    List<RowGroupMetadata> rowGroups,
+    long rowCount,
+    boolean hasColumnOrders,
+    int encodedSizeBytes) {
+  public static final String MAGIC = "PAR1";
+
+  private static final String ENCRYPTED_MAGIC = "PARE";
+  private static final int MAGIC_BYTES = 4;
+  private static final int TRAILER_BYTES = Integer.BYTES + MAGIC_BYTES;
+  private static final int FIRST_READ_BYTES = 64 << 10;
+  private static final int MAX_FOOTER_BYTES = 96 << 20;
+  private static final int MAX_CHUNK_BYTES = Integer.MAX_VALUE - (1 << 20);
+
+  /**
+   * One row group.
+   *
+   * @param firstRow the index in the file of its first row
+   */
+  public record RowGroupMetadata(
+      int index, long firstRow, int rowCount, long startOffset, List<ColumnChunk> chunks) {
+    public ColumnMetaData getChunk(LeafColumn leaf) {
+      return chunks.get(leaf.index()).meta_data;
+    }
+  }
+
+  /** Reads a footer with one request, or two if it is large. Blocks. */
+  public static ParquetFooter readFooter(BlobStore blobStore, String path, long fileSizeBytes) {
+    try (BlobReader reader = blobStore.openReader(path)) {
+      if (fileSizeBytes < MAGIC_BYTES + TRAILER_BYTES) {
+        throw new ParquetFormatException("it has only %d bytes".formatted(fileSizeBytes));
+      }
+      byte[] tail =
+          readTail(reader, fileSizeBytes, (int) Math.min(fileSizeBytes, FIRST_READ_BYTES));
+      String magic =
+          new String(tail, tail.length - MAGIC_BYTES, MAGIC_BYTES, StandardCharsets.US_ASCII);
+      if (magic.equals(ENCRYPTED_MAGIC)) {
+        throw QueryException.createUnsupported("encrypted Parquet files");
+      }
+      if (!magic.equals(MAGIC)) {
+        throw new ParquetFormatException("it does not end with the magic number " + MAGIC);
+      }
+      int length = LittleEndian.getInt(tail, tail.length - TRAILER_BYTES);
+      if (length <= 0
+          || length > Math.min(MAX_FOOTER_BYTES, fileSizeBytes - MAGIC_BYTES - TRAILER_BYTES)) {
+        throw new ParquetFormatException("the footer length %d is out of range".formatted(length));
+      }
+      if (length + TRAILER_BYTES > tail.length) {
+        tail = readTail(reader, fileSizeBytes, length + TRAILER_BYTES);
+      }
+      return parseFooter(tail, tail.length - TRAILER_BYTES - length, length, fileSizeBytes);
+    } catch (IOException | RuntimeException failure) {
+      throw ParquetFormatException.describeFailure(path, failure);
+    }
+  }
+
+  private static byte[] readTail(BlobReader reader, long fileSizeBytes, int length)
+      throws IOException {
+    byte[] tail = new byte[length];
+    reader.readFully(fileSizeBytes - length, tail, 0, length);
+    return tail;
+  }
+
+  private static ParquetFooter parseFooter(
+      byte[] bytes, int offset, int length, long fileSizeBytes) {
+    FileMetaData metadata;
+    try {
+      metadata = Util.readFileMetaData(new ByteArrayInputStream(bytes, offset, length), length);
+    } catch (IOException failure) {
+      throw new ParquetFormatException("the footer cannot be parsed", failure);
+    }
+    if (metadata.isSetEncryption_algorithm()) {
+      throw QueryException.createUnsupported("encrypted Parquet files");
+    }
+    List<ParquetField> fields = SchemaParser.parseSchema(metadata.schema);
+    List<LeafColumn> leaves = fields.stream().flatMap(field -> field.getLeaves().stream()).toList();
+    List<RowGroupMetadata> rowGroups = new ArrayList<>();
+    long rowCount = 0;
+    for (RowGroup group : metadata.row_groups) {
+      if (group.num_rows != 0) {
+        rowGroups.add(
+            new RowGroupMetadata(
+                rowGroups.size(),
+                rowCount,
+                (int) group.num_rows,
+                validateRowGroup(group, leaves, fileSizeBytes),
+                group.columns));
+        rowCount += group.num_rows;
+      }
+    }
+    return new ParquetFooter(
+        fields, List.copyOf(rowGroups), rowCount, metadata.isSetColumn_orders(), length);
+  }
+
+  /**
+   * Checks that the chunks match the schema and lie in the file, and returns their least offset.
+   */
+  private static long validateRowGroup(
+      RowGroup group, List<LeafColumn> leaves, long fileSizeBytes) {
+    if (group.num_rows < 0
+        || group.num_rows > Integer.MAX_VALUE
+        || leaves.isEmpty()
+        || group.columns.size() != leaves.size()) {
+      throw new ParquetFormatException(
+          "a row group has %d rows and %d of %d columns"
+              .formatted(group.num_rows, group.columns.size(), leaves.size()));
+    }
+    long startOffset = Long.MAX_VALUE;
+    for (LeafColumn leaf : leaves) {
+      ColumnMetaData chunk = group.columns.get(leaf.index()).meta_data;
+      if (chunk == null
+          || chunk.type != leaf.storageType()
+          || (leaf.maxRepetitionLevel() == 0 && chunk.num_values != group.num_rows)) {
+        throw new ParquetFormatException(
+            "the chunk of column %d does not match the schema or the row count"
+                .formatted(leaf.index()));
+      }
+      long start = getChunkStart(chunk);
+      if (start < 0
+          || chunk.total_compressed_size <= 0
+          || chunk.total_compressed_size > Math.min(MAX_CHUNK_BYTES, fileSizeBytes - start)) {
+        throw new ParquetFormatException(
+            "the chunk of column %d has the invalid offset %d or size %d"
+                .formatted(leaf.index(), start, chunk.total_compressed_size));
+      }
+      startOffset = Math.min(startOffset, start);
+    }
+    return startOffset;
+  }
+
+  /** Returns the offset of a chunk's first page. Some writers store 0 for a missing page. */
+  public static long getChunkStart(ColumnMetaData chunk) {
+    boolean hasDictionary =
+        chunk.dictionary_page_offset > 0
+            && (chunk.dictionary_page_offset < chunk.data_page_offset
+                || chunk.data_page_offset == 0);
+    return hasDictionary ? chunk.dictionary_page_offset : chunk.data_page_offset;
+  }
+
+  /**
+   * Returns the field that stores {@code column}: by id if both sides have ids, otherwise by name.
+   */
+  public static @Nullable ParquetField findField(List<ParquetField> fields, TableColumn column) {
+    for (ParquetField field : fields) {
+      boolean hasIds =
+          column.fieldId() != TableColumn.NO_FIELD_ID && field.fieldId() != TableColumn.NO_FIELD_ID;
+      if (hasIds ? field.fieldId() == column.fieldId() : field.name().equals(column.name())) {
+        return field;
+      }
+    }
+    for (ParquetField field : fields) {
+      boolean hasIds =
+          column.fieldId() != TableColumn.NO_FIELD_ID && field.fieldId() != TableColumn.NO_FIELD_ID;
+      if (!hasIds && field.name().equalsIgnoreCase(column.name())) {
+        return field;
+      }
+    }
+    return null;
+  }
+}

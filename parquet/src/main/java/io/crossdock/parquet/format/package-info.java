@@ -1,0 +1,2 @@
+/** Footers, schemas, codecs and Bloom filters: the parts that readers and writers share. */
+package io.crossdock.parquet.format;
