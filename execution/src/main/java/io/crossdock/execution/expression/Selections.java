@@ -1,0 +1,39 @@
+package io.crossdock.execution.expression;
+
+import io.crossdock.vector.BooleanVector;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.RowBatch;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Operations on selection vectors. */
+final class Selections {
+  private static final int[] IDENTITY = IntStream.range(0, RowBatch.MAX_ROW_COUNT).toArray();
+
+  private Selections() {}
+
+  /** Returns {@code rows}, or the first {@code count} row indexes if it is null. Read-only. */
+  static int[] getRowsOrIdentity(int @Nullable [] rows, int count) {
+    if (rows != null) {
+      return rows;
+    }
+    return count <= IDENTITY.length ? IDENTITY : IntStream.range(0, count).toArray();
+  }
+
+  /** Returns {@code array} if it has {@code length} entries, and otherwise a new array. */
+  static int[] ensureLength(int[] array, int length) {
+    return array.length >= length ? array : new int[Math.max(length, array.length * 2)];
+  }
+
+  /** Keeps {@code rows[i]} if row {@code i} of {@code flags} is true and not NULL. */
+  static int selectTrue(FlatVector flags, int[] rows, int count, int[] output) {
+    boolean[] values = ((BooleanVector) flags).getValues();
+    boolean[] nulls = flags.getNulls();
+    int outputCount = 0;
+    for (int i = 0; i < count; i++) {
+      output[outputCount] = rows[i];
+      outputCount += (values[i] ? 1 : 0) & (nulls != null && nulls[i] ? 0 : 1);
+    }
+    return outputCount;
+  }
+}

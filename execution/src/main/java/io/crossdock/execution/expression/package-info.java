@@ -1,0 +1,2 @@
+/** Compiles expressions into trees of vectorized evaluators and filters. */
+package io.crossdock.execution.expression;

@@ -1,0 +1,127 @@
+package io.crossdock.execution.function;
+
+import io.crossdock.vector.ArrayVector;
+import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.Decimals;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.VariableWidthVector;
+import io.crossdock.vector.text.ValueText;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.util.List;
+
+/** A reusable cursor over the arguments of one row. Each index is an argument's position. */
+final class Arguments {
+  private final CallSite site;
+  private final ZoneId zone;
+  private FlatVector[] vectors = new FlatVector[0];
+  private int row;
+
+  Arguments(CallSite site) {
+    this.site = site;
+    zone = site.getZone();
+  }
+
+  Arguments moveTo(FlatVector[] newVectors, int newRow) {
+    vectors = newVectors;
+    row = newRow;
+    return this;
+  }
+
+  CallSite getSite() {
+    return site;
+  }
+
+  ZoneId getZone() {
+    return zone;
+  }
+
+  int getCount() {
+    return vectors.length;
+  }
+
+  int getRow() {
+    return row;
+  }
+
+  FlatVector getVector(int index) {
+    return vectors[index];
+  }
+
+  boolean isNull(int index) {
+    return vectors[index].isNull(row);
+  }
+
+  boolean getBoolean(int index) {
+    return vectors[index].getBoolean(row);
+  }
+
+  long getLong(int index) {
+    return Kernels.getLow(vectors[index], row);
+  }
+
+  long getLong(int index, long defaultValue) {
+    return index < vectors.length ? getLong(index) : defaultValue;
+  }
+
+  double getDouble(int index) {
+    return Kernels.getDoubles(vectors[index])[row];
+  }
+
+  BigDecimal getDecimal(int index) {
+    return Decimals.toBigDecimal(vectors[index], row);
+  }
+
+  String getString(int index) {
+    return vectors[index].getString(row);
+  }
+
+  String getString(int index, String defaultValue) {
+    return index < vectors.length ? getString(index) : defaultValue;
+  }
+
+  byte[] getBytes(int index) {
+    return ((BytesVector) vectors[index]).getBytes(row);
+  }
+
+  /** Returns the byte count of a string or the element count of an array. */
+  int getLength(int index) {
+    return ((VariableWidthVector) vectors[index]).getLengths()[row];
+  }
+
+  /** Returns the offset of a string in its buffer, or of an array in its element vector. */
+  int getStart(int index) {
+    return ((VariableWidthVector) vectors[index]).getStarts()[row];
+  }
+
+  int getEnd(int index) {
+    return getStart(index) + getLength(index);
+  }
+
+  byte[] getData(int index) {
+    return ((BytesVector) vectors[index]).getData();
+  }
+
+  FlatVector getElementVector(int index) {
+    return ((ArrayVector) vectors[index]).getElements();
+  }
+
+  Interval getInterval(int index) {
+    return Interval.readRow(vectors[index], row);
+  }
+
+  ScalarValue getValue(int index) {
+    return ScalarValue.readRow(vectors[index], row);
+  }
+
+  /** Returns the elements of an array, and none for NULL. */
+  List<ScalarValue> getElements(int index) {
+    return getValue(index) instanceof ScalarValue.ListValue list ? list.values() : List.of();
+  }
+
+  /** Returns the text output of a non-NULL argument of any type. */
+  String formatValue(int index) {
+    return ValueText.format(vectors[index], row, zone);
+  }
+}

@@ -1,0 +1,248 @@
+package io.crossdock.execution.function;
+
+import static io.crossdock.execution.function.Kernels.copyFirstArgument;
+import static io.crossdock.execution.function.Kernels.createDivisionByZero;
+import static io.crossdock.execution.function.Kernels.getHigh;
+import static io.crossdock.execution.function.Kernels.getLongs;
+import static io.crossdock.execution.function.Kernels.getLow;
+import static io.crossdock.execution.function.Kernels.mapRows;
+import static io.crossdock.execution.function.Kernels.resetLongs;
+import static io.crossdock.execution.function.Trait.DENSE;
+import static io.crossdock.execution.function.Trait.INFALLIBLE;
+import static io.crossdock.execution.function.TypeCoercion.createNumericType;
+import static io.crossdock.execution.function.TypeCoercion.getIntegerDigits;
+
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.Int128Vector;
+import io.crossdock.vector.LongVector;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+
+/**
+ * NUMERIC operators. A result type has room for every result until it reaches 38 digits, so a
+ * 64-bit result needs no overflow test. Operands that exceed 64 bits use {@link BigDecimal}.
+ */
+final class DecimalArithmetic {
+  private static final int MIN_QUOTIENT_SCALE = 16;
+  private static final int MIN_REDUCED_PRODUCT_SCALE = 18;
+  private static final String BINARY = "numeric, numeric -> numeric";
+
+  private DecimalArithmetic() {}
+
+  static void defineFunctions(FunctionTable table) {
+    FunctionTable.ResultRule sumRule =
+        (types, _) ->
+            createNumericType(
+                Math.max(getIntegerDigits(types.get(0)), getIntegerDigits(types.get(1))) + 1,
+                getMaxScale(types));
+    table
+        .define("+", "Exact addition.")
+        .add(BINARY, sumRule, site -> createSumKernel(site, 1), DENSE);
+    table
+        .define("-", "Exact subtraction.")
+        .add(BINARY, sumRule, site -> createSumKernel(site, -1), DENSE);
+    table
+        .define(
+            "*",
+            "Multiplication. It is exact unless the result type would exceed 38 digits and 18 fraction digits.")
+        .add(
+            BINARY,
+            (types, _) -> deriveProductType(types),
+            DecimalArithmetic::createProductKernel,
+            DENSE);
+    table
+        .define(
+            "/", "Division, rounded to 16 fraction digits or to the larger scale of the operands.")
+        .add(
+            BINARY,
+            (types, _) ->
+                createNumericType(
+                    getIntegerDigits(types.get(0)) + types.get(1).scale(),
+                    Math.max(MIN_QUOTIENT_SCALE, getMaxScale(types))),
+            _ -> DecimalArithmetic::divide);
+    table
+        .define("%, mod", "Remainder, with the sign of the dividend.")
+        .add(
+            BINARY,
+            (types, _) ->
+                createNumericType(
+                    Math.min(getIntegerDigits(types.get(0)), getIntegerDigits(types.get(1))),
+                    getMaxScale(types)),
+            mapRows(row -> row.getDecimal(0).remainder(checkDivisor(row.getDecimal(1)))));
+    table
+        .define("div", "Integer quotient, truncated toward zero.")
+        .add(
+            BINARY,
+            (types, _) ->
+                createNumericType(getIntegerDigits(types.get(0)) + types.get(1).scale(), 0),
+            mapRows(row ->
+                row.getDecimal(0).divide(checkDivisor(row.getDecimal(1)), 0, RoundingMode.DOWN)));
+    table
+        .define("-", "Negation.")
+        .add("numeric -> numeric", _ -> createNegationKernel(true), DENSE, INFALLIBLE);
+    table.define("+", "Identity.").add("numeric -> numeric", copyFirstArgument(), INFALLIBLE);
+    table
+        .define("abs, @", "Absolute value.")
+        .add("numeric -> numeric", _ -> createNegationKernel(false), DENSE, INFALLIBLE);
+  }
+
+  private static int getMaxScale(List<DataType> types) {
+    return Math.max(types.get(0).scale(), types.get(1).scale());
+  }
+
+  private static DataType deriveProductType(List<DataType> types) {
+    int integerDigits = getIntegerDigits(types.get(0)) + getIntegerDigits(types.get(1));
+    int scaleLimit =
+        Math.max(
+            DataType.MAX_PRECISION - integerDigits,
+            Math.max(MIN_REDUCED_PRODUCT_SCALE, getMaxScale(types)));
+    return createNumericType(
+        integerDigits, Math.min(types.get(0).scale() + types.get(1).scale(), scaleLimit));
+  }
+
+  private static Kernel createSumKernel(CallSite site, int sign) {
+    int leftShift = site.resultType().scale() - site.getType(0).scale();
+    int rightShift = site.resultType().scale() - site.getType(1).scale();
+    Kernel general =
+        mapRows(row ->
+                row.getDecimal(0).add(sign < 0 ? row.getDecimal(1).negate() : row.getDecimal(1)))
+            .createKernel(site);
+    if (Math.max(leftShift, rightShift) > DataType.MAX_LONG_PRECISION) {
+      return general;
+    }
+    long leftFactor = Decimals.getPowerOfTen(leftShift);
+    long rightFactor = sign * Decimals.getPowerOfTen(rightShift);
+    return (arguments, rowCount, result) -> {
+      if (result instanceof LongVector) {
+        long[] left = getLongs(arguments[0]);
+        long[] right = getLongs(arguments[1]);
+        long[] output = resetLongs(result, rowCount);
+        for (int i = 0; i < rowCount; i++) {
+          output[i] = left[i] * leftFactor + right[i] * rightFactor;
+        }
+      } else if (fitLongs(arguments[0], rowCount) && fitLongs(arguments[1], rowCount)) {
+        addWidening(
+            getLows(arguments[0]),
+            leftFactor,
+            getLows(arguments[1]),
+            rightFactor,
+            rowCount,
+            (Int128Vector) result);
+      } else {
+        general.apply(arguments, rowCount, result);
+      }
+    };
+  }
+
+  /** Each term is less than 2^63 * 10^18, so the sum has fewer than 38 digits. */
+  private static void addWidening(
+      long[] left,
+      long leftFactor,
+      long[] right,
+      long rightFactor,
+      int rowCount,
+      Int128Vector result) {
+    result.reset(rowCount);
+    long[] highs = result.getHighs();
+    long[] lows = result.getLows();
+    for (int i = 0; i < rowCount; i++) {
+      long leftLow = left[i] * leftFactor;
+      long rightLow = right[i] * rightFactor;
+      lows[i] = leftLow + rightLow;
+      highs[i] =
+          Math.multiplyHigh(left[i], leftFactor)
+              + Math.multiplyHigh(right[i], rightFactor)
+              + Decimals.computeCarry(leftLow, rightLow);
+    }
+  }
+
+  private static Kernel createProductKernel(CallSite site) {
+    Kernel general =
+        mapRows(row -> row.getDecimal(0).multiply(row.getDecimal(1))).createKernel(site);
+    if (site.resultType().scale() != site.getType(0).scale() + site.getType(1).scale()) {
+      return general;
+    }
+    return (arguments, rowCount, result) -> {
+      if (!fitLongs(arguments[0], rowCount) || !fitLongs(arguments[1], rowCount)) {
+        general.apply(arguments, rowCount, result);
+        return;
+      }
+      // A product of two 64-bit values is at most 2^126, which has 38 digits.
+      long[] left = getLows(arguments[0]);
+      long[] right = getLows(arguments[1]);
+      result.reset(rowCount);
+      long[] lows = getLows(result);
+      for (int i = 0; i < rowCount; i++) {
+        lows[i] = left[i] * right[i];
+      }
+      if (result instanceof Int128Vector wide) {
+        long[] highs = wide.getHighs();
+        for (int i = 0; i < rowCount; i++) {
+          highs[i] = Math.multiplyHigh(left[i], right[i]);
+        }
+      }
+    };
+  }
+
+  private static void divide(FlatVector[] arguments, int rowCount, FlatVector result) {
+    int scale = arguments[0].getType().scale() - arguments[1].getType().scale();
+    for (int i = 0; i < rowCount; i++) {
+      long divisor = getLow(arguments[1], i);
+      if (divisor != 0 && Decimals.fitsLong(getHigh(arguments[1], i), divisor)) {
+        Decimals.appendQuotient(
+            result, getHigh(arguments[0], i), getLow(arguments[0], i), scale, divisor);
+      } else {
+        Decimals.appendBigDecimal(
+            result,
+            Decimals.toBigDecimal(arguments[0], i)
+                .divide(
+                    checkDivisor(Decimals.toBigDecimal(arguments[1], i)),
+                    result.getType().scale(),
+                    RoundingMode.HALF_UP));
+      }
+    }
+  }
+
+  private static Kernel createNegationKernel(boolean negatesPositive) {
+    return (arguments, rowCount, result) -> {
+      result.reset(rowCount);
+      long[] lows = getLows(result);
+      for (int i = 0; i < rowCount; i++) {
+        long high = getHigh(arguments[0], i);
+        long low = getLow(arguments[0], i);
+        boolean isNegated = negatesPositive || high < 0;
+        lows[i] = isNegated ? -low : low;
+        if (result instanceof Int128Vector wide) {
+          wide.getHighs()[i] = isNegated ? Decimals.negateHigh(high, low) : high;
+        }
+      }
+    };
+  }
+
+  private static BigDecimal checkDivisor(BigDecimal divisor) {
+    if (divisor.signum() == 0) {
+      throw createDivisionByZero();
+    }
+    return divisor;
+  }
+
+  /** Returns true if each value of a NUMERIC vector equals its low word. */
+  private static boolean fitLongs(FlatVector vector, int rowCount) {
+    long difference = 0;
+    if (vector instanceof Int128Vector wide) {
+      long[] highs = wide.getHighs();
+      long[] lows = wide.getLows();
+      for (int i = 0; i < rowCount; i++) {
+        difference |= highs[i] ^ (lows[i] >> 63);
+      }
+    }
+    return difference == 0;
+  }
+
+  private static long[] getLows(FlatVector vector) {
+    return vector instanceof Int128Vector wide ? wide.getLows() : getLongs(vector);
+  }
+}

@@ -1,0 +1,101 @@
+package io.crossdock.execution.function;
+
+import static io.crossdock.execution.function.Kernels.copyFirstArgument;
+import static io.crossdock.execution.function.Kernels.createDivisionByZero;
+import static io.crossdock.execution.function.Kernels.getDoubles;
+import static io.crossdock.execution.function.Kernels.mapToDouble;
+import static io.crossdock.execution.function.Kernels.resetDoubles;
+import static io.crossdock.execution.function.Trait.DENSE;
+import static io.crossdock.execution.function.Trait.INFALLIBLE;
+
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+
+/** REAL and DOUBLE operators. As in PostgreSQL, overflow and underflow are errors. */
+final class FloatingPointArithmetic {
+  private FloatingPointArithmetic() {}
+
+  static void defineFunctions(FunctionTable table) {
+    defineOperator(table, '+', "Addition.");
+    defineOperator(table, '-', "Subtraction.");
+    defineOperator(table, '*', "Multiplication.");
+    defineOperator(table, '/', "Division.");
+    defineUnary(table.define("-", "Negation."), mapToDouble(row -> -row.getDouble(0)));
+    defineUnary(table.define("+", "Identity."), copyFirstArgument());
+    defineUnary(
+        table.define("abs, @", "Absolute value."), mapToDouble(row -> Math.abs(row.getDouble(0))));
+  }
+
+  /** Returns the 22003 error for {@code cause}, which is "overflow" or "underflow". */
+  static QueryException createRangeError(String cause) {
+    return new QueryException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: " + cause);
+  }
+
+  private static void defineUnary(FunctionTable.Definition definition, KernelFactory factory) {
+    definition
+        .add("real -> real", factory, DENSE, INFALLIBLE)
+        .add("double -> double", factory, DENSE, INFALLIBLE);
+  }
+
+  private static void defineOperator(FunctionTable table, char operator, String description) {
+    KernelFactory factory =
+        _ ->
+            (arguments, rowCount, result) ->
+                applyOperator(
+                    operator, getDoubles(arguments[0]), getDoubles(arguments[1]), rowCount, result);
+    Trait[] traits = operator == '/' ? new Trait[0] : new Trait[] {DENSE};
+    table
+        .define(String.valueOf(operator), description)
+        .add("real, real -> real", factory, traits)
+        .add("double, double -> double", factory, traits);
+  }
+
+  private static void applyOperator(
+      char operator, double[] left, double[] right, int rowCount, FlatVector result) {
+    double[] output = resetDoubles(result, rowCount);
+    switch (operator) {
+      case '+' -> {
+        for (int i = 0; i < rowCount; i++) {
+          output[i] = left[i] + right[i];
+        }
+      }
+      case '-' -> {
+        for (int i = 0; i < rowCount; i++) {
+          output[i] = left[i] - right[i];
+        }
+      }
+      case '*' -> {
+        for (int i = 0; i < rowCount; i++) {
+          output[i] = left[i] * right[i];
+        }
+      }
+      default -> {
+        for (int i = 0; i < rowCount; i++) {
+          output[i] = left[i] / right[i];
+        }
+      }
+    }
+    if (result.getType().kind() == TypeKind.REAL) {
+      for (int i = 0; i < rowCount; i++) {
+        output[i] = (float) output[i];
+      }
+    }
+    boolean canUnderflow = operator == '*' || operator == '/';
+    for (int i = 0; i < rowCount; i++) {
+      if (!Double.isFinite(output[i]) || (canUnderflow && output[i] == 0)) {
+        checkResult(operator, left[i], right[i], output[i]);
+      }
+    }
+  }
+
+  private static void checkResult(char operator, double left, double right, double result) {
+    if (operator == '/' && right == 0 && !Double.isNaN(left)) {
+      throw createDivisionByZero();
+    }
+    if (Double.isFinite(left) && Double.isFinite(right) && left != 0 && right != 0) {
+      throw createRangeError(result == 0 ? "underflow" : "overflow");
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.crossdock.execution.function;
+
+import io.crossdock.plan.Column;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The scalar functions and operators, under PostgreSQL's names. An untyped string literal is a
+ * {@link Expression.Literal} of type UNKNOWN that holds its text.
+ */
+public final class FunctionRegistry {
+  private static final FunctionTable TABLE = createTable();
+
+  private record Resolution(FunctionTable.Overload overload, Signature.Match match) {}
+
+  private FunctionRegistry() {}
+
+  public static boolean hasFunction(String name) {
+    return TABLE.overloadsByName.containsKey(name);
+  }
+
+  public static Set<String> getFunctionNames() {
+    return new TreeSet<>(TABLE.overloadsByName.keySet());
+  }
+
+  /** Returns true if equal arguments give equal results within one job. */
+  public static boolean isDeterministic(String name) {
+    return !hasOverloadWith(name, Trait.VOLATILE);
+  }
+
+  /** Returns true if no function in {@code expression} is volatile. */
+  public static boolean isDeterministic(Expression expression) {
+    return !Expressions.containsMatch(
+        expression, node -> node instanceof Expression.Call call && !isDeterministic(call.name()));
+  }
+
+  /** Returns true if every overload returns NULL for any NULL argument. */
+  public static boolean isStrict(String name) {
+    return !hasOverloadWith(name, Trait.ACCEPTS_NULL);
+  }
+
+  /** Returns false only if {@code expression} raises no error for any input. */
+  public static boolean canFail(Expression expression) {
+    return Expressions.containsMatch(
+        expression,
+        node ->
+            switch (node) {
+              case Expression.Call call ->
+                  !resolveOverload(call.name(), call.arguments())
+                      .overload()
+                      .traits()
+                      .contains(Trait.INFALLIBLE);
+              case Expression.Cast cast -> Casts.canFail(cast.operand().type(), cast.type());
+              default -> false;
+            });
+  }
+
+  /** Resolves a call whose arguments are not literals. */
+  public static ResolvedFunction resolveTypes(String name, List<DataType> argumentTypes) {
+    return resolveFunction(
+        name, argumentTypes.stream().<Expression>map(type -> new Column(0, "", type)).toList());
+  }
+
+  /** Resolves a call, or fails with 42883. Literals can make the types more precise. */
+  public static ResolvedFunction resolveFunction(String name, List<Expression> arguments) {
+    Resolution resolution = resolveOverload(name, arguments);
+    List<DataType> types = resolution.match().argumentTypes();
+    FunctionTable.ResultRule rule = resolution.overload().rule();
+    return new ResolvedFunction(
+        types,
+        rule == null
+            ? resolution.overload().signature().getResultType(resolution.match())
+            : rule.deriveType(types, arguments));
+  }
+
+  /** Resolves a call and casts its arguments. */
+  public static Expression createCall(String name, List<Expression> arguments) {
+    ResolvedFunction function = resolveFunction(name, arguments);
+    List<Expression> coerced = new ArrayList<>();
+    for (int i = 0; i < arguments.size(); i++) {
+      coerced.add(TypeCoercion.coerce(arguments.get(i), function.argumentTypes().get(i)));
+    }
+    return new Expression.Call(name, List.copyOf(coerced), function.resultType());
+  }
+
+  /** Creates the kernel of a call whose arguments have their resolved types. */
+  public static BoundKernel bindKernel(Expression.Call call, EvaluationContext context) {
+    Resolution resolution = resolveOverload(call.name(), call.arguments());
+    List<DataType> types = resolution.match().argumentTypes();
+    for (int i = 0; i < types.size(); i++) {
+      if (types.get(i).kind() != call.arguments().get(i).type().kind()) {
+        throw new IllegalArgumentException("%s requires argument types %s".formatted(call, types));
+      }
+    }
+    CallSite site = new CallSite(call.arguments(), call.type(), context);
+    return new BoundKernel(
+        resolution.overload().factory().createKernel(site), resolution.overload().traits());
+  }
+
+  static List<FunctionTable.Definition> getDefinitions() {
+    return TABLE.definitions;
+  }
+
+  private static boolean hasOverloadWith(String name, Trait trait) {
+    return TABLE.overloadsByName.getOrDefault(name, List.of()).stream()
+        .anyMatch(overload -> overload.traits().contains(trait));
+  }
+
+  private static Resolution resolveOverload(String name, List<Expression> arguments) {
+    boolean isOperator = !Character.isLetter(name.charAt(0));
+    List<DataType> knownTypes =
+        arguments.stream()
+            .map(Expression::type)
+            .filter(type -> !type.equals(DataType.UNKNOWN))
+            .toList();
+    Resolution best = null;
+    for (FunctionTable.Overload overload : TABLE.overloadsByName.getOrDefault(name, List.of())) {
+      Signature.Match match =
+          overload
+              .signature()
+              .matchArguments(arguments, overload.traits().contains(Trait.FLOATING_POINT_ONLY));
+      if (match == null) {
+        continue;
+      }
+      // An untyped operand first takes the type of the other operand.
+      if (isOperator
+          && knownTypes.size() == 1
+          && overload.signature().isBinaryOf(knownTypes.getFirst())) {
+        return new Resolution(overload, match);
+      }
+      if (best == null || match.score() > best.match().score()) {
+        best = new Resolution(overload, match);
+      }
+    }
+    if (best == null) {
+      List<String> types = arguments.stream().map(argument -> argument.type().toString()).toList();
+      throw new QueryException(
+          SqlState.UNDEFINED_FUNCTION,
+          isOperator
+              ? "operator does not exist: "
+                  + (types.size() == 1 ? name + " " : "")
+                  + String.join(" " + name + " ", types)
+              : "function %s(%s) does not exist".formatted(name, String.join(", ", types)));
+    }
+    return best;
+  }
+
+  private static FunctionTable createTable() {
+    FunctionTable table = new FunctionTable();
+    table.startCategory("Arithmetic");
+    IntegerArithmetic.defineFunctions(table);
+    DecimalArithmetic.defineFunctions(table);
+    FloatingPointArithmetic.defineFunctions(table);
+    table.startCategory("Mathematics");
+    MathFunctions.defineFunctions(table);
+    table.startCategory("Strings");
+    StringFunctions.defineFunctions(table);
+    table.startCategory("Pattern matching");
+    LikePattern.defineFunctions(table);
+    table.startCategory("Dates and times");
+    DateTimeArithmetic.defineFunctions(table);
+    DateTimeFields.defineFunctions(table);
+    DateTimeFunctions.defineFunctions(table);
+    table.startCategory("Arrays, maps and rows");
+    ArrayFunctions.defineFunctions(table);
+    table.startCategory("Miscellaneous");
+    GeneralFunctions.defineFunctions(table);
+    return table;
+  }
+}

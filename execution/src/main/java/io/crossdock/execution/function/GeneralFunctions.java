@@ -1,0 +1,111 @@
+package io.crossdock.execution.function;
+
+import static io.crossdock.execution.function.Kernels.mapToInteger;
+import static io.crossdock.execution.function.Trait.ACCEPTS_NULL;
+import static io.crossdock.execution.function.Trait.INFALLIBLE;
+import static io.crossdock.execution.function.Trait.VOLATILE;
+
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.ValueOrder;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** Functions of any type, and session information. */
+final class GeneralFunctions {
+  private GeneralFunctions() {}
+
+  static void defineFunctions(FunctionTable table) {
+    table
+        .define("nullif", "NULL if the arguments are equal, otherwise the first.")
+        .add(
+            "anyelement, anyelement -> anyelement",
+            _ -> GeneralFunctions::replaceEqualWithNull,
+            ACCEPTS_NULL,
+            INFALLIBLE);
+    table
+        .define("greatest", "The largest argument that is not NULL.")
+        .add("anyelement... -> anyelement", _ -> createExtremumKernel(1), ACCEPTS_NULL, INFALLIBLE);
+    table
+        .define("least", "The smallest argument that is not NULL.")
+        .add(
+            "anyelement... -> anyelement", _ -> createExtremumKernel(-1), ACCEPTS_NULL, INFALLIBLE);
+    table
+        .define("num_nulls", "Number of NULL arguments.")
+        .add(
+            "any... -> integer",
+            mapToInteger(GeneralFunctions::countNulls),
+            ACCEPTS_NULL,
+            INFALLIBLE);
+    table
+        .define("num_nonnulls", "Number of arguments that are not NULL.")
+        .add(
+            "any... -> integer",
+            mapToInteger(row -> row.getCount() - countNulls(row)),
+            ACCEPTS_NULL,
+            INFALLIBLE);
+    table
+        .define("current_user, session_user, current_role", "The name of the user.")
+        .addRowFunction("-> text", row -> row.getSite().context().userName(), INFALLIBLE);
+    table
+        .define("pg_typeof", "The name of the argument's type.")
+        .addRowFunction(
+            "any -> text",
+            row -> formatTypeName(row.getSite().getType(0)),
+            ACCEPTS_NULL,
+            INFALLIBLE);
+    table
+        .define("gen_random_uuid", "A random version 4 UUID.")
+        .addRowFunction(
+            "-> uuid",
+            _ -> {
+              UUID uuid = UUID.randomUUID();
+              return new ScalarValue.Int128Value(
+                  uuid.getMostSignificantBits(), uuid.getLeastSignificantBits());
+            },
+            VOLATILE,
+            INFALLIBLE);
+  }
+
+  private static String formatTypeName(DataType type) {
+    return switch (type.kind()) {
+      case TIME, TIMESTAMP -> type + " without time zone";
+      case TIMESTAMPTZ -> "timestamp with time zone";
+      case ARRAY -> formatTypeName(type.getElementType()) + "[]";
+      case ROW -> "record";
+      default -> type.kind().getSqlName();
+    };
+  }
+
+  private static long countNulls(Arguments row) {
+    return IntStream.range(0, row.getCount()).filter(row::isNull).count();
+  }
+
+  private static void replaceEqualWithNull(
+      FlatVector[] arguments, int rowCount, FlatVector result) {
+    result.appendRange(arguments[0], 0, rowCount);
+    for (int i = 0; i < rowCount; i++) {
+      if (ValueOrder.compareRows(arguments[0], i, arguments[1], i) == 0) {
+        result.setNull(i);
+      }
+    }
+  }
+
+  private static Kernel createExtremumKernel(int sign) {
+    return (arguments, rowCount, result) -> {
+      for (int i = 0; i < rowCount; i++) {
+        FlatVector best = arguments[0];
+        for (int j = 1; j < arguments.length; j++) {
+          FlatVector candidate = arguments[j];
+          if (best.isNull(i)
+              || (!candidate.isNull(i)
+                  && sign * ValueOrder.compareRows(candidate, i, best, i) > 0)) {
+            best = candidate;
+          }
+        }
+        result.appendRow(best, i);
+      }
+    };
+  }
+}

@@ -1,0 +1,159 @@
+package io.crossdock.execution.function;
+
+import io.crossdock.vector.ArrayVector;
+import io.crossdock.vector.BooleanVector;
+import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.Decimals;
+import io.crossdock.vector.DoubleVector;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.Int128Vector;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.NumberText;
+import io.crossdock.vector.text.ValueText;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Builds kernels from functions of one row, and gives kernels access to backing arrays. */
+final class Kernels {
+  /** A function of one row that allocates its result, for functions that are not hot. */
+  @FunctionalInterface
+  interface RowFunction {
+    /** Returns a value that {@link #appendObject} accepts. */
+    @Nullable Object apply(Arguments row);
+  }
+
+  /** A function of one row whose result has physical type INT or LONG. */
+  @FunctionalInterface
+  interface IntegerFunction {
+    long apply(Arguments row);
+  }
+
+  private Kernels() {}
+
+  static KernelFactory mapRows(RowFunction function) {
+    return site -> {
+      Arguments row = new Arguments(site);
+      return (arguments, rowCount, result) -> {
+        for (int i = 0; i < rowCount; i++) {
+          appendObject(function.apply(row.moveTo(arguments, i)), result);
+        }
+      };
+    };
+  }
+
+  static KernelFactory mapToInteger(IntegerFunction function) {
+    return site -> {
+      Arguments row = new Arguments(site);
+      return (arguments, rowCount, result) -> {
+        for (int i = 0; i < rowCount; i++) {
+          appendInteger(function.apply(row.moveTo(arguments, i)), result);
+        }
+      };
+    };
+  }
+
+  static KernelFactory mapToDouble(ToDoubleFunction<Arguments> function) {
+    return site -> {
+      Arguments row = new Arguments(site);
+      return (arguments, rowCount, result) -> {
+        double[] output = resetDoubles(result, rowCount);
+        for (int i = 0; i < rowCount; i++) {
+          output[i] = function.applyAsDouble(row.moveTo(arguments, i));
+        }
+      };
+    };
+  }
+
+  static KernelFactory copyFirstArgument() {
+    return _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount);
+  }
+
+  /** Appends a Java value as the type of {@code result}. A list is an array or a row. */
+  static void appendObject(@Nullable Object value, FlatVector result) {
+    switch (value) {
+      case null -> result.appendNull();
+      case String text -> ((BytesVector) result).appendString(text);
+      case byte[] bytes -> ((BytesVector) result).appendBytes(bytes);
+      case Boolean flag -> ((BooleanVector) result).appendBoolean(flag);
+      case Double number -> ((DoubleVector) result).appendDouble(number);
+      case BigDecimal number -> Decimals.appendBigDecimal(result, number);
+      case Number number -> appendInteger(number.longValue(), result);
+      case ScalarValue scalar -> scalar.appendTo(result);
+      case Interval interval -> interval.appendTo(result);
+      case List<?> elements -> {
+        ArrayVector arrays = (ArrayVector) result;
+        int start = arrays.getElements().getSize();
+        elements.forEach(element -> appendObject(element, arrays.getElements()));
+        arrays.appendView(start, elements.size());
+      }
+      default -> throw new IllegalArgumentException("unsupported result " + value.getClass());
+    }
+  }
+
+  /** Appends to a vector of physical type INT or LONG, and checks the range of an integer type. */
+  static void appendInteger(long value, FlatVector result) {
+    if (result.getType().isInteger() && !NumberText.fitsInteger(value, result.getType())) {
+      throw Decimals.createOverflow(result.getType());
+    }
+    ValueText.appendInteger(value, result);
+  }
+
+  static int[] getInts(FlatVector vector) {
+    return ((IntVector) vector).getValues();
+  }
+
+  static long[] getLongs(FlatVector vector) {
+    return ((LongVector) vector).getValues();
+  }
+
+  static double[] getDoubles(FlatVector vector) {
+    return ((DoubleVector) vector).getValues();
+  }
+
+  /** Returns the high word of a row of physical type INT, LONG or INT128. */
+  static long getHigh(FlatVector vector, int row) {
+    return vector instanceof Int128Vector wide ? wide.getHighs()[row] : getLow(vector, row) >> 63;
+  }
+
+  /** Returns the low word of a row of physical type INT, LONG or INT128. */
+  static long getLow(FlatVector vector, int row) {
+    if (vector instanceof LongVector longs) {
+      return longs.getValues()[row];
+    }
+    return vector instanceof Int128Vector wide ? wide.getLows()[row] : getInts(vector)[row];
+  }
+
+  static boolean[] resetBooleans(FlatVector result, int rowCount) {
+    result.reset(rowCount);
+    return ((BooleanVector) result).getValues();
+  }
+
+  static int[] resetInts(FlatVector result, int rowCount) {
+    result.reset(rowCount);
+    return getInts(result);
+  }
+
+  static long[] resetLongs(FlatVector result, int rowCount) {
+    result.reset(rowCount);
+    return getLongs(result);
+  }
+
+  static double[] resetDoubles(FlatVector result, int rowCount) {
+    result.reset(rowCount);
+    return getDoubles(result);
+  }
+
+  static QueryException createDivisionByZero() {
+    return new QueryException(SqlState.DIVISION_BY_ZERO, "division by zero");
+  }
+
+  static QueryException createInvalidArgument(String message) {
+    return new QueryException(SqlState.INVALID_PARAMETER_VALUE, message);
+  }
+}

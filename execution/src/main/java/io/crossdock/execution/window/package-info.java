@@ -1,0 +1,2 @@
+/** Window functions and frames. */
+package io.crossdock.execution.window;
