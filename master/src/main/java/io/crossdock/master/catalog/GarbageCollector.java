@@ -70,12 +70,7 @@ public final class GarbageCollector implements AutoCloseable {
 
   private void deleteGarbage() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
-    long oldestIndex =
-        MasterRegistration.listLive(snapshot).stream()
-            .map(MasterRegistration::name)
-            .mapToLong(oldestPinnedIndexByMaster)
-            .min()
-            .orElse(0);
+    long oldestIndex = findOldestPinnedIndex(snapshot);
     SortedMap<String, Garbage> entries = snapshot.list(Garbage.KEYSPACE);
     firstDeletionRounds.keySet().retainAll(entries.keySet());
     List<String> finishedKeys = new ArrayList<>();
@@ -100,6 +95,19 @@ public final class GarbageCollector implements AutoCloseable {
       log.update(
           transaction -> finishedKeys.forEach(key -> transaction.remove(Garbage.KEYSPACE, key)));
     }
+  }
+
+  private long findOldestPinnedIndex(MetadataSnapshot snapshot) {
+    long localIndex =
+        MasterRegistration.listLive(snapshot).stream()
+            .map(MasterRegistration::name)
+            .mapToLong(oldestPinnedIndexByMaster)
+            .min()
+            .orElse(0);
+    // A pin is made durable before its master releases it, so the log is read second.
+    return log.readSnapshot().list(SnapshotPins.DURABLE_PINS).values().stream()
+        .mapToLong(SnapshotPins.DurablePin::index)
+        .reduce(localIndex, Math::min);
   }
 
   private void deleteFiles(Garbage garbage) throws IOException {

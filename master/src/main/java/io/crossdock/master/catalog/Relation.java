@@ -1,5 +1,8 @@
 package io.crossdock.master.catalog;
 
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,24 @@ public record Relation(
   public Relation withMetadataLocation(String location) {
     return new Relation(
         id, schemaName, name, kind, ownerName, directory, location, definitionSql, jobId);
+  }
+
+  /** Throws 42809 unless the relation is of {@code expectedKind}. */
+  public void checkKind(Kind expectedKind) {
+    if (kind != expectedKind) {
+      throw new QueryException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "\"%s\" is not a %s"
+              .formatted(name, expectedKind.name().toLowerCase(Locale.ROOT).replace('_', ' ')));
+    }
+  }
+
+  /** Throws 55006 if a stream maintains the relation. */
+  public void checkNotMaintained() {
+    if (jobId != null) {
+      throw new QueryException(
+          SqlState.OBJECT_IN_USE, "\"%s\" is maintained by stream job %s".formatted(name, jobId));
+    }
   }
 
   public String getQualifiedName() {

@@ -65,6 +65,24 @@ public final class Relations {
     }
   }
 
+  /** Moves a relation that {@code transaction} has read to an unused name in its schema. */
+  public static void renameRelation(
+      MetadataTransaction transaction, Relation relation, String newName) {
+    createRelation(
+        transaction,
+        new Relation(
+            relation.id(),
+            relation.schemaName(),
+            newName,
+            relation.kind(),
+            relation.ownerName(),
+            relation.directory(),
+            relation.metadataLocation(),
+            relation.definitionSql(),
+            relation.jobId()));
+    transaction.remove(KEYSPACE, buildKey(relation.schemaName(), relation.name()));
+  }
+
   /** An identifier cannot contain NUL, so the key is unambiguous. */
   private static String buildKey(String schemaName, String name) {
     return schemaName + '\0' + name;

@@ -1,6 +1,8 @@
 package io.crossdock.master.catalog;
 
+import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataTransaction;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -9,6 +11,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * that snapshot is deleted. Thread-safe.
  */
 public final class SnapshotPins {
+  /** A pin that outlives its master. */
+  public record DurablePin(long index) {}
+
+  public static final Keyspace<DurablePin> DURABLE_PINS =
+      new Keyspace<>("snapshot_pins", DurablePin.class);
+
   private final MetadataLog log;
   private final TreeMap<Long, Integer> pinCounts = new TreeMap<>();
 
@@ -19,6 +27,11 @@ public final class SnapshotPins {
 
     private Pin(long index) {
       this.index = index;
+    }
+
+    /** Keeps the same files until {@code key} is removed from {@link #DURABLE_PINS}. */
+    public void makeDurable(MetadataTransaction transaction, String key) {
+      transaction.put(DURABLE_PINS, key, new DurablePin(index));
     }
 
     @Override

@@ -124,7 +124,7 @@ public final class MasterGroup implements AutoCloseable {
     return connections;
   }
 
-  private Connection getConnection(String masterName) {
+  public Connection getConnection(String masterName) {
     return transport.getConnection(requireNonNull(config.masters().get(masterName)));
   }
 

@@ -4,9 +4,12 @@ import java.util.List;
 
 /** The workers that this master considers alive. Thread-safe. */
 public interface Membership {
-  /** Receives changes in order, on the membership's thread. Must not block. */
+  /** Receives changes in order, one at a time. Must not block. */
   interface Listener {
     void onWorkerJoined(LiveWorker worker);
+
+    /** The worker is about to exit, and should get no new work. */
+    default void onWorkerDraining(LiveWorker worker) {}
 
     /** The worker's connection closed or it was silent for too long; the connection is closed. */
     void onWorkerLost(LiveWorker worker);

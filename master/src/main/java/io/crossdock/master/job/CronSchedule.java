@@ -4,9 +4,9 @@ import com.cronutils.model.CronType;
 import com.cronutils.model.definition.CronDefinitionBuilder;
 import com.cronutils.model.time.ExecutionTime;
 import com.cronutils.parser.CronParser;
-import io.crossdock.master.session.SessionSettings;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.TimeZones;
 import java.time.DateTimeException;
 import java.time.Instant;
 
@@ -25,7 +25,7 @@ public record CronSchedule(String expression, String timeZone) {
       return ExecutionTime.forCron(PARSER.parse(expression))
           .nextExecution(
               time.truncatedTo(java.time.temporal.ChronoUnit.SECONDS)
-                  .atZone(SessionSettings.parseTimeZone(timeZone)))
+                  .atZone(TimeZones.parseZone(timeZone)))
           .orElseThrow(() -> new IllegalArgumentException("it is never due"))
           .toInstant();
     } catch (IllegalArgumentException | DateTimeException e) {

@@ -1,5 +1,6 @@
 package io.crossdock.master.metadata;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -29,6 +30,9 @@ public interface MetadataLog {
    *     commit later, so files that it references must be kept
    */
   boolean commit(MetadataTransaction transaction);
+
+  /** Returns a new future that completes once the local snapshot's index exceeds {@code index}. */
+  CompletableFuture<Boolean> watchChange(long index);
 
   /** Returns whether this master currently considers itself the leader. */
   boolean isLeader();

@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -36,6 +37,8 @@ public final class MetadataStore {
   private final List<Consumer<MetadataSnapshot>> listeners = new CopyOnWriteArrayList<>();
   private volatile MetadataSnapshot snapshot = MetadataSnapshot.EMPTY;
 
+  private volatile CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
+
   public MetadataSnapshot getSnapshot() {
     return snapshot;
   }
@@ -43,6 +46,12 @@ public final class MetadataStore {
   /** See {@link MetadataLog#addListener}. */
   public void addListener(Consumer<MetadataSnapshot> listener) {
     listeners.add(listener);
+  }
+
+  /** See {@link MetadataLog#watchChange}; {@code index} is that of a snapshot of this store. */
+  public CompletableFuture<Boolean> watchChange(long index) {
+    CompletableFuture<Boolean> change = nextChange.copy();
+    return snapshot.getIndex() > index ? CompletableFuture.completedFuture(true) : change;
   }
 
   /** Applies the entry at {@code logIndex}. A repeated command has no further effect. */
@@ -87,6 +96,9 @@ public final class MetadataStore {
 
   private void publishSnapshot(MetadataSnapshot next) {
     snapshot = next;
+    CompletableFuture<Boolean> change = nextChange;
+    nextChange = new CompletableFuture<>();
+    change.complete(true);
     for (Consumer<MetadataSnapshot> listener : listeners) {
       try {
         listener.accept(next);

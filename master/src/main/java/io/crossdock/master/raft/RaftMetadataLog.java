@@ -39,7 +39,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
@@ -85,8 +84,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final AtomicReference<CompletableFuture<Boolean>> nextChange =
-      new AtomicReference<>(new CompletableFuture<>());
+
   private volatile boolean closed;
 
   /**
@@ -108,7 +106,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
           "%s has no metadata log, and the startup mode is not CREATE_CLUSTER"
               .formatted(directory));
     }
-    store.addListener(_ -> nextChange.getAndSet(new CompletableFuture<>()).complete(true));
+
     Parameters parameters = new Parameters();
     parameters.put(TransportRpcType.SERVER_RPC_KEY, serverRpc, TransportServerRpc.class);
     List<RaftPeer> peers = new ArrayList<>();
@@ -322,10 +320,10 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
 
   private void waitForIndex(long index)
       throws ExecutionException, TimeoutException, InterruptedException {
-    for (var change = nextChange.get();
-        store.getSnapshot().getIndex() < index;
-        change = nextChange.get()) {
-      requireNonNull(change).get(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    for (long current = store.getSnapshot().getIndex();
+        current < index;
+        current = store.getSnapshot().getIndex()) {
+      store.watchChange(current).get(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
   }
 
@@ -337,6 +335,11 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   /** Returns false once Ratis has stopped the replica, as it does after a disk error. */
   public boolean isRunning() {
     return division.getInfo().isAlive();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> watchChange(long index) {
+    return store.watchChange(index);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
+import io.crossdock.vector.text.TimeZones;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,8 +39,7 @@ public record SessionSettings(Map<String, String> values) {
 
   private static final Pattern DURATION =
       Pattern.compile("\\s*([0-9]{1,10})\\s*(ms|s|min|h|d)?\\s*");
-  private static final Pattern POSIX_OFFSET =
-      Pattern.compile("(?i)(?:GMT|UTC)?([+-]?)([0-9]{1,2})(?::([0-9]{2}))?");
+
   private static final Map<String, Definition> DEFINITIONS =
       indexByName(
           new Definition("application_name", "", true, value -> value),
@@ -70,7 +71,7 @@ public record SessionSettings(Map<String, String> values) {
               "0",
               false,
               value -> parseDuration(value).isZero() ? "0" : value.strip()),
-          new Definition("TimeZone", "UTC", true, value -> parseTimeZone(value).getId()),
+          new Definition("TimeZone", "UTC", true, SessionSettings::normalizeTimeZone),
           new Definition(
               "transaction_isolation", "read committed", false, allowAny("read committed")),
           new Definition("transaction_read_only", "off", false, null),
@@ -124,6 +125,12 @@ public record SessionSettings(Map<String, String> values) {
     return values.getOrDefault(definition.name(), definition.defaultValue());
   }
 
+  public Optional<String> findValue(String name) {
+    return Optional.of(name)
+        .filter(key -> DEFINITIONS.containsKey(key.toLowerCase(Locale.ROOT)))
+        .map(this::getValue);
+  }
+
   /** Returns the spelling of {@code name} that SHOW uses as its column name. */
   static String getCanonicalName(String name) {
     return getDefinition(name).name();
@@ -141,7 +148,7 @@ public record SessionSettings(Map<String, String> values) {
   }
 
   public ZoneId getTimeZone() {
-    return ZoneId.of(getValue("timezone"));
+    return TimeZones.parseZone(getValue("timezone"));
   }
 
   /** Returns the statement timeout; zero means none. */
@@ -217,25 +224,17 @@ public record SessionSettings(Map<String, String> values) {
     };
   }
 
-  /**
-   * Parses a zone name in any letter case, or an offset. As in PostgreSQL, a plain number counts
-   * hours east of Greenwich, and a POSIX form such as {@code UTC+2} or {@code +02:00} counts west.
-   */
-  public static ZoneId parseTimeZone(String value) {
-    Matcher offset = POSIX_OFFSET.matcher(value);
-    if (offset.matches()) {
-      int minutes =
-          Integer.parseInt(offset.group(2)) * 60
-              + (offset.group(3) == null ? 0 : Integer.parseInt(offset.group(3)));
-      boolean isEast = offset.group(1).equals("-") != value.matches("[+-]?[0-9]+");
-      return minutes == 0
-          ? ZoneId.of("UTC")
-          : ZoneOffset.ofTotalSeconds((isEast ? 60 : -60) * minutes);
+  /** As in PostgreSQL, a plain number counts hours east of Greenwich, unlike a POSIX offset. */
+  private static String normalizeTimeZone(String value) {
+    String name = value.strip();
+    if (name.matches("[+-]?[0-9]{1,2}")) {
+      int hours = Integer.parseInt(name);
+      name = String.format(Locale.ROOT, "<%+03d>%+03d", hours, -hours);
     }
-    return ZoneId.of(
-        ZoneId.getAvailableZoneIds().stream()
-            .filter(value::equalsIgnoreCase)
-            .findFirst()
-            .orElse(value));
+    ZoneId zone = TimeZones.parseZone(name);
+    if (zone instanceof ZoneOffset) {
+      return name.equalsIgnoreCase("UTC") ? "UTC" : name;
+    }
+    return zone.getId();
   }
 }

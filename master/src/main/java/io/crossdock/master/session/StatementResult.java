@@ -12,6 +12,13 @@ public interface StatementResult extends AutoCloseable {
   /** Blocks for the next batch, which is valid until the next call. Returns null at the end. */
   @Nullable RowBatch readBatch();
 
+  /** Reads to the end and discards the rows. */
+  default void skipRows() {
+    while (readBatch() != null) {
+      // Only errors and the row count matter.
+    }
+  }
+
   /** Returns the tag for CommandComplete, such as {@code SELECT 3}; final after the last batch. */
   String getCommandTag();
 

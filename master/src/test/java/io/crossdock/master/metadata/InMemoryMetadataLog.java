@@ -1,5 +1,6 @@
 package io.crossdock.master.metadata;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A single replica without durability, for tests of the log's users. */
@@ -22,6 +23,11 @@ public final class InMemoryMetadataLog implements MetadataLog {
     lastIndex++;
     return store.applyCommand(lastIndex, transaction.buildCommand("command-" + lastIndex))
         == MetadataCommand.Outcome.COMMITTED;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> watchChange(long index) {
+    return store.watchChange(index);
   }
 
   @Override

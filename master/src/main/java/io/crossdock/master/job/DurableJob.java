@@ -1,0 +1,129 @@
+package io.crossdock.master.job;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.master.catalog.Garbage;
+import io.crossdock.master.catalog.SnapshotPins;
+import io.crossdock.master.catalog.WriteIntent;
+import io.crossdock.master.metadata.Keyspace;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.query.StageLayout;
+import io.crossdock.master.session.SessionSettings;
+import io.crossdock.vector.QueryException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The logged state of a job of CREATE JOB.
+ *
+ * @param settings those of the session that created the job
+ * @param nextDueTime the first due time that has no run yet; null without a schedule
+ * @param runs the unfinished runs and the latest finished ones, in order. They run one at a time
+ */
+public record DurableJob(
+    String jobId,
+    String name,
+    String userName,
+    String sql,
+    SessionSettings settings,
+    Instant createdAt,
+    @Nullable CronSchedule schedule,
+    @Nullable Instant nextDueTime,
+    List<JobRun> runs) {
+
+  /** Jobs by name. */
+  public static final Keyspace<DurableJob> KEYSPACE =
+      new Keyspace<>("batch_jobs", DurableJob.class);
+
+  /** The stage layouts of running jobs, by {@link #buildLayoutKey}. */
+  static final Keyspace<StageLayout> LAYOUTS = new Keyspace<>("stage_layouts", StageLayout.class);
+
+  private static final int RETAINED_RUN_COUNT = 100;
+
+  /** Returns the job id under which workers, write intents and pins know a run. */
+  public String getRunId(JobRun run) {
+    return jobId + ".r" + run.runNumber();
+  }
+
+  static String buildLayoutKey(String runId, int stageId) {
+    return runId + "/" + stageId;
+  }
+
+  public Optional<JobRun> findRun(long runNumber) {
+    return runs.stream().filter(run -> run.runNumber() == runNumber).findFirst();
+  }
+
+  public List<JobRun> getUnfinishedRuns() {
+    return runs.stream().filter(run -> !run.state().isTerminal()).toList();
+  }
+
+  /** Returns this job with one more queued run. */
+  public DurableJob withNewRun(Instant scheduledTime, Instant now) {
+    List<JobRun> next = new ArrayList<>(runs);
+    next.add(
+        new JobRun(
+            runs.isEmpty() ? 1 : runs.getLast().runNumber() + 1,
+            JobState.QUEUED,
+            scheduledTime,
+            now,
+            null,
+            null,
+            0,
+            null,
+            null,
+            null,
+            JobCounters.ZERO));
+    while (next.size() > RETAINED_RUN_COUNT && next.getFirst().state().isTerminal()) {
+      next.removeFirst();
+    }
+    return withRuns(nextDueTime, next);
+  }
+
+  /** Returns this job with a run for its next due time, which advances. */
+  DurableJob withDueRun(Instant now) {
+    Instant dueTime = requireNonNull(nextDueTime);
+    return withRuns(
+        requireNonNull(schedule).getNextDueTime(dueTime), withNewRun(dueTime, now).runs());
+  }
+
+  DurableJob withRun(JobRun changed) {
+    return withRuns(
+        nextDueTime,
+        runs.stream().map(run -> run.runNumber() == changed.runNumber() ? changed : run).toList());
+  }
+
+  private DurableJob withRuns(@Nullable Instant dueTime, List<JobRun> newRuns) {
+    return new DurableJob(
+        jobId, name, userName, sql, settings, createdAt, schedule, dueTime, List.copyOf(newRuns));
+  }
+
+  /**
+   * Ends {@code run}, and frees all that it holds. Its write is aborted unless {@code transaction}
+   * has committed it.
+   *
+   * @param failure null for success
+   * @return the job as stored
+   */
+  public DurableJob finishRun(
+      MetadataTransaction transaction,
+      JobRun run,
+      @Nullable QueryException failure,
+      JobCounters counters,
+      Instant now) {
+    String runId = getRunId(run);
+    WriteIntent.abortWrite(transaction, runId);
+    transaction.remove(SnapshotPins.DURABLE_PINS, runId);
+    transaction.list(LAYOUTS).keySet().stream()
+        .filter(key -> key.startsWith(runId + "/"))
+        .forEach(key -> transaction.remove(LAYOUTS, key));
+    if (run.planLocation() != null) {
+      Garbage.addFiles(transaction, List.of(run.planLocation()));
+    }
+    DurableJob next = withRun(run.withOutcome(failure, counters, now));
+    transaction.put(KEYSPACE, name, next);
+    return next;
+  }
+}

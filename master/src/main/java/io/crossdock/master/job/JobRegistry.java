@@ -1,0 +1,129 @@
+package io.crossdock.master.job;
+
+import io.crossdock.master.query.JobPlan;
+import io.crossdock.master.query.JobSpec;
+import io.crossdock.master.query.QueryScheduler;
+import io.crossdock.master.query.RunningJob;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.WorkloadClass;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Admits and starts the jobs of this master's sessions, and remembers the recent ones. */
+public final class JobRegistry {
+  private static final int HISTORY_SIZE = 5000;
+  private static final int MAX_REMEMBERED_SQL_LENGTH = 4000;
+
+  /** A job from its admission request to its end. One thread drives it. */
+  public final class TrackedJob {
+    private final String jobId;
+    private final WorkloadClass workloadClass;
+    private final String userName;
+    private final String sql;
+    private final Instant submittedAt = Instant.now();
+    private final AdmissionController.Ticket ticket;
+    private volatile @Nullable Instant startedAt;
+    private volatile @Nullable RunningJob running;
+
+    private TrackedJob(String jobId, WorkloadClass workloadClass, String userName, String sql) {
+      this.jobId = jobId;
+      this.workloadClass = workloadClass;
+      this.userName = userName;
+      this.sql =
+          sql.length() > MAX_REMEMBERED_SQL_LENGTH
+              ? sql.substring(0, MAX_REMEMBERED_SQL_LENGTH)
+              : sql;
+      ticket = admission.requestAdmission(workloadClass, true);
+    }
+
+    /** Blocks until the job is admitted, then starts its tasks. */
+    public RunningJob start(JobPlan plan, Cancellation cancellation) {
+      cancellation.waitFor(ticket.getAdmission());
+      startedAt = Instant.now();
+      RunningJob job = scheduler.submitJob(new JobSpec(jobId, workloadClass, plan, null));
+      running = job;
+      cancellation.addListener(job::cancel);
+      // A client that reads a finished result slowly does not keep other jobs queued.
+      job.getCompletion().whenComplete((_, _) -> ticket.close());
+      return job;
+    }
+
+    /** Releases the job and records its outcome: success if {@code error} is null. Idempotent. */
+    public void finish(@Nullable QueryException error) {
+      if (activeJobs.get(jobId) != this) {
+        return;
+      }
+      RunningJob job = running;
+      if (job != null) {
+        job.release();
+      }
+      ticket.close();
+      JobSummary summary = buildSummary(JobState.ofOutcome(error), error);
+      synchronized (history) {
+        activeJobs.remove(jobId);
+        history.add(summary);
+        if (history.size() > HISTORY_SIZE) {
+          history.remove();
+        }
+      }
+    }
+
+    private JobSummary buildSummary(JobState state, @Nullable QueryException error) {
+      Instant now = Instant.now();
+      RunningJob job = running;
+      return new JobSummary(
+          jobId,
+          null,
+          workloadClass == WorkloadClass.BATCH ? JobKind.BATCH : JobKind.QUERY,
+          state,
+          userName,
+          sql,
+          error == null ? null : error.getMessage(),
+          state == JobState.QUEUED ? ticket.getQueueReason() : null,
+          submittedAt,
+          Duration.between(submittedAt, Objects.requireNonNullElse(startedAt, now)).toMillis(),
+          Duration.between(submittedAt, now).toMillis(),
+          job == null ? JobCounters.ZERO : job.getCounters());
+    }
+  }
+
+  private final AdmissionController admission;
+  private final QueryScheduler scheduler;
+  private final Map<String, TrackedJob> activeJobs = new ConcurrentHashMap<>();
+  private final Queue<JobSummary> history = new ArrayDeque<>();
+
+  public JobRegistry(AdmissionController admission, QueryScheduler scheduler) {
+    this.admission = admission;
+    this.scheduler = scheduler;
+  }
+
+  /** Enqueues a job, which the caller must finish. Throws 53000 if the queue is full. */
+  public TrackedJob enqueueJob(
+      String jobId, WorkloadClass workloadClass, String userName, String sql) {
+    TrackedJob job = new TrackedJob(jobId, workloadClass, userName, sql);
+    activeJobs.put(jobId, job);
+    return job;
+  }
+
+  /** Returns the recently finished jobs, oldest first, and then the active ones. */
+  public List<JobSummary> listJobs() {
+    synchronized (history) {
+      List<JobSummary> summaries = new ArrayList<>(history);
+      activeJobs
+          .values()
+          .forEach(job ->
+              summaries.add(
+                  job.buildSummary(
+                      job.startedAt == null ? JobState.QUEUED : JobState.RUNNING, null)));
+      return summaries;
+    }
+  }
+}

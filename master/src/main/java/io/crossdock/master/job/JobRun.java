@@ -1,0 +1,58 @@
+package io.crossdock.master.job;
+
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Instant;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a durable job.
+ *
+ * @param runNumber counts the job's runs from 1
+ * @param epoch the last epoch that started tasks; 0 before the first
+ * @param planLocation the stored {@code WritePlan}, from before the first task until the run ends
+ */
+public record JobRun(
+    long runNumber,
+    JobState state,
+    Instant scheduledTime,
+    Instant submittedAt,
+    @Nullable Instant startedAt,
+    @Nullable Instant finishedAt,
+    long epoch,
+    @Nullable String planLocation,
+    @Nullable SqlState errorState,
+    @Nullable String error,
+    JobCounters counters) {
+
+  JobRun withStart(long newEpoch, @Nullable String newPlanLocation, Instant now) {
+    return new JobRun(
+        runNumber,
+        JobState.RUNNING,
+        scheduledTime,
+        submittedAt,
+        Objects.requireNonNullElse(startedAt, now),
+        null,
+        newEpoch,
+        newPlanLocation,
+        null,
+        null,
+        counters);
+  }
+
+  JobRun withOutcome(@Nullable QueryException failure, JobCounters finalCounters, Instant now) {
+    return new JobRun(
+        runNumber,
+        JobState.ofOutcome(failure),
+        scheduledTime,
+        submittedAt,
+        startedAt,
+        now,
+        epoch,
+        null,
+        failure == null ? null : failure.getSqlState(),
+        failure == null ? null : failure.getMessage(),
+        finalCounters);
+  }
+}

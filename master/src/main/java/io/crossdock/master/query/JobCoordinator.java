@@ -1,0 +1,493 @@
+package io.crossdock.master.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.exchange.SegmentId;
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.master.cluster.LiveWorker;
+import io.crossdock.master.job.JobCounters;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Stage;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.protocol.MasterMessage.JobInventory;
+import io.crossdock.protocol.TaskMetrics;
+import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
+import io.crossdock.protocol.WorkerMessage.TaskFailed;
+import io.crossdock.protocol.WorkerMessage.TaskFinished;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of one query or batch job. It performs no I/O besides sending messages and
+ * reads no clock; {@link QueryScheduler} serializes its events.
+ *
+ * <p>Scheduling is driven by demand. After each event, {@link #updateStages} derives which stages
+ * are needed: the root while it is incomplete, and each incomplete input of a needed stage. A lost
+ * output only makes its task pending, so it reruns exactly if something still needs it.
+ */
+final class JobCoordinator {
+  private static final int MAX_WORKER_ERRORS_PER_TASK = 5;
+  private static final int MAX_LOST_INPUTS_PER_TASK = 50;
+
+  /** Bounds the result segments that wait for a slow client. */
+  private static final int RESULT_TASKS_AHEAD_PER_CORE = 4;
+
+  private final JobSpec spec;
+  private final Map<NodeAddress, WorkerSlots> workers;
+  private final Consumer<Runnable> eventSink;
+  private final List<StageRun> stages = new ArrayList<>();
+  private final StageRun root;
+  private final boolean isWrite;
+  private final Set<WorkerSlots> usedWorkers = new LinkedHashSet<>();
+  private final CompletableFuture<List<WrittenFile>> completion = new CompletableFuture<>();
+  private final List<StageMetrics> stageMetrics = new ArrayList<>();
+  private List<StageRun> runnableStages = List.of();
+  private @Nullable CompletableFuture<Optional<SegmentRef>> outputRequest;
+  private @Nullable QueryException failure;
+  private int deliveredTaskCount;
+  private int resultWindow = 1;
+  private @Nullable TaskFinished lastDeliveredReport;
+  private boolean mayHaveOrphanedReplicas;
+  private boolean needsDispatch;
+  private boolean isEnded;
+  private long retriedTaskCount;
+  private long cpuNanos;
+
+  /**
+   * Creates the state machine.
+   *
+   * @param workers the live workers, which the caller keeps current
+   * @param eventSink runs an action as an event of this job; any thread may call it
+   */
+  JobCoordinator(
+      JobSpec spec, Map<NodeAddress, WorkerSlots> workers, Consumer<Runnable> eventSink) {
+    this.spec = spec;
+    this.workers = workers;
+    this.eventSink = eventSink;
+    for (Stage stage : spec.plan().plan().stages()) {
+      StageRun run = new StageRun(spec, stage);
+      stage.getExchangeReads().stream()
+          .map(read -> stages.get(read.stageId()))
+          .distinct()
+          .forEach(input -> {
+            run.inputs.add(input);
+            input.consumers.add(run);
+          });
+      stages.add(run);
+      stageMetrics.add(StageMetrics.ZERO);
+    }
+    root = stages.getLast();
+    isWrite = !root.stage.root().findNodes(PlanNode.TableWrite.class).isEmpty();
+    if (spec.durability() != null) {
+      adoptEarlierEpochs(spec.durability());
+    }
+  }
+
+  /**
+   * Commits the surviving outputs of earlier epochs, except those that a rerun could contradict.
+   */
+  private void adoptEarlierEpochs(JobSpec.Durability durability) {
+    mayHaveOrphanedReplicas = !durability.savedLayouts().isEmpty();
+    durability.savedLayouts().forEach((stageId, layout) -> stages.get(stageId).createTasks(layout));
+    Set<StageRun> indeterminate = new HashSet<>();
+    for (StageRun stage : stages) {
+      if (stage.stage.isIndeterminate()
+          || stage.inputs.stream().anyMatch(indeterminate::contains)) {
+        indeterminate.add(stage);
+      }
+    }
+    Map<SegmentId, List<NodeAddress>> holders = new HashMap<>();
+    durability
+        .inventories()
+        .forEach((address, inventory) -> {
+          if (workers.containsKey(address)) {
+            inventory
+                .segments()
+                .forEach(id -> holders.computeIfAbsent(id, _ -> new ArrayList<>()).add(address));
+          }
+        });
+    for (JobInventory inventory : durability.inventories().values()) {
+      for (TaskFinished report : inventory.finishedTasks()) {
+        StageRun stage = stages.get(report.attempt().stageId());
+        Task task = stage.tasks.get(report.attempt().taskIndex());
+        SegmentRef output = report.output();
+        boolean isStored = output != null && !output.isInline();
+        List<NodeAddress> copies =
+            holders.getOrDefault(report.attempt().getOutputSegmentId(), List.of());
+        if (!indeterminate.contains(stage)
+            && task.committed == null
+            && (!isStored || !copies.isEmpty())) {
+          stage.commitTask(task, report, copies);
+          task.output = isStored ? requireNonNull(output).withHolders(copies) : output;
+        }
+      }
+    }
+    stages.forEach(StageRun::rebuildPendingTasks);
+  }
+
+  JobSpec getSpec() {
+    return spec;
+  }
+
+  long getCpuNanos() {
+    return cpuNanos;
+  }
+
+  /** Returns and clears whether attempts were cancelled, which frees slots on any worker. */
+  boolean takeCancelledSlots() {
+    boolean hasCancelled = false;
+    for (StageRun stage : stages) {
+      hasCancelled |= stage.hasCancelledAttempts;
+      stage.hasCancelledAttempts = false;
+    }
+    return hasCancelled;
+  }
+
+  boolean isEnded() {
+    return isEnded;
+  }
+
+  CompletableFuture<List<WrittenFile>> getCompletion() {
+    return completion;
+  }
+
+  List<StageMetrics> getStageMetrics() {
+    return List.copyOf(stageMetrics);
+  }
+
+  JobCounters getCounters() {
+    long taskCount = 0;
+    long finishedCount = 0;
+    long shuffledBytes = 0;
+    long spilledBytes = 0;
+    for (StageRun stage : stages) {
+      StageMetrics metrics = stageMetrics.get(stage.stage.id());
+      taskCount += stage.tasks.size();
+      finishedCount +=
+          stage.isNeeded || stage.isRoot() ? stage.getCommittedCount() : stage.tasks.size();
+      shuffledBytes += stage.isRoot() ? 0 : metrics.outputBytes();
+      spilledBytes += metrics.spilledBytes();
+    }
+    return new JobCounters(
+        taskCount,
+        finishedCount,
+        retriedTaskCount,
+        shuffledBytes,
+        spilledBytes,
+        TimeUnit.NANOSECONDS.toMillis(cpuNanos));
+  }
+
+  void handleTaskFinished(TaskFinished report, WorkerSlots sender) {
+    Task task = findRunningTask(report.attempt(), sender);
+    if (task != null) {
+      recordMetrics(report.attempt(), report.metrics());
+      stages
+          .get(report.attempt().stageId())
+          .commitTask(task, report, List.of(sender.getWorker().address()));
+    }
+  }
+
+  void handleTaskFailed(TaskFailed report, WorkerSlots sender) {
+    Task task = findRunningTask(report.attempt(), sender);
+    if (task == null) {
+      return;
+    }
+    StageRun stage = stages.get(report.attempt().stageId());
+    cpuNanos += report.metrics().cpuNanos();
+    boolean hadCurrentInputs =
+        requireNonNull(task.running).inputVersion() == stage.getInputVersion();
+    boolean isFinal =
+        switch (report.kind()) {
+          case USER_ERROR -> true;
+          case WORKER_ERROR -> {
+            task.failedWorkers.add(sender.getWorker().name());
+            yield task.failedWorkers.size() >= MAX_WORKER_ERRORS_PER_TASK;
+          }
+          case LOST_INPUT -> {
+            // With an outdated commit list, the attempt may have missed a copy that exists.
+            if (hadCurrentInputs && report.lostInput() != null) {
+              stage.inputs.forEach(input -> discardSegment(input, report.lostInput()));
+            }
+            yield ++task.lostInputCount >= MAX_LOST_INPUTS_PER_TASK;
+          }
+        };
+    stage.requeueTask(task);
+    needsDispatch = true;
+    if (isFinal) {
+      endJob(new QueryException(report.sqlState(), report.message()), true);
+    }
+  }
+
+  void handleSegmentReplicated(SegmentReplicated report) {
+    Task task = findTask(report.attempt());
+    if (task != null
+        && task.committed != null
+        && task.committed.attempt().equals(report.attempt())
+        && workers.containsKey(report.holder())) {
+      stages.get(report.attempt().stageId()).addHolder(task, report.holder());
+    }
+  }
+
+  void handleWorkerLost(WorkerSlots worker) {
+    usedWorkers.remove(worker);
+    mayHaveOrphanedReplicas = true;
+    stages.forEach(stage -> stage.removeWorker(worker));
+    runnableStages = List.of();
+    needsDispatch = true;
+  }
+
+  /** See {@link RunningJob#requestNextOutput}. */
+  CompletableFuture<Optional<SegmentRef>> requestOutput(boolean hasReadPrevious) {
+    if (isEnded) {
+      return CompletableFuture.failedFuture(requireNonNull(failure));
+    }
+    if (hasReadPrevious) {
+      root.markDelivered(root.tasks.get(deliveredTaskCount++), requireNonNull(lastDeliveredReport));
+      needsDispatch = true;
+    }
+    outputRequest = new CompletableFuture<>();
+    return outputRequest;
+  }
+
+  /** The client could not read the first row of {@code segment}. */
+  void handleOutputLost(SegmentId segment) {
+    discardSegment(root, segment);
+    needsDispatch = true;
+  }
+
+  private static void discardSegment(StageRun stage, SegmentId segment) {
+    stage.tasks.stream()
+        .filter(task -> task.output != null && task.output.id().equals(segment))
+        .forEach(stage::discardOutput);
+  }
+
+  /**
+   * Derives the consequences of the preceding events.
+   *
+   * @return whether tasks may have become runnable on any worker
+   */
+  boolean updateStages() {
+    markNeededStages();
+    List<StageRun> runnable = new ArrayList<>();
+    for (StageRun stage : stages) {
+      if (isEnded) {
+        return false;
+      }
+      if (!stage.isNeeded) {
+        if (!stage.isRoot()) {
+          stage.stopOnWorkers();
+          if (stage.consumers.stream()
+              .allMatch(consumer -> !consumer.isRoot() && consumer.isCompleteAndReplicated())) {
+            stage.deleteOutputs();
+          }
+        }
+      } else if (!stage.hasChosenLayout && stage.hasCompleteInputs()) {
+        chooseLayout(stage);
+      }
+      if (stage.hasRunnableTasks()) {
+        runnable.add(stage);
+      }
+    }
+    deliverOutput();
+    if (root.isComplete() && !completion.isDone()) {
+      completion.complete(
+          root.tasks.stream()
+              .filter(_ -> isWrite)
+              .flatMap(task -> requireNonNull(task.committed).writtenFiles().stream())
+              .toList());
+    }
+    boolean hasNewWork = needsDispatch || !runnableStages.containsAll(runnable);
+    runnableStages = runnable;
+    needsDispatch = false;
+    return hasNewWork && !runnable.isEmpty();
+  }
+
+  private void markNeededStages() {
+    for (int id = stages.size() - 1; id >= 0 && !isEnded; id--) {
+      StageRun stage = stages.get(id);
+      stage.isNeeded =
+          !stage.isComplete()
+              && (stage.isRoot()
+                  || stage.consumers.stream().anyMatch(consumer -> consumer.isNeeded));
+      if (stage.isNeeded && stage.hasLostOutput) {
+        stage.hasLostOutput = false;
+        if (stage.stage.isIndeterminate() && !stage.isRoot()) {
+          rollBackConsumers(stage);
+          id = stages.size();
+        }
+      }
+    }
+  }
+
+  /**
+   * A rerun of {@code stage} can give other rows, so nothing derived from the first run may stay.
+   */
+  private void rollBackConsumers(StageRun stage) {
+    for (StageRun consumer : stage.consumers) {
+      if (consumer.isRoot() && lastDeliveredReport != null) {
+        endJob(
+            new QueryException(
+                SqlState.IO_ERROR,
+                "every copy of an output of stage %d was lost after rows were returned, and a rerun of that stage could change the answer"
+                    .formatted(stage.stage.id())),
+            true);
+      }
+      if (isEnded) {
+        return;
+      }
+      consumer.rollBack();
+      if (consumer.isRoot()) {
+        deliveredTaskCount = 0;
+      }
+      rollBackConsumers(consumer);
+    }
+  }
+
+  private void chooseLayout(StageRun stage) {
+    List<LiveWorker> available =
+        workers.values().stream()
+            .filter(worker -> !worker.isDraining())
+            .map(WorkerSlots::getWorker)
+            .toList();
+    if (available.isEmpty()) {
+      return;
+    }
+    StageLayout layout = stage.chooseLayout(new TaskSizer(available), workers);
+    resultWindow =
+        RESULT_TASKS_AHEAD_PER_CORE * available.stream().mapToInt(LiveWorker::coreCount).sum();
+    if (spec.durability() == null) {
+      stage.createTasks(layout);
+      return;
+    }
+    stage.hasChosenLayout = true;
+    spec.durability()
+        .layoutStore()
+        .saveLayout(stage.stage.id(), layout)
+        .whenComplete((_, error) ->
+            eventSink.accept(() -> {
+              if (error == null) {
+                stage.createTasks(layout);
+              } else {
+                // The job may continue in another epoch, so the workers keep its segments.
+                endJob(QueryException.from(error), false);
+              }
+            }));
+  }
+
+  private void deliverOutput() {
+    while (outputRequest != null && !root.tasks.isEmpty()) {
+      Task task =
+          deliveredTaskCount < root.tasks.size() ? root.tasks.get(deliveredTaskCount) : null;
+      if (task != null && task.committed == null) {
+        return;
+      }
+      if (task != null && task.output == null) {
+        deliveredTaskCount++;
+        needsDispatch = true;
+        continue;
+      }
+      if (task != null) {
+        lastDeliveredReport = task.committed;
+      }
+      outputRequest.complete(Optional.ofNullable(task == null ? null : task.output));
+      outputRequest = null;
+    }
+  }
+
+  /**
+   * Starts one task on {@code worker}, if it has a free slot.
+   *
+   * @param preferredOnly whether to leave the tasks that do not prefer this worker
+   */
+  boolean tryStartTask(WorkerSlots worker, boolean preferredOnly) {
+    if (runnableStages.isEmpty() || !worker.hasFreeSlot(spec)) {
+      return false;
+    }
+    String workerName = worker.getWorker().name();
+    for (StageRun stage : runnableStages) {
+      int endIndex =
+          stage.isRoot() && !isWrite ? deliveredTaskCount + resultWindow : Integer.MAX_VALUE;
+      Task task =
+          preferredOnly
+              ? stage.getPendingTasks().pollPreferred(workerName, endIndex)
+              : stage
+                  .getPendingTasks()
+                  .pollAny(endIndex, candidate -> isEligible(candidate, workerName));
+      if (task != null) {
+        retriedTaskCount += task.attemptCount > 0 ? 1 : 0;
+        usedWorkers.add(worker);
+        stage.startAttempt(task, worker);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A task returns to a worker on which it failed only after it has failed on all. */
+  private boolean isEligible(Task task, String workerName) {
+    return !task.failedWorkers.contains(workerName)
+        || workers.values().stream()
+            .allMatch(worker ->
+                worker.isDraining() || task.failedWorkers.contains(worker.getWorker().name()));
+  }
+
+  /**
+   * Ends the job; whoever still waits for it receives {@code error}.
+   *
+   * @param releasesWorkers false to leave the segments to the job's next owner
+   */
+  void endJob(QueryException error, boolean releasesWorkers) {
+    if (isEnded) {
+      return;
+    }
+    isEnded = true;
+    failure = error;
+    runnableStages = List.of();
+    stages.forEach(StageRun::endAttempts);
+    if (releasesWorkers) {
+      for (WorkerSlots worker : mayHaveOrphanedReplicas ? workers.values() : usedWorkers) {
+        worker.sendMessage(new MasterMessage.ReleaseJob(spec.jobId(), spec.getEpoch()));
+      }
+    }
+    completion.completeExceptionally(error);
+    if (outputRequest != null) {
+      outputRequest.completeExceptionally(error);
+    }
+  }
+
+  private void recordMetrics(AttemptId attempt, TaskMetrics metrics) {
+    cpuNanos += metrics.cpuNanos();
+    stageMetrics.set(attempt.stageId(), stageMetrics.get(attempt.stageId()).addAttempt(metrics));
+  }
+
+  private @Nullable Task findTask(AttemptId attempt) {
+    List<Task> tasks = stages.get(attempt.stageId()).tasks;
+    return attempt.taskIndex() < tasks.size() ? tasks.get(attempt.taskIndex()) : null;
+  }
+
+  /** Fences the reports of cancelled attempts, older epochs and lost workers. */
+  private @Nullable Task findRunningTask(AttemptId attempt, WorkerSlots sender) {
+    Task task = findTask(attempt);
+    return task != null
+            && task.running != null
+            && task.running.id().equals(attempt)
+            && task.running.worker() == sender
+        ? task
+        : null;
+  }
+}

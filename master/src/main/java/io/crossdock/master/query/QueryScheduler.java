@@ -1,0 +1,252 @@
+package io.crossdock.master.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.exchange.SegmentId;
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.master.cluster.LiveWorker;
+import io.crossdock.master.cluster.Membership;
+import io.crossdock.master.job.JobCounters;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.WorkerMessage;
+import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
+import io.crossdock.protocol.WorkerMessage.TaskFailed;
+import io.crossdock.protocol.WorkerMessage.TaskFinished;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs this master's query and batch jobs on the workers' task slots. Each event is handled on the
+ * caller's thread under one lock, so no thread switch lies between a task's report and the start of
+ * the next task. Given the same events, it sends the same messages.
+ */
+public final class QueryScheduler implements Membership.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryScheduler.class);
+
+  private final Map<NodeAddress, WorkerSlots> workers = new LinkedHashMap<>();
+  private final Map<String, JobCoordinator> jobs = new LinkedHashMap<>();
+  private final Queue<Runnable> deferredEvents = new ArrayDeque<>();
+  private boolean isHandlingEvent;
+
+  /** Starts a job. An unreleased job with the same id, which is of an older epoch, is abandoned. */
+  public synchronized RunningJob submitJob(JobSpec spec) {
+    JobHandle handle = new JobHandle(spec);
+    JobCoordinator previous = jobs.put(spec.jobId(), handle.job);
+    if (previous != null) {
+      abandonJob(previous);
+    }
+    handleJobEvent(handle.job, null, () -> {});
+    return handle;
+  }
+
+  private void abandonJob(JobCoordinator job) {
+    handleJobEvent(
+        job,
+        null,
+        () ->
+            job.endJob(
+                new QueryException(SqlState.ADMIN_SHUTDOWN, "the job moves to a new epoch"),
+                false));
+  }
+
+  public synchronized boolean hasJob(String jobId) {
+    return jobs.containsKey(jobId);
+  }
+
+  @Override
+  public synchronized void onWorkerJoined(LiveWorker worker) {
+    WorkerSlots slots = new WorkerSlots(worker);
+    workers.put(worker.address(), slots);
+    List.copyOf(jobs.values()).forEach(job -> handleJobEvent(job, null, () -> {}));
+    fillWorker(slots);
+  }
+
+  @Override
+  public synchronized void onWorkerDraining(LiveWorker worker) {
+    requireNonNull(workers.get(worker.address())).startDraining();
+    List.copyOf(jobs.values()).forEach(this::spreadJob);
+  }
+
+  @Override
+  public synchronized void onWorkerLost(LiveWorker worker) {
+    WorkerSlots slots = requireNonNull(workers.remove(worker.address()));
+    // All jobs forget the worker before any of them starts a task.
+    jobs.values().forEach(job -> job.handleWorkerLost(slots));
+
+    List.copyOf(jobs.values()).forEach(job -> handleJobEvent(job, null, () -> {}));
+  }
+
+  /** Handles a task report that arrived on {@code sender}'s connection; ignores other messages. */
+  public synchronized void handleReport(LiveWorker sender, WorkerMessage message) {
+    WorkerSlots worker = workers.get(sender.address());
+    if (worker == null || worker.getWorker() != sender) {
+      return;
+    }
+    switch (message) {
+      case TaskFinished report ->
+          handleAttemptEvent(
+              report.attempt(), worker, job -> job.handleTaskFinished(report, worker));
+      case TaskFailed report ->
+          handleAttemptEvent(report.attempt(), worker, job -> job.handleTaskFailed(report, worker));
+      case SegmentReplicated report ->
+          handleAttemptEvent(report.attempt(), null, job -> job.handleSegmentReplicated(report));
+      default -> {}
+    }
+  }
+
+  private void handleAttemptEvent(
+      AttemptId attempt, @Nullable WorkerSlots freedWorker, Consumer<JobCoordinator> event) {
+    JobCoordinator job = jobs.get(attempt.jobId());
+    if (job != null) {
+      handleJobEvent(job, freedWorker, () -> event.accept(job));
+    }
+  }
+
+  /** Applies {@code event}, then starts the tasks that it made possible. */
+  private synchronized void handleJobEvent(
+      JobCoordinator job, @Nullable WorkerSlots freedWorker, Runnable event) {
+    deferredEvents.add(() -> applyJobEvent(job, freedWorker, event));
+    if (isHandlingEvent) {
+      // A future's callback raised this event in the middle of another.
+      return;
+    }
+    isHandlingEvent = true;
+    try {
+      while (!deferredEvents.isEmpty()) {
+        deferredEvents.remove().run();
+      }
+    } finally {
+      isHandlingEvent = false;
+    }
+  }
+
+  private void applyJobEvent(
+      JobCoordinator job, @Nullable WorkerSlots freedWorker, Runnable event) {
+    if (job.isEnded()) {
+      return;
+    }
+    try {
+      event.run();
+      if (job.updateStages()) {
+        spreadJob(job);
+      }
+    } catch (RuntimeException e) {
+      LOGGER.error("The coordinator of job {} failed", job.getSpec().jobId(), e);
+      workers.values().forEach(WorkerSlots::flushTasks);
+      job.endJob(QueryException.from(e), true);
+    }
+    if (job.isEnded()) {
+      jobs.remove(job.getSpec().jobId(), job);
+    }
+    if (job.takeCancelledSlots()) {
+      workers.values().forEach(this::fillWorker);
+    } else if (freedWorker != null) {
+      fillWorker(freedWorker);
+    }
+  }
+
+  /** Gives each worker the tasks that prefer it, then the others to the least loaded workers. */
+  private void spreadJob(JobCoordinator job) {
+    PriorityQueue<WorkerSlots> byLoad =
+        new PriorityQueue<>(
+            Comparator.comparingDouble(WorkerSlots::getLoad)
+                .thenComparingLong(WorkerSlots::getStartedTaskCount));
+    for (WorkerSlots worker : workers.values()) {
+      while (job.tryStartTask(worker, true)) {
+        // Each iteration has started a task.
+      }
+      byLoad.add(worker);
+    }
+    while (!byLoad.isEmpty()) {
+      WorkerSlots worker = byLoad.remove();
+      if (job.tryStartTask(worker, false)) {
+        byLoad.add(worker);
+      } else {
+        worker.flushTasks();
+      }
+    }
+  }
+
+  /** Gives the worker's free slots to the jobs that have used the least CPU time. */
+  private void fillWorker(WorkerSlots worker) {
+    List<JobCoordinator> byCpuTime = new ArrayList<>(jobs.values());
+    byCpuTime.sort(Comparator.comparingLong(JobCoordinator::getCpuNanos));
+    for (JobCoordinator job : byCpuTime) {
+      while (job.tryStartTask(worker, true) || job.tryStartTask(worker, false)) {
+        // Each iteration has started a task.
+      }
+    }
+    worker.flushTasks();
+  }
+
+  private final class JobHandle implements RunningJob {
+    private final JobCoordinator job;
+
+    JobHandle(JobSpec spec) {
+      job = new JobCoordinator(spec, workers, this::raiseEvent);
+    }
+
+    private void raiseEvent(Runnable event) {
+      handleJobEvent(job, null, event);
+    }
+
+    @Override
+    public CompletableFuture<List<WrittenFile>> getCompletion() {
+      return job.getCompletion();
+    }
+
+    @Override
+    public CompletableFuture<Optional<SegmentRef>> requestNextOutput(boolean hasReadPrevious) {
+      synchronized (QueryScheduler.this) {
+        CompletableFuture<Optional<SegmentRef>> output = job.requestOutput(hasReadPrevious);
+        raiseEvent(() -> {});
+        return output;
+      }
+    }
+
+    @Override
+    public void reportOutputLost(SegmentId segment) {
+      raiseEvent(() -> job.handleOutputLost(segment));
+    }
+
+    @Override
+    public JobCounters getCounters() {
+      synchronized (QueryScheduler.this) {
+        return job.getCounters();
+      }
+    }
+
+    @Override
+    public List<StageMetrics> getStageMetrics() {
+      synchronized (QueryScheduler.this) {
+        return job.getStageMetrics();
+      }
+    }
+
+    @Override
+    public void cancel(QueryException reason) {
+      raiseEvent(() -> job.endJob(reason, true));
+    }
+
+    @Override
+    public void abandon() {
+      abandonJob(job);
+    }
+  }
+}

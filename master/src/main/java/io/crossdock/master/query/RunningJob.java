@@ -1,0 +1,48 @@
+package io.crossdock.master.query;
+
+import io.crossdock.exchange.SegmentId;
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.master.job.JobCounters;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A submitted job. Thread-safe; no method blocks. Its futures complete under the scheduler's lock,
+ * and fail with a QueryException.
+ */
+public interface RunningJob {
+  /** Completes when every task of the last stage has committed, with the files that they wrote. */
+  CompletableFuture<List<WrittenFile>> getCompletion();
+
+  /**
+   * Requests the next result segment; empty at the end. The last stage runs only a bounded number
+   * of tasks ahead of these requests.
+   *
+   * @param hasReadPrevious whether the segment of the previous request was read to its end. If
+   *     false, the same part of the result is requested again
+   */
+  CompletableFuture<Optional<SegmentRef>> requestNextOutput(boolean hasReadPrevious);
+
+  /** Has a result segment recomputed. No row of it may have been passed on. */
+  void reportOutputLost(SegmentId segment);
+
+  JobCounters getCounters();
+
+  /** Returns the metrics by stage id. */
+  List<StageMetrics> getStageMetrics();
+
+  /** Stops the tasks and deletes the segments. Unfinished futures fail with {@code reason}. */
+  void cancel(QueryException reason);
+
+  /** Like {@link #cancel}, when nobody waits for the job any more. */
+  default void release() {
+    cancel(new QueryException(SqlState.QUERY_CANCELED, "the job was released"));
+  }
+
+  /** Stops coordinating, and leaves the workers' state to the job's next epoch. */
+  void abandon();
+}

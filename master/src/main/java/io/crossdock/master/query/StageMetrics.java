@@ -1,0 +1,44 @@
+package io.crossdock.master.query;
+
+import io.crossdock.protocol.TaskMetrics;
+import java.util.Locale;
+
+/** Totals over the successful attempts of a stage, for EXPLAIN ANALYZE. */
+public record StageMetrics(
+    long attemptCount,
+    long inputRowCount,
+    long outputRowCount,
+    long outputBytes,
+    long spilledBytes,
+    long cpuNanos,
+    long blockedNanos,
+    long maxElapsedNanos) {
+  static final StageMetrics ZERO = new StageMetrics(0, 0, 0, 0, 0, 0, 0, 0);
+
+  StageMetrics addAttempt(TaskMetrics metrics) {
+    return new StageMetrics(
+        attemptCount + 1,
+        inputRowCount + metrics.inputRowCount(),
+        outputRowCount + metrics.outputRowCount(),
+        outputBytes + metrics.outputBytes(),
+        spilledBytes + metrics.spilledBytes(),
+        cpuNanos + metrics.cpuNanos(),
+        blockedNanos + metrics.blockedNanos(),
+        Math.max(maxElapsedNanos, metrics.elapsedNanos()));
+  }
+
+  @Override
+  public String toString() {
+    return String.format(
+        Locale.ROOT,
+        "tasks=%d input_rows=%d output_rows=%d output_bytes=%d spilled_bytes=%d cpu=%.1fms blocked=%.1fms slowest_task=%.1fms",
+        attemptCount,
+        inputRowCount,
+        outputRowCount,
+        outputBytes,
+        spilledBytes,
+        cpuNanos / 1e6,
+        blockedNanos / 1e6,
+        maxElapsedNanos / 1e6);
+  }
+}

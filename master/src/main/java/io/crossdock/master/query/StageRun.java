@@ -1,0 +1,349 @@
+package io.crossdock.master.query;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.exchange.Replication;
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.Stage;
+import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.protocol.MasterMessage.StartStage;
+import io.crossdock.protocol.TaskAssignment;
+import io.crossdock.protocol.WorkerMessage.TaskFinished;
+import io.crossdock.rpc.NodeAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The tasks of one stage, and their transitions between pending, running and committed. */
+final class StageRun {
+  /** Inline outputs save a round trip, but the master holds them and sends them to every reader. */
+  private static final int INLINE_SHUFFLE_BYTES_PER_STAGE = 256 << 10;
+
+  private static final int INLINE_RESULT_BYTES_PER_STAGE = 8 << 20;
+  private static final int MAX_INLINE_BYTES_PER_TASK = 512 << 10;
+
+  final Stage stage;
+  final List<StageRun> inputs = new ArrayList<>();
+  final List<StageRun> consumers = new ArrayList<>();
+  final List<Task> tasks = new ArrayList<>();
+
+  /** Whether an unfinished consumer, or the client, waits for this stage. */
+  boolean isNeeded;
+
+  /** Whether a layout has been chosen; the tasks exist only once it has been saved. */
+  boolean hasChosenLayout;
+
+  /** Whether an output was lost after consumers could have read it. */
+  boolean hasLostOutput;
+
+  /** Set when the stage cancels an attempt; the scheduler clears it. */
+  boolean hasCancelledAttempts;
+
+  private final JobSpec job;
+  private final Set<WorkerSlots> usedWorkers = new LinkedHashSet<>();
+  private final Map<WorkerSlots, Long> sentInputVersions = new LinkedHashMap<>();
+  private PendingTasks pending = new PendingTasks();
+  private @Nullable StartStage startMessage;
+  private long startMessageVersion;
+  private int committedCount;
+  private int unreplicatedCount;
+
+  /** Rises with each change of the commit list. */
+  private long outputVersion;
+
+  StageRun(JobSpec job, Stage stage) {
+    this.job = job;
+    this.stage = stage;
+  }
+
+  boolean isRoot() {
+    return stage.id() == job.plan().plan().getRootStage().id();
+  }
+
+  boolean isComplete() {
+    return !tasks.isEmpty() && committedCount == tasks.size();
+  }
+
+  /** Returns whether the stage is complete, and stays so if any one worker is lost. */
+  boolean isCompleteAndReplicated() {
+    return isComplete() && unreplicatedCount == 0;
+  }
+
+  boolean hasCompleteInputs() {
+    return inputs.stream().allMatch(StageRun::isComplete);
+  }
+
+  boolean hasRunnableTasks() {
+    return isNeeded && !pending.isEmpty() && hasCompleteInputs();
+  }
+
+  PendingTasks getPendingTasks() {
+    return pending;
+  }
+
+  int getCommittedCount() {
+    return committedCount;
+  }
+
+  long getInputVersion() {
+    return inputs.stream().mapToLong(input -> input.outputVersion).sum();
+  }
+
+  /** Requires complete inputs. */
+  StageLayout chooseLayout(TaskSizer sizer, Map<NodeAddress, WorkerSlots> workers) {
+    List<Integer> scanIds =
+        stage.getScans().stream()
+            .filter(scan -> !scan.isReplicated())
+            .map(PlanNode.TableScan::scanId)
+            .toList();
+    if (!scanIds.isEmpty()) {
+      return sizer.divideSplits(job.plan(), scanIds, isRoot());
+    }
+    Set<Integer> dividedStageIds =
+        stage.getExchangeReads().stream()
+            .filter(read -> !read.isReplicated())
+            .map(PlanNode.ExchangeRead::stageId)
+            .collect(Collectors.toSet());
+    List<StageRun> divided =
+        inputs.stream().filter(input -> dividedStageIds.contains(input.stage.id())).toList();
+    long[] partitionBytes =
+        new long[divided.isEmpty() ? 0 : divided.getFirst().stage.partitionCount()];
+    Map<String, Long> bytesByWorker = new TreeMap<>();
+    for (StageRun input : divided) {
+      for (Task task : input.tasks) {
+        TaskFinished report = requireNonNull(task.committed);
+        for (int partition = 0; partition < report.partitionBytes().length; partition++) {
+          partitionBytes[partition] += report.partitionBytes()[partition];
+        }
+        WorkerSlots holder = task.holders.isEmpty() ? null : workers.get(task.holders.getFirst());
+        if (holder != null) {
+          bytesByWorker.merge(holder.getWorker().name(), report.metrics().outputBytes(), Long::sum);
+        }
+      }
+    }
+    return sizer.dividePartitions(
+        partitionBytes,
+        bytesByWorker.entrySet().stream()
+            .max(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .orElse(null));
+  }
+
+  void createTasks(StageLayout layout) {
+    hasChosenLayout = true;
+    for (StageLayout.TaskInput input : layout.tasks()) {
+      tasks.add(new Task(tasks.size(), input));
+    }
+    rebuildPendingTasks();
+  }
+
+  void rebuildPendingTasks() {
+    pending = new PendingTasks();
+    tasks.stream()
+        .filter(task -> task.running == null && task.committed == null)
+        .forEach(pending::addTask);
+  }
+
+  /** Starts an attempt of a task that the caller has removed from the pending tasks. */
+  void startAttempt(Task task, WorkerSlots worker) {
+    long inputVersion = getInputVersion();
+    if (!Objects.equals(sentInputVersions.put(worker, inputVersion), inputVersion)) {
+      worker.sendMessage(getStartMessage(inputVersion));
+    }
+    usedWorkers.add(worker);
+    AttemptId id =
+        new AttemptId(job.jobId(), job.getEpoch(), stage.id(), task.index, task.attemptCount++);
+    task.running = new Task.Attempt(id, worker, inputVersion);
+    Map<Integer, List<Split>> splits = new HashMap<>();
+    for (StageLayout.SplitReference reference : task.input.splits()) {
+      splits
+          .computeIfAbsent(reference.scanId(), _ -> new ArrayList<>())
+          .add(job.plan().getSplits(reference.scanId()).get(reference.splitIndex()));
+    }
+    worker.startTask(
+        job,
+        new TaskAssignment(
+            id, splits, task.input.startPartition(), task.input.endPartition(), Map.of()));
+  }
+
+  /** Ends the running attempt without a result, and makes the task pending. */
+  void requeueTask(Task task) {
+    endAttempt(task);
+    pending.addTask(task);
+  }
+
+  /** Commits {@code report} as the task's only result. */
+  void commitTask(Task task, TaskFinished report, List<NodeAddress> holders) {
+    checkState(task.committed == null, "task of %s is already committed", report.attempt());
+    endAttempt(task);
+    task.committed = report;
+    task.output = report.output();
+    task.holders.addAll(holders);
+    committedCount++;
+    unreplicatedCount += countUnreplicated(task);
+    outputVersion++;
+  }
+
+  void addHolder(Task task, NodeAddress holder) {
+    if (task.hasStoredOutput() && !task.holders.contains(holder)) {
+      unreplicatedCount -= countUnreplicated(task);
+      task.holders.add(holder);
+      unreplicatedCount += countUnreplicated(task);
+      if (!requireNonNull(task.output).holders().contains(holder)) {
+        publishHolders(task);
+      }
+    }
+  }
+
+  /** Requeues the worker's attempts, and discards the outputs of which it held the last copy. */
+  void removeWorker(WorkerSlots worker) {
+    usedWorkers.remove(worker);
+    sentInputVersions.remove(worker);
+    NodeAddress address = worker.getWorker().address();
+    for (Task task : tasks) {
+      if (task.running != null && task.running.worker() == worker) {
+        requeueTask(task);
+      } else if (task.hasStoredOutput() && task.holders.equals(List.of(address))) {
+        discardOutput(task);
+      } else if (task.hasStoredOutput() && task.holders.contains(address)) {
+        task.holders.remove(address);
+        unreplicatedCount += countUnreplicated(task);
+        publishHolders(task);
+      }
+    }
+  }
+
+  /** Makes a committed task pending again. It reruns only if the stage is needed. */
+  void discardOutput(Task task) {
+    forgetOutput(task);
+    task.committed = null;
+    committedCount--;
+    hasLostOutput = true;
+    pending.addTask(task);
+  }
+
+  /** The client has read the output of {@code report}, so the task never runs again. */
+  void markDelivered(Task task, TaskFinished report) {
+    if (task.committed == null) {
+      // The output was declared lost while the client read it.
+      cancelAttempt(task);
+      commitTask(task, report, List.of());
+      rebuildPendingTasks();
+    }
+    forgetOutput(task);
+  }
+
+  private void forgetOutput(Task task) {
+    unreplicatedCount -= countUnreplicated(task);
+    task.output = null;
+    task.holders.clear();
+    outputVersion++;
+  }
+
+  /** Cancels the running attempts, and frees the stage's plan and join builds on the workers. */
+  void stopOnWorkers() {
+    if (sentInputVersions.isEmpty()) {
+      return;
+    }
+    tasks.forEach(this::cancelAttempt);
+    sentInputVersions
+        .keySet()
+        .forEach(worker ->
+            worker.sendMessage(
+                new MasterMessage.FinishStage(job.jobId(), job.getEpoch(), stage.id())));
+    sentInputVersions.clear();
+    startMessage = null;
+  }
+
+  /** Deletes the stored outputs, which can be recomputed. */
+  void deleteOutputs() {
+    if (!usedWorkers.isEmpty() && tasks.stream().anyMatch(Task::hasStoredOutput)) {
+      usedWorkers.forEach(worker ->
+          worker.sendMessage(
+              new MasterMessage.ReleaseStage(job.jobId(), job.getEpoch(), stage.id())));
+      tasks.stream().filter(Task::hasStoredOutput).forEach(this::discardOutput);
+    }
+    usedWorkers.clear();
+  }
+
+  /** Discards all progress, because it was computed from an input that is about to change. */
+  void rollBack() {
+    stopOnWorkers();
+    tasks.stream().filter(task -> task.committed != null).forEach(this::discardOutput);
+  }
+
+  /** Frees the slots of the running attempts, at the end of the job. */
+  void endAttempts() {
+    hasCancelledAttempts = tasks.stream().anyMatch(task -> task.running != null);
+    tasks.forEach(this::endAttempt);
+  }
+
+  private void cancelAttempt(Task task) {
+    if (task.running != null) {
+      task.running.worker().sendMessage(new MasterMessage.CancelTask(task.running.id()));
+      requeueTask(task);
+      hasCancelledAttempts = true;
+    }
+  }
+
+  private void endAttempt(Task task) {
+    if (task.running != null) {
+      task.running.worker().releaseSlot(job);
+      task.running = null;
+    }
+  }
+
+  private void publishHolders(Task task) {
+    task.output = requireNonNull(task.output).withHolders(task.holders);
+    outputVersion++;
+  }
+
+  private static int countUnreplicated(Task task) {
+    return task.hasStoredOutput() && task.holders.size() < 2 ? 1 : 0;
+  }
+
+  private StartStage getStartMessage(long inputVersion) {
+    if (startMessage != null && startMessageVersion == inputVersion) {
+      return startMessage;
+    }
+    Map<Integer, List<Split>> replicatedSplits = new HashMap<>();
+    stage.getScans().stream()
+        .filter(PlanNode.TableScan::isReplicated)
+        .forEach(scan -> replicatedSplits.put(scan.scanId(), job.plan().getSplits(scan.scanId())));
+    Map<Integer, List<SegmentRef>> commitLists = new HashMap<>();
+    for (StageRun input : inputs) {
+      commitLists.put(
+          input.stage.id(),
+          input.tasks.stream().map(task -> task.output).filter(Objects::nonNull).toList());
+    }
+    int inlineBytes = isRoot() ? INLINE_RESULT_BYTES_PER_STAGE : INLINE_SHUFFLE_BYTES_PER_STAGE;
+    startMessageVersion = inputVersion;
+    startMessage =
+        new StartStage(
+            job.jobId(),
+            job.getEpoch(),
+            job.durability() != null,
+            job.workloadClass(),
+            stage,
+            job.plan().plan().context(),
+            replicatedSplits,
+            commitLists,
+            // A rerun can order rows differently, so a partly delivered result needs its replica
+            // too.
+            stage.isIndeterminate() || isRoot() ? Replication.AWAITED : Replication.BACKGROUND,
+            Math.min(MAX_INLINE_BYTES_PER_TASK, inlineBytes / tasks.size()));
+    return startMessage;
+  }
+}

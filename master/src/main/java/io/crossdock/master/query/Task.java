@@ -1,0 +1,42 @@
+package io.crossdock.master.query;
+
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.WorkerMessage.TaskFinished;
+import io.crossdock.rpc.NodeAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One task of a stage. It is running, committed, or else pending. */
+final class Task {
+  /** A running attempt. {@code inputVersion} identifies the commit lists that it was given. */
+  record Attempt(AttemptId id, WorkerSlots worker, long inputVersion) {}
+
+  final int index;
+  final StageLayout.TaskInput input;
+
+  /** The workers with a confirmed copy of the committed output. */
+  final List<NodeAddress> holders = new ArrayList<>(2);
+
+  /** The workers on which an attempt failed through no fault of the statement. */
+  final List<String> failedWorkers = new ArrayList<>(0);
+
+  int attemptCount;
+  int lostInputCount;
+  @Nullable Attempt running;
+  @Nullable TaskFinished committed;
+
+  /** The committed output as readers are given it; null if it has no rows. */
+  @Nullable SegmentRef output;
+
+  Task(int index, StageLayout.TaskInput input) {
+    this.index = index;
+    this.input = input;
+  }
+
+  /** Returns whether the committed output exists only on workers. */
+  boolean hasStoredOutput() {
+    return output != null && !output.isInline();
+  }
+}

@@ -1,0 +1,91 @@
+package io.crossdock.master.query;
+
+import io.crossdock.master.cluster.LiveWorker;
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.protocol.TaskAssignment;
+import io.crossdock.rpc.Lane;
+import io.crossdock.vector.WorkloadClass;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A worker and the attempts that this master has running on it. */
+final class WorkerSlots {
+  /** Several queries share each core, and the worker favors the one with the least CPU time. */
+  private static final int INTERACTIVE_TASKS_PER_CORE = 3;
+
+  private final LiveWorker worker;
+  private final int[] countsByClass = new int[WorkloadClass.values().length];
+  private final Map<String, Integer> countsByJob = new HashMap<>();
+  private final List<TaskAssignment> unsentTasks = new ArrayList<>();
+  private boolean isDraining;
+  private long startedTaskCount;
+
+  WorkerSlots(LiveWorker worker) {
+    this.worker = worker;
+  }
+
+  LiveWorker getWorker() {
+    return worker;
+  }
+
+  void startDraining() {
+    isDraining = true;
+  }
+
+  boolean isDraining() {
+    return isDraining;
+  }
+
+  /**
+   * Each class has its own slots, so batch tasks never delay a query. A job's first task on a
+   * worker needs no slot, so long jobs cannot keep a short one waiting.
+   */
+  boolean hasFreeSlot(JobSpec job) {
+    int jobCount = countsByJob.getOrDefault(job.jobId(), 0);
+    int classLimit =
+        worker.coreCount()
+            * (job.workloadClass() == WorkloadClass.BATCH ? 1 : INTERACTIVE_TASKS_PER_CORE);
+    return !isDraining
+        && jobCount < worker.coreCount()
+        && (jobCount == 0 || countsByClass[job.workloadClass().ordinal()] < classLimit);
+  }
+
+  /**
+   * Returns running tasks per core, in which a batch task counts less because it yields its core.
+   */
+  double getLoad() {
+    return (countsByClass[WorkloadClass.INTERACTIVE.ordinal()]
+            + countsByClass[WorkloadClass.BATCH.ordinal()] / 4.0)
+        / worker.coreCount();
+  }
+
+  /** Takes a slot. The assignment is sent by the next {@link #flushTasks}. */
+  void startTask(JobSpec job, TaskAssignment assignment) {
+    countsByClass[job.workloadClass().ordinal()]++;
+    countsByJob.merge(job.jobId(), 1, Integer::sum);
+    unsentTasks.add(assignment);
+    startedTaskCount++;
+  }
+
+  long getStartedTaskCount() {
+    return startedTaskCount;
+  }
+
+  void releaseSlot(JobSpec job) {
+    countsByClass[job.workloadClass().ordinal()]--;
+    countsByJob.computeIfPresent(job.jobId(), (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  void flushTasks() {
+    if (!unsentTasks.isEmpty()) {
+      sendMessage(new MasterMessage.StartTasks(List.copyOf(unsentTasks)));
+      unsentTasks.clear();
+    }
+  }
+
+  void sendMessage(MasterMessage message) {
+    worker.connection().send(Lane.CONTROL, message);
+  }
+}

@@ -1,0 +1,62 @@
+package io.crossdock.master.session;
+
+import io.crossdock.plan.Expression;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.vector.DataType;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The server side of one client connection. One thread calls it at a time, except for {@link
+ * #cancel}. Methods block, and report errors as QueryException. An error from any method of the
+ * session or of its results fails the transaction, as in PostgreSQL.
+ *
+ * <p>Statements outside BEGIN and COMMIT form an implicit transaction, which {@link #sync} commits.
+ * Call it at Sync, and in a simple query before the last statement's CommandComplete.
+ */
+public interface Session extends AutoCloseable {
+  /** Splits and parses {@code sql}. Text without a statement gives an empty list. */
+  List<ParsedStatement> parse(String sql);
+
+  /**
+   * Resolves the types of the parameters and of the result. A simple query does not need this.
+   *
+   * @param parameterTypes the declared types; null or missing elements are inferred
+   */
+  PreparedStatement prepare(ParsedStatement statement, List<@Nullable DataType> parameterTypes);
+
+  /**
+   * Starts a prepared statement. A statement without result rows has finished on return.
+   *
+   * @param parameterValues one per parameter; its type may refine the prepared one, as for NUMERIC
+   */
+  StatementResult execute(PreparedStatement statement, List<Expression.Literal> parameterValues);
+
+  /** Plans and starts a statement without parameters, in one step. */
+  StatementResult execute(ParsedStatement statement);
+
+  /** Commits the implicit transaction, if there is one. */
+  void sync();
+
+  /** Fails the transaction because of an error that the frontend itself raised. */
+  void failTransaction();
+
+  /** Makes the statement in progress, if any, fail with 57014. Any thread may call this. */
+  void cancel();
+
+  TransactionStatus getTransactionStatus();
+
+  /** Returns the current values of the settings that ParameterStatus messages report. */
+  Map<String, String> getReportedSettings();
+
+  ZoneId getTimeZone();
+
+  /** Returns and clears the messages for NoticeResponse, such as those of IF EXISTS. */
+  List<String> drainNotices();
+
+  /** Cancels unfinished statements and rolls back. */
+  @Override
+  void close();
+}

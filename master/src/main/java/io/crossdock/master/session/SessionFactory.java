@@ -1,0 +1,21 @@
+package io.crossdock.master.session;
+
+import java.util.Map;
+import java.util.Optional;
+
+/** The entry point of a client protocol. Thread-safe. Methods block and throw QueryException. */
+public interface SessionFactory {
+  /** The name of the cluster's only database. */
+  String DATABASE_NAME = "crossdock";
+
+  /** Returns the verifier of a role that exists, may log in and has a password. */
+  Optional<ScramVerifier> findScramVerifier(String userName);
+
+  /**
+   * Opens a session for an authenticated user.
+   *
+   * @param startupParameters settings from the startup message, such as {@code application_name};
+   *     {@code user} and {@code database} may be among them
+   */
+  Session openSession(String userName, Map<String, String> startupParameters);
+}

@@ -1,0 +1,140 @@
+package io.crossdock.master.statement;
+
+import io.crossdock.exchange.ReadOptions;
+import io.crossdock.exchange.SegmentClient;
+import io.crossdock.exchange.SegmentLostException;
+import io.crossdock.exchange.SegmentReader;
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.master.job.Cancellation;
+import io.crossdock.master.job.JobRegistry.TrackedJob;
+import io.crossdock.master.query.RunningJob;
+import io.crossdock.master.session.ResultColumn;
+import io.crossdock.master.session.StatementResult;
+import io.crossdock.storage.IoClass;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.SqlState;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the segments of a job's last stage in task order, as fast as the client asks for them. */
+final class QueryResult implements StatementResult {
+  private static final int MAX_LOST_SEGMENTS = 20;
+
+  private final List<ResultColumn> columns;
+  private final List<DataType> types;
+  private final TrackedJob tracked;
+  private final RunningJob job;
+  private final SegmentClient segments;
+  private final Cancellation cancellation;
+  private @Nullable SegmentReader reader;
+  private boolean hasReturnedRowsOfSegment;
+  private boolean hasReadSegment;
+  private boolean isFinished;
+  private int lostSegmentCount;
+  private long rowCount;
+
+  QueryResult(
+      List<ResultColumn> columns,
+      List<DataType> types,
+      TrackedJob tracked,
+      RunningJob job,
+      SegmentClient segments,
+      Cancellation cancellation) {
+    this.columns = columns;
+    this.types = types;
+    this.tracked = tracked;
+    this.job = job;
+    this.segments = segments;
+    this.cancellation = cancellation;
+  }
+
+  RunningJob getJob() {
+    return job;
+  }
+
+  @Override
+  public List<ResultColumn> getColumns() {
+    return columns;
+  }
+
+  @Override
+  public @Nullable RowBatch readBatch() {
+    try {
+      while (!isFinished) {
+        cancellation.throwIfCancelled();
+        RowBatch batch = reader == null ? null : readSegment(reader);
+        if (batch != null) {
+          rowCount += batch.rowCount();
+          return batch;
+        }
+        openNextSegment();
+      }
+      return null;
+    } catch (RuntimeException e) {
+      tracked.finish(QueryException.from(e));
+      throw e;
+    }
+  }
+
+  /** Returns null at the end of the segment, or if it must be recomputed. */
+  private @Nullable RowBatch readSegment(SegmentReader current) {
+    try {
+      while (!current.isFinished()) {
+        RowBatch batch = current.pollBatch();
+        if (batch != null) {
+          hasReturnedRowsOfSegment = true;
+          return batch;
+        }
+        CompletableFuture<?> blocked = current.getBlockingFuture();
+        if (blocked != null) {
+          cancellation.waitFor(blocked);
+        }
+      }
+      hasReadSegment = true;
+    } catch (SegmentLostException e) {
+      // A rerun can order its rows differently, so it cannot continue a partly returned segment.
+      if (hasReturnedRowsOfSegment || ++lostSegmentCount > MAX_LOST_SEGMENTS) {
+        throw e;
+      }
+      job.reportOutputLost(e.getSegmentId());
+    }
+    return null;
+  }
+
+  private void openNextSegment() {
+    closeReader();
+    Optional<SegmentRef> next = cancellation.waitFor(job.requestNextOutput(hasReadSegment));
+    hasReadSegment = false;
+    hasReturnedRowsOfSegment = false;
+    if (next.isPresent()) {
+      reader =
+          segments.openReader(List.of(next.get()), types, ReadOptions.forAllInOrder(IoClass.QUERY));
+    } else {
+      isFinished = true;
+      tracked.finish(null);
+    }
+  }
+
+  private void closeReader() {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
+  }
+
+  @Override
+  public String getCommandTag() {
+    return "SELECT " + rowCount;
+  }
+
+  @Override
+  public void close() {
+    closeReader();
+    tracked.finish(
+        new QueryException(SqlState.QUERY_CANCELED, "the result was closed before its end"));
+  }
+}

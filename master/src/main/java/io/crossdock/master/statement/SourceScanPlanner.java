@@ -1,0 +1,47 @@
+package io.crossdock.master.statement;
+
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.TableStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/**
+ * Plans the scans of every kind of source: files itself through the table store, Kafka and series.
+ */
+record SourceScanPlanner(ScanPlanner files, StreamService streams) implements ScanPlanner {
+  /** The optimizer's guess, because a topic's size is known only when its splits are listed. */
+  private static final long ASSUMED_TOPIC_ROWS = 100_000_000;
+
+  private static final long MIN_SERIES_SPLIT_ROWS = 65_536;
+  private static final long MAX_SERIES_SPLITS = 4096;
+
+  @Override
+  public TableStatistics getStatistics(ScanSource source) {
+    return switch (source) {
+      case ScanSource.IcebergTable _, ScanSource.ParquetFiles _ -> files.getStatistics(source);
+      case ScanSource.Kafka _ -> new TableStatistics(ASSUMED_TOPIC_ROWS, Map.of());
+      case ScanSource.Series series -> new TableStatistics(series.count(), Map.of());
+    };
+  }
+
+  @Override
+  public List<Split> planSplits(PlanNode.TableScan scan) {
+    return switch (scan.source()) {
+      case ScanSource.IcebergTable _, ScanSource.ParquetFiles _ -> files.planSplits(scan);
+      case ScanSource.Kafka kafka -> streams.planSourceSplits(kafka.definition());
+      case ScanSource.Series series -> {
+        long splitRows =
+            Math.max(MIN_SERIES_SPLIT_ROWS, Math.ceilDiv(series.count(), MAX_SERIES_SPLITS));
+        yield LongStream.range(0, Math.ceilDiv(series.count(), splitRows))
+            .<Split>mapToObj(i ->
+                new Split.Series(
+                    i * splitRows, Math.min(splitRows, series.count() - i * splitRows)))
+            .toList();
+      }
+    };
+  }
+}

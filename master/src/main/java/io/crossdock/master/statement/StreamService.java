@@ -1,0 +1,34 @@
+package io.crossdock.master.statement;
+
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.metadata.MetadataView;
+import io.crossdock.master.system.SystemTable;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.Split;
+import io.crossdock.sql.ParsedStatement;
+import java.util.List;
+
+/** What the rest of the master needs from streaming. Thread-safe. */
+public interface StreamService extends AutoCloseable {
+  /**
+   * Stages a streaming statement in {@code context}'s transaction: CREATE SOURCE, MATERIALIZED VIEW
+   * or SINK; DROP, RENAME, ADD COLUMN or SWAP of those; PAUSE or RESUME JOB. May block. After a
+   * conflict it is called again with a newer snapshot, so it must have no effect besides the
+   * transaction and new files. Coordinators learn of the commit through log and lease listeners.
+   *
+   * @return the command tag
+   */
+  String stageStatement(ParsedStatement statement, StatementContext context);
+
+  /** Returns the definition of a relation of kind SOURCE. */
+  SourceDefinition getSourceDefinition(MetadataView view, Relation source);
+
+  /** Returns the splits of a query on a source, up to its current end. Blocks. */
+  List<Split> planSourceSplits(SourceDefinition source);
+
+  /** Returns {@code checkpoints}, {@code source_offsets}, and the streams' rows of {@code jobs}. */
+  List<SystemTable<?>> getSystemTables();
+
+  @Override
+  void close();
+}

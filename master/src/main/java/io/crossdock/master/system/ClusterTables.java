@@ -1,0 +1,203 @@
+package io.crossdock.master.system;
+
+import io.crossdock.master.MasterConfig;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.cluster.LiveWorker;
+import io.crossdock.master.cluster.MasterGroup;
+import io.crossdock.master.cluster.MasterRegistration;
+import io.crossdock.master.cluster.WorkerRegistry;
+import io.crossdock.master.job.JobState;
+import io.crossdock.master.raft.RaftMetadataLog;
+import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.protocol.MasterMessage.RunningTasks;
+import io.crossdock.protocol.TaskMetrics;
+import io.crossdock.protocol.WorkerInfo;
+import io.crossdock.protocol.WorkerMessage.Heartbeat;
+import io.crossdock.rpc.Lane;
+import io.crossdock.vector.WorkloadClass;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of {@code system.nodes}, {@code system.tasks} and {@code system.tables}. */
+public record ClusterTables(
+    MasterConfig config, RaftMetadataLog log, MasterGroup masters, WorkerRegistry workers) {
+  private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(2);
+
+  enum NodeState {
+    RUNNING,
+    DRAINING,
+    LOST
+  }
+
+  record NodeRow(
+      String name,
+      String role,
+      NodeState state,
+      boolean isLeader,
+      String address,
+      long incarnation,
+      int coreCount,
+      long memoryUsedBytes,
+      long memoryLimitBytes,
+      WorkerUsage usage) {}
+
+  record WorkerUsage(
+      long cacheBytes,
+      long diskUsedBytes,
+      long diskLimitBytes,
+      int taskCount,
+      long streamCpuMs,
+      long interactiveCpuMs,
+      long batchCpuMs) {
+    static final WorkerUsage NONE = new WorkerUsage(0, 0, 0, 0, 0, 0, 0);
+  }
+
+  record TaskRow(
+      String jobId,
+      int stageId,
+      int taskIndex,
+      int attemptNumber,
+      String workerName,
+      JobState state,
+      long inputRowCount,
+      long outputRowCount,
+      long spilledBytes,
+      long busyMs,
+      long backpressuredMs,
+      long elapsedMs) {}
+
+  record TableRow(
+      String schemaName,
+      String name,
+      Relation.Kind kind,
+      String ownerName,
+      @Nullable String metadataLocation,
+      @Nullable String definition,
+      @Nullable String jobId) {}
+
+  public void addTo(SystemCatalog catalog) {
+    catalog.addTable(new SystemTable<>("nodes", NodeRow.class, false, this::listNodes));
+    catalog.addTable(new SystemTable<>("tasks", TaskRow.class, false, this::listTasks));
+    catalog.addTable(new SystemTable<>("tables", TableRow.class, false, this::listTables));
+  }
+
+  private List<NodeRow> listNodes() {
+    List<NodeRow> rows = new ArrayList<>();
+    new TreeMap<>(config.masters())
+        .forEach((name, address) -> {
+          MasterRegistration registration =
+              log.getLocalSnapshot()
+                  .get(MasterRegistration.KEYSPACE, name)
+                  .orElse(new MasterRegistration(name, 0, false));
+          MasterGroup.MasterStatus status =
+              masters.findStatus(name).orElse(new MasterGroup.MasterStatus(0, 0, 0));
+          rows.add(
+              new NodeRow(
+                  name,
+                  "master",
+                  registration.isLive() ? NodeState.RUNNING : NodeState.LOST,
+                  log.findLeaderName().equals(Optional.of(name)),
+                  address.toString(),
+                  registration.incarnation(),
+                  0,
+                  status.memoryUsedBytes(),
+                  status.memoryLimitBytes(),
+                  WorkerUsage.NONE));
+        });
+    for (WorkerRegistry.WorkerStatus status : workers.listStatuses()) {
+      WorkerInfo worker = status.worker();
+      Heartbeat heartbeat =
+          Objects.requireNonNullElse(
+              status.heartbeat(), new Heartbeat(0, 0, 0, 0, Map.of(), 0, false));
+      NodeState liveState = heartbeat.isDraining() ? NodeState.DRAINING : NodeState.RUNNING;
+      ToLongFunction<WorkloadClass> cpuMs =
+          workloadClass ->
+              TimeUnit.NANOSECONDS.toMillis(heartbeat.cpuNanos().getOrDefault(workloadClass, 0L));
+      rows.add(
+          new NodeRow(
+              worker.name(),
+              "worker",
+              status.isLive() ? liveState : NodeState.LOST,
+              false,
+              worker.address().toString(),
+              worker.incarnation(),
+              worker.coreCount(),
+              heartbeat.memoryUsedBytes(),
+              worker.memoryBytes(),
+              new WorkerUsage(
+                  heartbeat.cacheBytes(),
+                  heartbeat.diskUsedBytes(),
+                  heartbeat.diskLimitBytes(),
+                  heartbeat.taskCount(),
+                  cpuMs.applyAsLong(WorkloadClass.STREAM),
+                  cpuMs.applyAsLong(WorkloadClass.INTERACTIVE),
+                  cpuMs.applyAsLong(WorkloadClass.BATCH))));
+    }
+    return rows;
+  }
+
+  /** A worker that does not answer contributes no rows. */
+  private List<TaskRow> listTasks() {
+    List<CompletableFuture<List<TaskRow>>> replies =
+        workers.getLiveWorkers().stream()
+            .map(worker ->
+                worker
+                    .connection()
+                    .request(
+                        Lane.CONTROL,
+                        new MasterMessage.ListTasks(),
+                        RunningTasks.class,
+                        WORKER_TIMEOUT)
+                    .thenApply(response ->
+                        response.message().tasks().stream()
+                            .map(task -> toRow(worker, task))
+                            .toList())
+                    .exceptionally(_ -> List.of()))
+            .toList();
+    return replies.stream().flatMap(reply -> reply.join().stream()).toList();
+  }
+
+  private static TaskRow toRow(LiveWorker worker, MasterMessage.RunningTask task) {
+    AttemptId attempt = task.attempt();
+    TaskMetrics metrics = task.metrics();
+    return new TaskRow(
+        attempt.jobId(),
+        attempt.stageId(),
+        attempt.taskIndex(),
+        attempt.attemptNumber(),
+        worker.name(),
+        task.isQueued() ? JobState.QUEUED : JobState.RUNNING,
+        metrics.inputRowCount(),
+        metrics.outputRowCount(),
+        metrics.spilledBytes(),
+        TimeUnit.NANOSECONDS.toMillis(metrics.cpuNanos()),
+        TimeUnit.NANOSECONDS.toMillis(metrics.blockedNanos()),
+        TimeUnit.NANOSECONDS.toMillis(metrics.elapsedNanos()));
+  }
+
+  private List<TableRow> listTables() {
+    return log.getLocalSnapshot().list(Relations.KEYSPACE).values().stream()
+        .map(relation ->
+            new TableRow(
+                relation.schemaName(),
+                relation.name(),
+                relation.kind(),
+                relation.ownerName(),
+                relation.metadataLocation(),
+                // A source's definition can contain credentials.
+                relation.kind() == Relation.Kind.SOURCE ? null : relation.definitionSql(),
+                relation.jobId()))
+        .toList();
+  }
+}
