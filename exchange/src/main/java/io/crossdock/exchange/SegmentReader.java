@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentReader implements AutoCloseable {
   private final BlockFetcher fetcher;
   private final BlockDecoder decoder;
+  private int lastBlockBytes;
 
   SegmentReader(BlockFetcher fetcher, List<DataType> types) {
     this.fetcher = fetcher;
@@ -27,7 +28,16 @@ public final class SegmentReader implements AutoCloseable {
    */
   public @Nullable RowBatch pollBatch() {
     Block block = fetcher.pollBlock();
-    return block == null ? null : decoder.decode(block.bytes(), block.offset());
+    if (block == null) {
+      return null;
+    }
+    lastBlockBytes = block.length();
+    return decoder.decode(block.bytes(), block.offset());
+  }
+
+  /** Returns the encoded size of the last batch. */
+  public int getLastBlockBytes() {
+    return lastBlockBytes;
   }
 
   public boolean isFinished() {

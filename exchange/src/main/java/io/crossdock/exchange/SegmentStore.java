@@ -26,6 +26,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,9 +212,14 @@ public final class SegmentStore implements AutoCloseable {
     }
   }
 
-  /** Returns the jobs of which this worker has a segment or a replica. */
+  /** Returns the jobs of which this worker has a shuffle segment, a spill or a replica. */
   public synchronized Set<String> listJobs() {
-    return Set.copyOf(segments.keySet());
+    return segments.entrySet().stream()
+        .filter(job ->
+            job.getValue().values().stream()
+                .anyMatch(segment -> segment.getOptions().blobLocation() == null))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   /** Returns a job's complete segments and replicas on this worker. */

@@ -1,0 +1,288 @@
+package io.crossdock.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.rpc.RecordCodec;
+import io.crossdock.storage.IoClass;
+import io.crossdock.storage.LocalFiles;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class SegmentStoreTest {
+  private static final List<DataType> TYPES = List.of(DataType.BIGINT);
+  private static final int PARTITION_COUNT = 5;
+  private static final int BLOCK_ROW_COUNT = 3_000;
+  private static final SegmentOptions AWAITED =
+      SegmentOptions.forShuffle(IoClass.QUERY, Replication.AWAITED, 0);
+
+  @TempDir Path directory;
+  private final List<TestNode> nodes = new ArrayList<>();
+
+  @AfterEach
+  void closeNodes() {
+    nodes.forEach(TestNode::close);
+  }
+
+  private TestNode startNode(long diskLimitBytes) throws IOException {
+    nodes.add(new TestNode(directory.resolve("node-" + nodes.size()), diskLimitBytes));
+    return nodes.getLast();
+  }
+
+  private TestNode startNode() throws IOException {
+    return startNode(1L << 30);
+  }
+
+  /** Returns values that need all 8 bytes, so that a block has a known size. */
+  private static LongStream generateBlock(int blockIndex) {
+    return new Random(blockIndex).longs(BLOCK_ROW_COUNT);
+  }
+
+  private static long[] getExpectedValues(int blockCount, int firstPartition, int endPartition) {
+    return IntStream.range(firstPartition, endPartition)
+        .boxed()
+        .flatMapToLong(partition ->
+            IntStream.range(0, blockCount)
+                .filter(block -> block % PARTITION_COUNT == partition)
+                .boxed()
+                .flatMapToLong(SegmentStoreTest::generateBlock))
+        .toArray();
+  }
+
+  private static SegmentRef writeSegment(
+      TestNode node, String name, int blockCount, SegmentOptions options) {
+    try (SegmentWriter writer =
+        node.store.createWriter(new SegmentId("job", name), TYPES, PARTITION_COUNT, options)) {
+      for (int block = 0; block < blockCount; block++) {
+        LongVector values = new LongVector(DataType.BIGINT);
+        generateBlock(block).forEach(values::appendLong);
+        writer.appendBatch(block % PARTITION_COUNT, RowBatch.of(BLOCK_ROW_COUNT, values));
+        Optional.ofNullable(writer.getBlockingFuture()).ifPresent(CompletableFuture::join);
+      }
+      return writer.seal().completion().join();
+    }
+  }
+
+  private static SegmentReader openReader(
+      TestNode node,
+      List<SegmentRef> segments,
+      int firstPartition,
+      int endPartition,
+      boolean isOrdered) {
+    return node.store
+        .getClient()
+        .openReader(
+            segments,
+            TYPES,
+            new ReadOptions(firstPartition, endPartition, IoClass.QUERY, isOrdered, 256 * 1024));
+  }
+
+  private static long[] readValues(SegmentReader reader, int maxBlockCount) {
+    LongStream.Builder values = LongStream.builder();
+    for (int blockCount = 0; blockCount < maxBlockCount && !reader.isFinished(); ) {
+      Optional.ofNullable(reader.getBlockingFuture()).ifPresent(CompletableFuture::join);
+      RowBatch batch = reader.pollBatch();
+      if (batch != null) {
+        IntStream.range(0, batch.rowCount())
+            .forEach(row -> values.add(batch.getColumn(0).getLong(row)));
+        blockCount++;
+      }
+    }
+    return values.build().toArray();
+  }
+
+  private static long[] readAll(TestNode node, SegmentRef segment) {
+    return readValues(
+        openReader(node, List.of(segment), 0, PARTITION_COUNT, true), Integer.MAX_VALUE);
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(5);
+    }
+  }
+
+  private static void flipByte(Path file, long position) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[Math.floorMod(position, bytes.length)] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  @Test
+  void readsPartitionRangeFromMemoryAndDiskLocallyAndRemotely() throws IOException {
+    TestNode writer = startNode();
+    TestNode reader = startNode();
+    // 48 MB: more than the memory pool, and than the store writes through the page cache.
+    SegmentRef segment = writeSegment(writer, "a", 2_000, AWAITED);
+    assertThat(writer.memoryPool.getUsedBytes())
+        .isLessThan(writer.memoryPool.getCapacityBytes() / 2);
+    long[] expected = getExpectedValues(2_000, 1, 3);
+    for (TestNode node : List.of(writer, reader)) {
+      assertThat(readValues(openReader(node, List.of(segment), 1, 3, true), Integer.MAX_VALUE))
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void readsEachBlockOfManySegmentsOnce() throws IOException {
+    List<TestNode> writers = List.of(startNode(), startNode(), startNode());
+    List<SegmentRef> segments =
+        IntStream.range(0, 60)
+            .mapToObj(index ->
+                writeSegment(
+                    writers.get(index % 3),
+                    "s" + index,
+                    index % 13,
+                    SegmentOptions.forShuffle(IoClass.BATCH, Replication.NONE, 80_000)))
+            .toList();
+    assertThat(segments).anyMatch(SegmentRef::isInline).anyMatch(segment -> !segment.isInline());
+    long[] expected =
+        IntStream.range(0, 60)
+            .boxed()
+            .flatMapToLong(index -> Arrays.stream(getExpectedValues(index % 13, 2, 4)))
+            .toArray();
+    assertThat(readValues(openReader(writers.getFirst(), segments, 2, 4, true), Integer.MAX_VALUE))
+        .isEqualTo(expected);
+    long[] unordered =
+        readValues(openReader(writers.getFirst(), segments, 2, 4, false), Integer.MAX_VALUE);
+    assertThat(Arrays.stream(unordered).sorted().toArray())
+        .isEqualTo(Arrays.stream(expected).sorted().toArray());
+  }
+
+  @Test
+  void continuesFromReplicaWhenWriterDiesDuringRead() throws IOException {
+    TestNode writer = startNode();
+    writer.store.setPeers(List.of(startNode().getAddress()));
+    SegmentReader reader =
+        openReader(
+            startNode(),
+            List.of(writeSegment(writer, "a", 200, AWAITED)),
+            0,
+            PARTITION_COUNT,
+            true);
+    long[] head = readValues(reader, 37);
+    writer.close();
+    long[] tail = readValues(reader, Integer.MAX_VALUE);
+    assertThat(LongStream.concat(Arrays.stream(head), Arrays.stream(tail)).toArray())
+        .isEqualTo(getExpectedValues(200, 0, PARTITION_COUNT));
+  }
+
+  @Test
+  void skipsCorruptCopyAndReportsLossOfBoth() throws IOException {
+    TestNode writer = startNode();
+    TestNode peer = startNode();
+    writer.store.setPeers(List.of(peer.getAddress()));
+    SegmentRef segment = writeSegment(writer, "a", 50, AWAITED);
+    writer.evictCache();
+    flipByte(writer.listFiles().getFirst(), 500_000);
+    assertThat(readAll(writer, segment)).isEqualTo(getExpectedValues(50, 0, PARTITION_COUNT));
+    flipByte(peer.listFiles().getFirst(), 500_000);
+    assertThatThrownBy(() -> readAll(writer, segment))
+        .isInstanceOf(SegmentLostException.class)
+        .hasMessageContaining("checksum");
+  }
+
+  @Test
+  void reportsCorruptIndexOfReplicaAsLoss() throws IOException {
+    TestNode writer = startNode();
+    TestNode peer = startNode();
+    writer.store.setPeers(List.of(peer.getAddress()));
+    SegmentRef segment = writeSegment(writer, "a", 5, AWAITED);
+    writer.close();
+    flipByte(peer.listFiles().getFirst(), -20);
+    assertThatThrownBy(() -> readAll(peer, segment))
+        .isInstanceOf(SegmentLostException.class)
+        .hasMessageContaining("segment index");
+  }
+
+  @Test
+  void rebuildsReplicaAfterPeerLossAndDeletesIt() throws Exception {
+    TestNode writer = startNode();
+    TestNode firstPeer = startNode();
+    TestNode secondPeer = startNode();
+    BlockingQueue<NodeAddress> holders = new LinkedBlockingQueue<>();
+    writer.store.setReplicaListener((_, holder) -> holders.add(holder));
+    writer.store.setPeers(List.of(firstPeer.getAddress()));
+    SegmentRef segment =
+        writeSegment(
+            writer, "a", 100, SegmentOptions.forShuffle(IoClass.BATCH, Replication.BACKGROUND, 0));
+    assertThat(segment.holders()).containsExactly(writer.getAddress(), firstPeer.getAddress());
+    assertThat(holders.take()).isEqualTo(firstPeer.getAddress());
+
+    firstPeer.close();
+    writer.store.setPeers(List.of(secondPeer.getAddress()));
+    assertThat(holders.take()).isEqualTo(secondPeer.getAddress());
+    assertThat(readAll(secondPeer, segment.withHolders(List.of(secondPeer.getAddress()))))
+        .isEqualTo(getExpectedValues(100, 0, PARTITION_COUNT));
+
+    writer.store.deleteSegments("job", "");
+    waitUntil(() -> writer.listFiles().isEmpty() && secondPeer.listFiles().isEmpty());
+    assertThat(List.of(writer, secondPeer))
+        .allSatisfy(node -> {
+          assertThat(node.store.listJobs()).isEmpty();
+          assertThat(node.store.getDiskUsedBytes()).isZero();
+          assertThat(node.memoryPool.getUsedBytes()).isZero();
+        });
+  }
+
+  @Test
+  void movesReplicaToAnotherPeerWhenOneIsFull() throws IOException {
+    TestNode writer = startNode();
+    TestNode fullPeer = startNode(100_000);
+    TestNode emptyPeer = startNode();
+    writer.store.setPeers(List.of(fullPeer.getAddress(), emptyPeer.getAddress()));
+    for (String name : List.of("a", "b")) {
+      assertThat(writeSegment(writer, name, 20, AWAITED).holders())
+          .containsExactly(writer.getAddress(), emptyPeer.getAddress());
+    }
+  }
+
+  @Test
+  void fullDiskFailsWriterAndLeavesRoomForSnapshot() throws Exception {
+    TestNode node = startNode(2_000_000);
+    assertThatThrownBy(() -> writeSegment(node, "a", 78, AWAITED))
+        .satisfies(failure ->
+            assertThat(QueryException.from(failure).getSqlState()).isEqualTo(SqlState.DISK_FULL));
+    waitUntil(() -> node.store.getDiskUsedBytes() == 0);
+    SegmentRef snapshot =
+        writeSegment(
+            node, "b", 78, SegmentOptions.forSnapshot(directory.resolve("blobs/b").toString()));
+    assertThat(readAll(node, snapshot)).hasSize(78 * BLOCK_ROW_COUNT);
+  }
+
+  @Test
+  void readsSnapshotFromBlobStoreAfterLossOfWriter() throws IOException {
+    TestNode writer = startNode();
+    SegmentRef snapshot =
+        writeSegment(
+            writer, "a", 60, SegmentOptions.forSnapshot(directory.resolve("blobs/a").toString()));
+    writer.close();
+    LocalFiles.deleteRecursively(writer.directory);
+    SegmentRef storedRef = RecordCodec.decode(RecordCodec.encode(snapshot), SegmentRef.class);
+    assertThat(readAll(startNode(), storedRef))
+        .isEqualTo(getExpectedValues(60, 0, PARTITION_COUNT));
+  }
+}

@@ -1,0 +1,97 @@
+package io.crossdock.execution.shuffle;
+
+import io.crossdock.exchange.ReadOptions;
+import io.crossdock.exchange.SegmentClient;
+import io.crossdock.exchange.SegmentReader;
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
+import io.crossdock.vector.memory.MemoryReservation;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Returns the rows of a {@link SegmentReader} in order, and merges small blocks into larger
+ * batches.
+ */
+public final class ShuffleReadOperator implements SourceOperator {
+  /** A block of this size is returned without a copy, and keeps its dictionaries. */
+  private static final int MIN_DIRECT_ROW_COUNT = RowBatch.MAX_ROW_COUNT / 8;
+
+  private static final int MAX_MERGED_BYTES = 1 << 20;
+
+  private final SegmentReader reader;
+  private final MemoryReservation reservation;
+  private final RowBuffer merged;
+  private long mergedBytes;
+  private boolean isMergedReturned;
+  private @Nullable RowBatch pendingBlock;
+
+  /**
+   * Opens a reader and takes ownership of {@code reservation}, which accounts for its prefetching.
+   */
+  public ShuffleReadOperator(
+      SegmentClient client,
+      List<SegmentRef> segments,
+      List<DataType> types,
+      ReadOptions options,
+      MemoryReservation reservation) {
+    this.reservation = reservation;
+    reader = client.openReader(segments, types, options);
+    merged = new RowBuffer(types);
+    reservation.forceResize(options.prefetchBytes());
+  }
+
+  @Override
+  public @Nullable RowBatch pollOutput() {
+    if (isMergedReturned) {
+      merged.clear();
+      mergedBytes = 0;
+      isMergedReturned = false;
+    }
+    while (merged.getRowCount() <= RowBatch.MAX_ROW_COUNT - MIN_DIRECT_ROW_COUNT
+        && mergedBytes < MAX_MERGED_BYTES) {
+      RowBatch block = pendingBlock != null ? pendingBlock : reader.pollBatch();
+      pendingBlock = null;
+      if (block == null) {
+        return reader.isFinished() ? returnMerged() : null;
+      }
+      if (block.rowCount() >= MIN_DIRECT_ROW_COUNT) {
+        if (merged.getRowCount() == 0) {
+          return block;
+        }
+        pendingBlock = block;
+        break;
+      }
+      merged.appendBatch(block);
+      mergedBytes += reader.getLastBlockBytes();
+    }
+    return returnMerged();
+  }
+
+  private @Nullable RowBatch returnMerged() {
+    isMergedReturned = true;
+    return merged.getRowCount() == 0 ? null : merged.getBatch();
+  }
+
+  @Override
+  public boolean isFinished() {
+    return pendingBlock == null
+        && (isMergedReturned || merged.getRowCount() == 0)
+        && reader.isFinished();
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> getBlockingFuture() {
+    return pendingBlock != null ? null : reader.getBlockingFuture();
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+    reservation.close();
+  }
+}
