@@ -1,0 +1,32 @@
+package io.crossdock.sql.optimizer;
+
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.ScalarValue.DoubleValue;
+import io.crossdock.vector.ScalarValue.Int128Value;
+import io.crossdock.vector.ScalarValue.LongValue;
+
+/**
+ * Estimates for one column of a node.
+ *
+ * @param domainSize the number of values from which the column's are drawn; filters on other
+ *     columns do not reduce it
+ * @param sourceRowCount the row count of the scan or aggregation that produced the column
+ * @param minimum NaN if unknown
+ * @param maximum NaN if unknown
+ */
+record ColumnEstimate(
+    double domainSize, double sourceRowCount, double nullFraction, double minimum, double maximum) {
+  static ColumnEstimate ofDomain(double domainSize, double sourceRowCount) {
+    return new ColumnEstimate(Math.max(1, domainSize), sourceRowCount, 0, Double.NaN, Double.NaN);
+  }
+
+  /** Returns the position of a value on the number line, or NaN if it has none. */
+  static double toNumber(ScalarValue value) {
+    return switch (value) {
+      case LongValue(long number) -> (double) number;
+      case DoubleValue(double number) -> number;
+      case Int128Value wide -> wide.toBigInteger().doubleValue();
+      default -> Double.NaN;
+    };
+  }
+}

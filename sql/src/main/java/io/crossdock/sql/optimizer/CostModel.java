@@ -1,0 +1,86 @@
+package io.crossdock.sql.optimizer;
+
+/** The relative CPU costs of joins and exchanges on one cluster, in units of one hash probe. */
+final class CostModel {
+  /** One task handles this many rows in about the time that another stage takes to start. */
+  static final double SINGLE_TASK_ROW_COUNT = 150_000;
+
+  private static final double BUILD_ROW_COST = 3;
+  private static final double SHUFFLE_ROW_COST = 1;
+  private static final double COPY_BYTE_COST = 1.0 / 32;
+  private static final double HASH_ENTRY_BYTES = 24;
+  private static final long MAX_BROADCAST_BYTES = 512L << 20;
+  private static final long CACHE_PARTITION_BYTES = 4L << 20;
+  private static final long MAX_PARTITION_BYTES = 128L << 20;
+  private static final int MAX_PARTITION_COUNT = 8192;
+
+  private final OptimizerSettings settings;
+
+  CostModel(OptimizerSettings settings) {
+    this.settings = settings;
+  }
+
+  /** The row count and row width of a join input. */
+  record InputSize(double rowCount, double rowBytes) {}
+
+  /** Returns the cost of a join in its cheaper distribution, without the cost of its output. */
+  double getJoinCost(InputSize probe, InputSize build) {
+    return probe.rowCount()
+        + Math.min(getBroadcastCost(build), getPartitionedCost(getShuffleCost(probe), build));
+  }
+
+  double getOutputCost(InputSize output) {
+    return output.rowCount() * output.rowBytes() * COPY_BYTE_COST;
+  }
+
+  boolean prefersBroadcast(InputSize probe, InputSize build, boolean isProbePartitioned) {
+    return build.rowCount() * build.rowBytes() < (1 << 20)
+        || getBroadcastCost(build)
+            < getPartitionedCost(isProbePartitioned ? 0 : getShuffleCost(probe), build);
+  }
+
+  /**
+   * Returns the partition count for exchanges that deliver {@code byteCount} bytes to one stage.
+   */
+  int choosePartitionCount(double byteCount) {
+    double coreMemoryBytes =
+        (double) settings.workerMemoryBytes() * settings.workerCount() / settings.coreCount();
+    double forMemory = byteCount / Math.clamp(coreMemoryBytes / 8, 1 << 20, MAX_PARTITION_BYTES);
+    double forCache = Math.min(byteCount / CACHE_PARTITION_BYTES, 4.0 * settings.coreCount());
+    // The coordinator merges partitions that turn out small, so the minimum allows for a low
+    // estimate.
+    int minimum = Math.min(settings.coreCount(), 64);
+    return (int)
+        Math.min(
+            MAX_PARTITION_COUNT,
+            minimum * Math.ceil(Math.max(1, Math.max(forMemory, forCache) / minimum)));
+  }
+
+  /**
+   * Returns true if {@code rowCount} partial results are too few to be worth a parallel final step.
+   */
+  boolean prefersSingleFinalStep(double groupCount, double inputRowCount) {
+    return Math.min(inputRowCount, groupCount * settings.coreCount()) <= SINGLE_TASK_ROW_COUNT;
+  }
+
+  private double getBroadcastCost(InputSize build) {
+    if (build.rowCount() * (build.rowBytes() + HASH_ENTRY_BYTES)
+        > (double) Math.min(MAX_BROADCAST_BYTES, settings.workerMemoryBytes() / 8)) {
+      return Double.POSITIVE_INFINITY;
+    }
+    // Every worker builds the table on one core, while its other cores wait or run other jobs.
+    return getBuildCost(build) * Math.max(settings.workerCount(), settings.coreCount() / 4.0);
+  }
+
+  private static double getPartitionedCost(double probeShuffleCost, InputSize build) {
+    return probeShuffleCost + getShuffleCost(build) + getBuildCost(build);
+  }
+
+  private static double getBuildCost(InputSize build) {
+    return build.rowCount() * (BUILD_ROW_COST + build.rowBytes() * COPY_BYTE_COST);
+  }
+
+  private static double getShuffleCost(InputSize input) {
+    return input.rowCount() * (SHUFFLE_ROW_COST + 4 * input.rowBytes() * COPY_BYTE_COST);
+  }
+}

@@ -1,0 +1,55 @@
+package io.crossdock.sql.optimizer;
+
+import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Case;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.Expression.When;
+import io.crossdock.plan.Expressions;
+import io.crossdock.vector.TypeKind;
+import java.util.List;
+import java.util.Map;
+
+/** Estimates for the output of a node. {@code columns} can lack columns and can have extra ones. */
+record Estimate(double rowCount, Map<Column, ColumnEstimate> columns) {
+  Estimate {
+    rowCount = Math.clamp(rowCount, 1, 1e30);
+  }
+
+  /** Returns the estimate of a column or expression. An unknown column is taken to be unique. */
+  ColumnEstimate getColumn(Expression expression) {
+    if (expression instanceof Column column) {
+      ColumnEstimate estimate = columns.get(column);
+      return estimate != null ? estimate : ColumnEstimate.ofDomain(rowCount, rowCount);
+    }
+    double domainSize = 1;
+    double sourceRowCount = rowCount;
+    for (Column column : Expressions.findColumns(expression)) {
+      domainSize *= getColumn(column).domainSize();
+      sourceRowCount = Math.max(sourceRowCount, getColumn(column).sourceRowCount());
+    }
+    if (expression instanceof Case(List<When> branches, Literal _)
+        && branches.stream().allMatch(branch -> branch.result() instanceof Literal)) {
+      domainSize = branches.size() + 1;
+    } else if (expression.type().kind() == TypeKind.BOOLEAN) {
+      domainSize = 2;
+    } else if (!FunctionRegistry.isDeterministic(expression)) {
+      domainSize = rowCount;
+    }
+    return ColumnEstimate.ofDomain(Math.min(domainSize, sourceRowCount), sourceRowCount);
+  }
+
+  /** Returns the number of distinct combinations of {@code keys}. */
+  double getGroupCount(List<Column> keys) {
+    double combinationCount = 1;
+    for (Column key : keys) {
+      combinationCount = Math.min(rowCount, combinationCount * getColumn(key).domainSize());
+    }
+    return combinationCount;
+  }
+
+  Estimate withRowCount(double newRowCount) {
+    return new Estimate(newRowCount, columns);
+  }
+}

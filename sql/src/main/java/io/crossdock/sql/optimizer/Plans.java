@@ -1,0 +1,96 @@
+package io.crossdock.sql.optimizer;
+
+import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Comparison;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.JoinKey;
+import io.crossdock.plan.JoinType;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.PlanNode.Assignment;
+import io.crossdock.plan.PlanNode.Filter;
+import io.crossdock.plan.PlanNode.Join;
+import io.crossdock.plan.PlanNode.Project;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Constructors of plan fragments that several passes use. */
+final class Plans {
+  private Plans() {}
+
+  /** Returns {@code input} filtered by {@code conjuncts}, which can be empty. */
+  static PlanNode addFilter(PlanNode input, Collection<Expression> conjuncts) {
+    Expression predicate = Expressions.combineConjuncts(conjuncts);
+    return predicate == null ? input : new Filter(input, predicate);
+  }
+
+  /** Returns a node that outputs the columns of {@code input} and then {@code additions}. */
+  static PlanNode addColumns(PlanNode input, List<Assignment> additions) {
+    if (additions.isEmpty()) {
+      return input;
+    }
+    List<Assignment> assignments =
+        new ArrayList<>(Project.ofColumns(input, input.getOutputColumns()).assignments());
+    assignments.addAll(additions);
+    return new Project(input, List.copyOf(assignments));
+  }
+
+  /** Returns a node that outputs exactly {@code columns}. */
+  static PlanNode selectColumns(PlanNode input, List<Column> columns) {
+    return input.getOutputColumns().equals(columns) ? input : Project.ofColumns(input, columns);
+  }
+
+  static Map<Column, Expression> getDefinitions(Project project) {
+    Map<Column, Expression> definitions = new HashMap<>();
+    project
+        .assignments()
+        .forEach(assignment -> definitions.put(assignment.column(), assignment.expression()));
+    return definitions;
+  }
+
+  static Set<Column> getOutputSet(PlanNode node) {
+    return new HashSet<>(node.getOutputColumns());
+  }
+
+  static boolean readsOnly(Expression expression, Collection<Column> columns) {
+    return !Expressions.containsMatch(
+        expression, node -> node instanceof Column column && !columns.contains(column));
+  }
+
+  /** Returns the conjuncts of a join's keys and filter. */
+  static List<Expression> getConjuncts(Join join) {
+    List<Expression> conjuncts = new ArrayList<>();
+    for (JoinKey key : join.keys()) {
+      conjuncts.add(
+          new Comparison(
+              key.matchesNull() ? ComparisonOperator.NOT_DISTINCT : ComparisonOperator.EQUAL,
+              key.left(),
+              key.right()));
+    }
+    conjuncts.addAll(Expressions.splitConjuncts(join.filter()));
+    return conjuncts;
+  }
+
+  /** Returns a logical join that outputs all available columns. */
+  static Join createJoin(
+      JoinType type,
+      PlanNode left,
+      PlanNode right,
+      Collection<Expression> conjuncts,
+      @Nullable Column markColumn) {
+    return Join.of(type, left, right, Expressions.combineConjuncts(conjuncts), markColumn);
+  }
+
+  static <T> List<T> concatenate(Collection<? extends T> first, Collection<? extends T> second) {
+    List<T> result = new ArrayList<>(first);
+    result.addAll(second);
+    return result;
+  }
+}

@@ -1,0 +1,2 @@
+/** Rewrites a logical plan, orders its joins by cost and divides it into stages. */
+package io.crossdock.sql.optimizer;
