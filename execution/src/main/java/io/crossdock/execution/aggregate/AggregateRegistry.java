@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class AggregateRegistry {
   private static final int AVERAGE_SCALE = 16;
   private static final int MIN_AVERAGE_SCALE = 6;
+  private static final List<DataType> DOUBLE_PAIR = List.of(DataType.DOUBLE, DataType.DOUBLE);
 
   /** A resolved function and the factory of its accumulators. */
   record Binding(AggregateSignature signature, Function<Options, Accumulator> factory) {}
@@ -91,11 +93,183 @@ public final class AggregateRegistry {
                     type,
                     List.of(DataType.BIGINT, type),
                     _ -> new SingleValueAccumulator(createExtreme(type, true)))));
+    addBitwise(resolvers, "bit_and", (left, right) -> left & right);
+    addBitwise(resolvers, "bit_or", (left, right) -> left | right);
+    addBitwise(resolvers, "bit_xor", (left, right) -> left ^ right);
+    addStatistics(resolvers);
+    addCollectingFunctions(resolvers);
+    resolvers.put(
+        "approx_count_distinct",
+        adaptUnary(
+            DataType.TEXT,
+            (name, type) ->
+                bind(
+                    name,
+                    List.of(type),
+                    DataType.BIGINT,
+                    SketchAccumulator.STATE_TYPES,
+                    _ -> new DistinctCountSketch())));
+    resolvers.put(
+        "approx_percentile",
+        adaptDoublePair(
+            DataType.DOUBLE,
+            SketchAccumulator.STATE_TYPES,
+            options -> new PercentileSketch(options.arguments().get(1))));
     return Map.copyOf(resolvers);
+  }
+
+  private static void addBitwise(
+      Map<String, Resolver> resolvers, String name, LongBinaryOperator operator) {
+    resolvers.put(
+        name,
+        adaptUnary(
+            DataType.INTEGER,
+            (_, type) ->
+                type.isInteger()
+                    ? bind(
+                        name,
+                        List.of(type),
+                        type,
+                        List.of(type),
+                        _ -> new BitwiseAccumulator(operator))
+                    : null));
+  }
+
+  private static void addStatistics(Map<String, Resolver> resolvers) {
+    Moments.getUnaryStatistics()
+        .forEach((name, statistic) ->
+            resolvers.put(
+                name,
+                adaptUnary(
+                    DataType.DOUBLE,
+                    (_, type) -> {
+                      if (!type.isNumber()) {
+                        return null;
+                      }
+                      DataType resultType =
+                          type.isFloatingPoint()
+                              ? DataType.DOUBLE
+                              : getQuotientType(type, name.startsWith("var") ? 2 : 1);
+                      return bind(
+                          name,
+                          List.of(type),
+                          resultType,
+                          MomentsAccumulator.getStateTypes(1),
+                          _ -> new MomentsAccumulator(List.of(type), statistic));
+                    })));
+    Moments.getBinaryStatistics()
+        .forEach((name, statistic) ->
+            resolvers.put(
+                name,
+                adaptDoublePair(
+                    DataType.DOUBLE,
+                    MomentsAccumulator.getStateTypes(2),
+                    _ -> new MomentsAccumulator(DOUBLE_PAIR, statistic))));
+    resolvers.put(
+        "regr_count",
+        adaptDoublePair(DataType.BIGINT, List.of(DataType.BIGINT), _ -> new CountAccumulator()));
+  }
+
+  private static void addCollectingFunctions(Map<String, Resolver> resolvers) {
+    resolvers.put(
+        "array_agg",
+        adaptUnary(
+            DataType.TEXT,
+            (name, type) ->
+                bind(
+                    name,
+                    List.of(type),
+                    DataType.ofArray(type),
+                    List.of(),
+                    options ->
+                        new CollectingAccumulator(options, -1, CollectingFunctions::appendArray))));
+    resolvers.put(
+        "mode",
+        adaptUnary(
+            DataType.TEXT,
+            (name, type) ->
+                bind(
+                    name,
+                    List.of(type),
+                    type,
+                    List.of(),
+                    options -> createOrderedSet(name, options, CollectingFunctions::appendMode))));
+    resolvers.put("string_agg", AggregateRegistry::resolveStringAggregate);
+    resolvers.put("percentile_cont", (name, types) -> resolvePercentile(name, types, true));
+    resolvers.put("percentile_disc", (name, types) -> resolvePercentile(name, types, false));
+  }
+
+  private static @Nullable Binding resolveStringAggregate(String name, List<DataType> types) {
+    DataType type = types.contains(DataType.BYTEA) ? DataType.BYTEA : DataType.TEXT;
+    if (types.size() != 2
+        || !types.stream().allMatch(argument -> replaceUnknown(argument, type).equals(type))) {
+      return null;
+    }
+    return bind(
+        name,
+        List.of(type, type),
+        type,
+        List.of(),
+        options -> new CollectingAccumulator(options, 0, CollectingFunctions::appendJoinedString));
+  }
+
+  private static @Nullable Binding resolvePercentile(
+      String name, List<DataType> types, boolean interpolates) {
+    if (types.size() != 2) {
+      return null;
+    }
+    boolean isArray = types.getFirst().kind() == TypeKind.ARRAY;
+    DataType valueType =
+        interpolates && isConvertibleToDouble(types.get(1))
+            ? DataType.DOUBLE
+            : replaceUnknown(types.get(1), DataType.TEXT);
+    if (!isConvertibleToDouble(isArray ? types.getFirst().getElementType() : types.getFirst())
+        || (interpolates
+            && !valueType.equals(DataType.DOUBLE)
+            && !valueType.equals(DataType.INTERVAL))) {
+      return null;
+    }
+    return bind(
+        name,
+        List.of(isArray ? DataType.ofArray(DataType.DOUBLE) : DataType.DOUBLE, valueType),
+        isArray ? DataType.ofArray(valueType) : valueType,
+        List.of(),
+        options ->
+            createOrderedSet(
+                name,
+                options,
+                (arguments, rows, results) ->
+                    CollectingFunctions.appendPercentiles(arguments, rows, results, interpolates)));
+  }
+
+  private static Accumulator createOrderedSet(
+      String name, Options options, CollectingAccumulator.Finisher finisher) {
+    if (options.sortKeys().isEmpty()) {
+      throw new QueryException(
+          SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate " + name);
+    }
+    return new CollectingAccumulator(options, options.arguments().size() - 1, finisher);
+  }
+
+  private static Resolver adaptDoublePair(
+      DataType resultType, List<DataType> stateTypes, Function<Options, Accumulator> factory) {
+    return (name, types) ->
+        types.size() == 2 && types.stream().allMatch(AggregateRegistry::isConvertibleToDouble)
+            ? bind(name, DOUBLE_PAIR, resultType, stateTypes, factory)
+            : null;
+  }
+
+  private static boolean isConvertibleToDouble(DataType type) {
+    return replaceUnknown(type, DataType.DOUBLE).isNumber();
   }
 
   public static boolean isAggregate(String name) {
     return RESOLVERS.containsKey(name);
+  }
+
+  /** Returns true if the result of {@code call} can change with the order of its input rows. */
+  public static boolean dependsOnInputOrder(AggregateCall call) {
+    return !resolve(call).isMergeable() && call.sortKeys().isEmpty() && !call.isDistinct();
   }
 
   public static Set<String> getNames() {

@@ -21,13 +21,13 @@ final class AverageAccumulator extends CompositeAccumulator {
 
   @Override
   public void readResults(int[] groupIds, int count, FlatVector results) {
-    results.reset(count);
+    results.clear();
     for (int i = 0; i < count; i++) {
       long rowCount = counts.getCount(groupIds[i]);
       if (rowCount == 0) {
-        results.setNull(i);
+        results.appendNull();
       } else {
-        sums.writeAverage(groupIds[i], rowCount, results, i);
+        sums.appendAverage(groupIds[i], rowCount, results);
       }
     }
   }

@@ -196,29 +196,28 @@ final class BinnedSumAccumulator extends AbstractAccumulator implements SumAccum
 
   @Override
   public void readResults(int[] groupIds, int count, FlatVector results) {
-    results.reset(count);
+    results.clear();
     for (int i = 0; i < count; i++) {
       if (words[groupIds[i] * stride] == 0) {
-        results.setNull(i);
+        results.appendNull();
       } else {
-        writeAverage(groupIds[i], 1, results, i);
+        appendAverage(groupIds[i], 1, results);
       }
     }
   }
 
   @Override
-  public void writeAverage(int groupId, long rowCount, FlatVector results, int row) {
+  public void appendAverage(int groupId, long rowCount, FlatVector results) {
     DoubleVector output = (DoubleVector) results;
     int flags = (int) words[groupId * stride] & NAN;
     if (flags != 0) {
-      output.getValues()[row] =
+      output.appendDouble(
           flags == NAN
               ? Double.NaN
-              : flags == POSITIVE_INFINITY ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+              : flags == POSITIVE_INFINITY ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);
     } else {
-      ExactValues.setFinite(
+      ExactValues.appendFinite(
           output,
-          row,
           Math.scalb(getUnscaledTotal(groupId).doubleValue(), getExponent(groupId))
               / (double) rowCount);
     }

@@ -3,6 +3,7 @@ package io.crossdock.execution.aggregate;
 import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.IntVector;
@@ -198,16 +199,16 @@ final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumu
   }
 
   @Override
-  public void writeAverage(int groupId, long rowCount, FlatVector results, int row) {
-    BigDecimal total =
-        hasCarry(groupId)
-            ? new BigDecimal(getTotal(groupId), scale)
-            : BigDecimal.valueOf(sums[groupId], scale);
-    ExactValues.setNumber(
-        results,
-        row,
-        total.divide(
-            BigDecimal.valueOf(rowCount), results.getType().scale(), RoundingMode.HALF_UP));
+  public void appendAverage(int groupId, long rowCount, FlatVector results) {
+    if (hasCarry(groupId)) {
+      Decimals.appendBigDecimal(
+          results,
+          new BigDecimal(getTotal(groupId), scale)
+              .divide(
+                  BigDecimal.valueOf(rowCount), results.getType().scale(), RoundingMode.HALF_UP));
+    } else {
+      Decimals.appendQuotient(results, sums[groupId] >> 63, sums[groupId], scale, rowCount);
+    }
   }
 
   boolean isEmpty(int groupId) {
@@ -226,7 +227,7 @@ final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumu
 
   private BigInteger getCarry(int groupId) {
     long[] words = Objects.requireNonNull(carries);
-    return ExactValues.toBigInteger(words[2 * groupId], words[2 * groupId + 1]);
+    return Decimals.toBigInteger(words[2 * groupId], words[2 * groupId + 1]);
   }
 
   @Override

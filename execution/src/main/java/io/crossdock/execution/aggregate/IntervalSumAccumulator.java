@@ -1,14 +1,14 @@
 package io.crossdock.execution.aggregate;
 
+import io.crossdock.execution.function.DateTimeArithmetic;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.Intervals;
 import io.crossdock.vector.LongVector;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.math.RoundingMode;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.util.Collections;
 import java.util.List;
 
@@ -40,46 +40,32 @@ final class IntervalSumAccumulator extends CompositeAccumulator implements SumAc
 
   @Override
   public void readResults(int[] groupIds, int count, FlatVector results) {
-    results.reset(count);
+    results.clear();
     for (int i = 0; i < count; i++) {
       if (micros.isEmpty(groupIds[i])) {
-        results.setNull(i);
+        results.appendNull();
       } else {
-        writeAverage(groupIds[i], 1, results, i);
+        appendAverage(groupIds[i], 1, results);
       }
     }
   }
 
-  /**
-   * Divides as PostgreSQL does: the remainder of each field's quotient moves to the next smaller
-   * field.
-   */
   @Override
-  public void writeAverage(int groupId, long rowCount, FlatVector results, int row) {
-    BigInteger divisor = BigInteger.valueOf(rowCount);
-    BigInteger[] monthParts = months.getTotal(groupId).divideAndRemainder(divisor);
-    BigInteger[] dayParts = days.getTotal(groupId).divideAndRemainder(divisor);
-    BigInteger[] monthDayParts =
-        monthParts[1]
-            .multiply(BigInteger.valueOf(Intervals.DAYS_PER_MONTH))
-            .divideAndRemainder(divisor);
-    BigInteger[] excessDayParts = dayParts[1].add(monthDayParts[1]).divideAndRemainder(divisor);
-    BigInteger totalMicros =
-        excessDayParts[1]
-            .multiply(BigInteger.valueOf(Intervals.MICROS_PER_DAY))
-            .add(micros.getTotal(groupId));
-    Int128Vector output = (Int128Vector) results;
+  public void appendAverage(int groupId, long rowCount, FlatVector results) {
+    long high;
+    long low;
     try {
-      output.getHighs()[row] =
+      high =
           Intervals.packHigh(
-              monthParts[0].intValueExact(),
-              dayParts[0].add(monthDayParts[0]).add(excessDayParts[0]).intValueExact());
-      output.getLows()[row] =
-          new BigDecimal(totalMicros)
-              .divide(new BigDecimal(divisor), 0, RoundingMode.HALF_EVEN)
-              .longValueExact();
+              months.getTotal(groupId).intValueExact(), days.getTotal(groupId).intValueExact());
+      low = micros.getTotal(groupId).longValueExact();
     } catch (ArithmeticException e) {
-      throw ExactValues.createOverflow(DataType.INTERVAL);
+      throw new QueryException(SqlState.DATETIME_FIELD_OVERFLOW, "interval out of range", e);
+    }
+    if (rowCount == 1) {
+      ((Int128Vector) results).appendInt128(high, low);
+    } else {
+      DateTimeArithmetic.appendIntervalQuotient(results, high, low, rowCount);
     }
   }
 }

@@ -49,8 +49,8 @@ public final class KeySummary {
     wordShift = Long.SIZE - Integer.numberOfTrailingZeros(bloomWordCount);
   }
 
-  void addValues(FlatVector values, int offset, int count) {
-    for (int row = offset; row < offset + count; row++) {
+  void addValues(FlatVector values, int count) {
+    for (int row = 0; row < count; row++) {
       if (values.isNull(row)) {
         continue;
       }

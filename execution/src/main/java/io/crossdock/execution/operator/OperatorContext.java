@@ -15,6 +15,14 @@ public interface OperatorContext {
   /** Returns an empty reservation in the task's memory class, which the caller closes. */
   MemoryReservation createReservation();
 
+  /**
+   * Returns the memory that an operator may use even if the pool is exhausted, so that it makes
+   * progress.
+   */
+  default long getGuaranteedBytes() {
+    return 4 << 20;
+  }
+
   /** Returns an empty spill file for rows of {@code types}, which the caller closes. */
   SpillFile createSpillFile(List<DataType> types, int partitionCount);
 

@@ -28,16 +28,16 @@ public final class Pipeline implements SourceOperator {
         operator.finishInput();
         return null;
       }
-      RowBatch batch = source.pollOutput();
+      RowBatch batch = source.isReady() ? source.pollOutput() : null;
       if (batch == null) {
         return null;
       }
       operator.addInput(batch);
-      if (operator.isFinished() || operator.needsInput() || operator.getBlockingFuture() != null) {
+      if (operator.isFinished() || operator.needsInput()) {
         return null;
       }
     }
-    return operator.pollOutput();
+    return operator.isReady() ? operator.pollOutput() : null;
   }
 
   @Override

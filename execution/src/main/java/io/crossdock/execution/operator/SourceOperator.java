@@ -2,6 +2,7 @@ package io.crossdock.execution.operator;
 
 import io.crossdock.vector.RowBatch;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,12 @@ public interface SourceOperator extends AutoCloseable {
    */
   default @Nullable CompletableFuture<?> getBlockingFuture() {
     return null;
+  }
+
+  /** Returns true unless the operator is blocked. */
+  default boolean isReady() {
+    CompletableFuture<?> future = getBlockingFuture();
+    return future == null || future.state() == Future.State.SUCCESS;
   }
 
   /** Releases memory and cancels pending I/O. Called once, also after a failure or cancellation. */

@@ -53,7 +53,7 @@ public final class OperatorChain implements Operator {
       operators.get(index + 1).finishInput();
       return null;
     }
-    RowBatch batch = operator.getBlockingFuture() == null ? operator.pollOutput() : null;
+    RowBatch batch = operator.isReady() ? operator.pollOutput() : null;
     if (batch == null || index == operators.size() - 1) {
       return batch;
     }

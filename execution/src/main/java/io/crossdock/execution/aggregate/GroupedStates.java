@@ -1,0 +1,155 @@
+package io.crossdock.execution.aggregate;
+
+import io.crossdock.execution.hash.GroupTable;
+import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
+import io.crossdock.vector.RowSelector;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The groups of an aggregation node and their states. */
+final class GroupedStates {
+  private final PlanNode.Aggregate node;
+  private final int[] keyIndexes;
+  private final int[] stateIndexes;
+  private final GroupTable table;
+  private final AggregateSet aggregates;
+  private final RowBuffer outputKeys;
+  private final RowSelector selector;
+  private int[] groupIds = new int[0];
+  private int[] foundRows = new int[0];
+  private int[] outputGroupIds = new int[0];
+  private int outputOffset;
+
+  GroupedStates(PlanNode.Aggregate node) {
+    this.node = node;
+    List<Column> inputColumns = node.input().getOutputColumns();
+    boolean isFinal = node.step() == PlanNode.AggregateStep.FINAL;
+    keyIndexes = ColumnLayout.getIndexes(inputColumns, node.groupKeys());
+    stateIndexes =
+        isFinal
+            ? ColumnLayout.getIndexes(
+                inputColumns,
+                node.calls().stream().flatMap(call -> call.stateColumns().stream()).toList())
+            : new int[0];
+    table = new GroupTable(ColumnLayout.getTypes(node.groupKeys()));
+    aggregates = new AggregateSet(node.calls(), isFinal ? List.of() : inputColumns);
+    outputKeys = new RowBuffer(ColumnLayout.getTypes(node.groupKeys()));
+    selector = new RowSelector(node.input().getOutputTypes());
+    aggregates.ensureGroupCount(getGroupCount());
+  }
+
+  int[] getKeyIndexes() {
+    return keyIndexes;
+  }
+
+  /** Without keys, there is always one group. */
+  int getGroupCount() {
+    return keyIndexes.length == 0 ? 1 : table.getGroupCount();
+  }
+
+  void addBatch(RowBatch batch) {
+    ensureScratchCapacity(batch.rowCount());
+    if (keyIndexes.length > 0) {
+      table.addRows(batch.selectColumns(keyIndexes).columns(), batch.rowCount(), groupIds);
+      aggregates.ensureGroupCount(table.getGroupCount());
+    }
+    accumulateBatch(batch);
+  }
+
+  /**
+   * Aggregates the rows whose group exists. Writes the other rows to {@code missingRows} and
+   * returns their count.
+   */
+  int addToExistingGroups(RowBatch batch, int[] missingRows) {
+    ensureScratchCapacity(batch.rowCount());
+    table.findRows(batch.selectColumns(keyIndexes).columns(), batch.rowCount(), groupIds);
+    int foundCount = 0;
+    for (int row = 0; row < batch.rowCount(); row++) {
+      int groupId = groupIds[row];
+      groupIds[foundCount] = groupId;
+      foundRows[foundCount] = row;
+      missingRows[row - foundCount] = row;
+      foundCount += ~groupId >>> 31;
+    }
+    if (foundCount > 0) {
+      accumulateBatch(
+          foundCount == batch.rowCount()
+              ? batch
+              : selector.selectRows(batch, foundRows, foundCount));
+    }
+    return batch.rowCount() - foundCount;
+  }
+
+  /**
+   * Returns the partial output of a batch in which each row is its own group. Requires that there
+   * are no groups.
+   */
+  RowBatch convertToStates(RowBatch batch) {
+    ensureScratchCapacity(batch.rowCount());
+    for (int row = 0; row < batch.rowCount(); row++) {
+      groupIds[row] = row;
+    }
+    aggregates.ensureGroupCount(batch.rowCount());
+    aggregates.addRows(groupIds, batch);
+    List<ColumnVector> columns = new ArrayList<>(batch.selectColumns(keyIndexes).columns());
+    columns.addAll(aggregates.readStates(groupIds, batch.rowCount()));
+    aggregates.clear();
+    return new RowBatch(columns, batch.rowCount());
+  }
+
+  /**
+   * Returns the output rows of the next groups. After the last, it removes all groups and returns
+   * null.
+   */
+  @Nullable RowBatch drainGroups() {
+    int count = Math.min(RowBatch.MAX_ROW_COUNT, getGroupCount() - outputOffset);
+    if (count == 0) {
+      outputOffset = 0;
+      table.clear();
+      aggregates.clear();
+      aggregates.ensureGroupCount(getGroupCount());
+      return null;
+    }
+    if (outputGroupIds.length < count) {
+      outputGroupIds = new int[count];
+    }
+    for (int i = 0; i < count; i++) {
+      outputGroupIds[i] = outputOffset + i;
+    }
+    outputKeys.clear();
+    outputKeys.appendRange(table.getKeys(), outputOffset, count);
+    outputOffset += count;
+    List<ColumnVector> columns = new ArrayList<>(outputKeys.getBatch().columns());
+    columns.addAll(
+        node.step() == PlanNode.AggregateStep.PARTIAL
+            ? aggregates.readStates(outputGroupIds, count)
+            : aggregates.readResults(outputGroupIds, count));
+    return new RowBatch(columns, count);
+  }
+
+  long getRetainedBytes() {
+    return table.getRetainedBytes() + aggregates.getRetainedBytes();
+  }
+
+  private void accumulateBatch(RowBatch batch) {
+    if (node.step() == PlanNode.AggregateStep.FINAL) {
+      aggregates.mergeStates(
+          groupIds, batch.selectColumns(stateIndexes).columns(), batch.rowCount());
+    } else {
+      aggregates.addRows(groupIds, batch);
+    }
+  }
+
+  private void ensureScratchCapacity(int rowCount) {
+    if (groupIds.length < rowCount) {
+      groupIds = new int[rowCount];
+      foundRows = new int[rowCount];
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package io.crossdock.execution.aggregate;
+
+import io.crossdock.execution.hash.PartitionedRows;
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.OperatorMemory;
+import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.RowBatch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The single or final step of an aggregation.
+ *
+ * <p>When its table outgrows the cache or its memory, the table is frozen: rows of its groups,
+ * which include the frequent keys, are still aggregated, and the others are radix-partitioned, in
+ * memory or on disk. Each partition is then aggregated in the same way. States are never spilled,
+ * so this also serves the functions that cannot be merged.
+ */
+public final class HashAggregationOperator implements Operator {
+  private static final long MAX_TABLE_BYTES = 24 << 20;
+  private static final int PARTITION_COUNT = 32;
+  private static final int MAX_DEPTH = 6;
+
+  /** Partitions, of which those from {@code nextPartition} have not been aggregated. */
+  private static final class Level {
+    final PartitionedRows rows;
+    int nextPartition;
+
+    Level(PartitionedRows rows) {
+      this.rows = rows;
+    }
+  }
+
+  private final PlanNode.Aggregate node;
+  private final OperatorContext context;
+  private final OperatorMemory memory;
+  private final Deque<Level> levels = new ArrayDeque<>();
+  private GroupedStates states;
+  private @Nullable PartitionedRows overflow;
+  private @Nullable SourceOperator partitionSource;
+  private int[] missingRows = new int[0];
+  private boolean isInputFinished;
+  private boolean isFinished;
+
+  public HashAggregationOperator(PlanNode.Aggregate node, OperatorContext context) {
+    this.node = node;
+    this.context = context;
+    states = new GroupedStates(node);
+    memory = new OperatorMemory(context);
+  }
+
+  @Override
+  public boolean needsInput() {
+    return !isInputFinished && !hasPendingSpill() && getWriteFuture() == null;
+  }
+
+  @Override
+  public void addInput(RowBatch batch) {
+    if (overflow != null) {
+      if (missingRows.length < batch.rowCount()) {
+        missingRows = new int[batch.rowCount()];
+      }
+      int missingCount = states.addToExistingGroups(batch, missingRows);
+      if (missingCount > 0) {
+        overflow.addRows(batch, missingRows, missingCount);
+      }
+      memory.requireBytes(states.getRetainedBytes());
+      return;
+    }
+    states.addBatch(batch);
+    long byteCount = states.getRetainedBytes();
+    if (node.groupKeys().isEmpty() || levels.size() == MAX_DEPTH) {
+      memory.requireBytes(byteCount);
+    } else if (byteCount > MAX_TABLE_BYTES || !memory.tryReserve(2 * byteCount)) {
+      memory.forceReserve(byteCount);
+      overflow =
+          new PartitionedRows(
+              node.input().getOutputTypes(),
+              states.getKeyIndexes(),
+              PARTITION_COUNT,
+              levels.size(),
+              context);
+    }
+  }
+
+  @Override
+  public void finishInput() {
+    isInputFinished = true;
+  }
+
+  @Override
+  public @Nullable RowBatch pollOutput() {
+    if (overflow != null && overflow.hasPendingSpill()) {
+      overflow.spillChunk();
+    } else if (partitionSource != null) {
+      readPartition(partitionSource);
+    } else if (isInputFinished && !isFinished) {
+      RowBatch output = states.drainGroups();
+      if (output == null) {
+        openNextPartition();
+      }
+      return output;
+    }
+    return null;
+  }
+
+  private void readPartition(SourceOperator source) {
+    if (source.isFinished()) {
+      partitionSource = null;
+      source.close();
+      levels.getLast().rows.releasePartition(levels.getLast().nextPartition - 1);
+    } else {
+      RowBatch batch = source.pollOutput();
+      if (batch != null) {
+        addInput(batch);
+      }
+    }
+  }
+
+  private void openNextPartition() {
+    if (overflow != null) {
+      levels.addLast(new Level(overflow));
+      overflow = null;
+      levels.getLast().rows.seal();
+      context.addMetric("aggregation_partitioned_rows", levels.getLast().rows.getTotalRowCount());
+      // The arrays of the frozen table are too large for a partition.
+      states = new GroupedStates(node);
+      memory.forceReserve(0);
+    }
+    while (!levels.isEmpty()) {
+      Level level = levels.getLast();
+      if (level.nextPartition == PARTITION_COUNT) {
+        levels.removeLast().rows.close();
+      } else if (level.rows.getRowCount(level.nextPartition++) > 0) {
+        partitionSource = level.rows.openPartition(level.nextPartition - 1);
+        return;
+      }
+    }
+    isFinished = true;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return isFinished;
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> getBlockingFuture() {
+    CompletableFuture<?> future = getWriteFuture();
+    return future != null
+            || hasPendingSpill()
+            || partitionSource == null
+            || partitionSource.isFinished()
+        ? future
+        : partitionSource.getBlockingFuture();
+  }
+
+  @Override
+  public void close() {
+    List<@Nullable AutoCloseable> resources =
+        new ArrayList<>(Arrays.asList(partitionSource, overflow, memory));
+    levels.forEach(level -> resources.add(level.rows));
+    Resources.closeAll(resources);
+  }
+
+  private boolean hasPendingSpill() {
+    return overflow != null && overflow.hasPendingSpill();
+  }
+
+  private @Nullable CompletableFuture<?> getWriteFuture() {
+    CompletableFuture<?> future = memory.getBlockingFuture();
+    return future != null || overflow == null ? future : overflow.getBlockingFuture();
+  }
+}

@@ -1,0 +1,94 @@
+package io.crossdock.execution.aggregate;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exact power sums of a group, and the statistics that derive from them.
+ *
+ * @param spreadX n times the sum of squared deviations of x; likewise {@code spreadY}, and {@code
+ *     coSpread} for the products
+ */
+record Moments(
+    BigDecimal count,
+    BigDecimal sumX,
+    BigDecimal sumY,
+    BigDecimal spreadX,
+    BigDecimal spreadY,
+    BigDecimal coSpread) {
+  private static final MathContext PRECISION = new MathContext(60);
+
+  /** A statistic, which is null where it is undefined. */
+  interface Statistic {
+    @Nullable BigDecimal computeValue(Moments moments);
+  }
+
+  static Map<String, Statistic> getUnaryStatistics() {
+    Statistic sampleVariance = moments -> moments.divideBySamplePairs(moments.spreadX);
+    Statistic sampleDeviation = moments -> computeRoot(sampleVariance.computeValue(moments));
+    return Map.of(
+        "var_pop",
+        moments -> moments.divideByPairs(moments.spreadX),
+        "stddev_pop",
+        moments -> computeRoot(moments.divideByPairs(moments.spreadX)),
+        "var_samp",
+        sampleVariance,
+        "variance",
+        sampleVariance,
+        "stddev_samp",
+        sampleDeviation,
+        "stddev",
+        sampleDeviation);
+  }
+
+  /** The statistics of arguments (y, x). */
+  static Map<String, Statistic> getBinaryStatistics() {
+    return Map.ofEntries(
+        Map.entry("covar_pop", moments -> moments.divideByPairs(moments.coSpread)),
+        Map.entry("covar_samp", moments -> moments.divideBySamplePairs(moments.coSpread)),
+        Map.entry(
+            "corr",
+            moments ->
+                divide(
+                    moments.coSpread, moments.spreadX.multiply(moments.spreadY).sqrt(PRECISION))),
+        Map.entry("regr_avgx", moments -> divide(moments.sumX, moments.count)),
+        Map.entry("regr_avgy", moments -> divide(moments.sumY, moments.count)),
+        Map.entry("regr_sxx", moments -> divide(moments.spreadX, moments.count)),
+        Map.entry("regr_syy", moments -> divide(moments.spreadY, moments.count)),
+        Map.entry("regr_sxy", moments -> divide(moments.coSpread, moments.count)),
+        Map.entry("regr_slope", moments -> divide(moments.coSpread, moments.spreadX)),
+        Map.entry(
+            "regr_intercept",
+            moments ->
+                divide(
+                    moments
+                        .sumY
+                        .multiply(moments.spreadX)
+                        .subtract(moments.sumX.multiply(moments.coSpread)),
+                    moments.count.multiply(moments.spreadX))),
+        Map.entry(
+            "regr_r2",
+            moments ->
+                moments.spreadY.signum() == 0 && moments.spreadX.signum() != 0
+                    ? BigDecimal.ONE
+                    : divide(moments.coSpread.pow(2), moments.spreadX.multiply(moments.spreadY))));
+  }
+
+  private @Nullable BigDecimal divideByPairs(BigDecimal spread) {
+    return divide(spread, count.pow(2));
+  }
+
+  private @Nullable BigDecimal divideBySamplePairs(BigDecimal spread) {
+    return divide(spread, count.multiply(count.subtract(BigDecimal.ONE)));
+  }
+
+  private static @Nullable BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
+    return divisor.signum() == 0 ? null : dividend.divide(divisor, PRECISION);
+  }
+
+  private static @Nullable BigDecimal computeRoot(@Nullable BigDecimal value) {
+    return value == null ? null : value.sqrt(PRECISION);
+  }
+}

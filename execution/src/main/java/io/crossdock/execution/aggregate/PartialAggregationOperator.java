@@ -1,0 +1,111 @@
+package io.crossdock.execution.aggregate;
+
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.OperatorMemory;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.RowBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aggregates rows to states in a bounded table, which it flushes when it is full. If the table
+ * hardly reduces the row count, the operator bypasses it for a while and turns each row into a
+ * state.
+ */
+public final class PartialAggregationOperator implements Operator {
+  private static final int SAMPLE_GROUP_COUNT = 1 << 17;
+  private static final int MAX_GROUP_COUNT = 1 << 20;
+  private static final long MAX_TABLE_BYTES = 48 << 20;
+
+  /**
+   * A table that has more groups per input row costs more than the exchange of the rows that it
+   * removes.
+   */
+  private static final double MAX_GROUPS_PER_ROW = 0.85;
+
+  private static final int BYPASS_ROWS_PER_SAMPLED_ROW = 16;
+
+  private final PlanNode.Aggregate node;
+  private final OperatorContext context;
+  private final OperatorMemory memory;
+  private GroupedStates states;
+  private @Nullable RowBatch bypassedBatch;
+  private long tableRowCount;
+  private long remainingBypassRowCount;
+  private long bypassedRowCount;
+  private boolean isFlushing;
+  private boolean isOverLimit;
+  private boolean isInputFinished;
+
+  public PartialAggregationOperator(PlanNode.Aggregate node, OperatorContext context) {
+    this.node = node;
+    this.context = context;
+    states = new GroupedStates(node);
+    memory = new OperatorMemory(context);
+  }
+
+  @Override
+  public boolean needsInput() {
+    return !isFlushing && bypassedBatch == null && !isInputFinished;
+  }
+
+  @Override
+  public void addInput(RowBatch batch) {
+    if (remainingBypassRowCount > 0) {
+      remainingBypassRowCount -= batch.rowCount();
+      bypassedRowCount += batch.rowCount();
+      bypassedBatch = states.convertToStates(batch);
+      return;
+    }
+    states.addBatch(batch);
+    tableRowCount += batch.rowCount();
+    int groupCount = states.getGroupCount();
+    long byteCount = states.getRetainedBytes();
+    isOverLimit = byteCount > MAX_TABLE_BYTES || !memory.tryReserve(byteCount + byteCount / 2);
+    isFlushing = isOverLimit || groupCount >= MAX_GROUP_COUNT;
+    if ((isFlushing || groupCount >= SAMPLE_GROUP_COUNT)
+        && groupCount > MAX_GROUPS_PER_ROW * tableRowCount
+        && !node.groupKeys().isEmpty()) {
+      remainingBypassRowCount = BYPASS_ROWS_PER_SAMPLED_ROW * tableRowCount;
+      isFlushing = true;
+    }
+  }
+
+  @Override
+  public void finishInput() {
+    isInputFinished = true;
+    isFlushing = true;
+  }
+
+  @Override
+  public @Nullable RowBatch pollOutput() {
+    RowBatch output = bypassedBatch;
+    bypassedBatch = null;
+    if (isFlushing) {
+      output = states.drainGroups();
+      if (output == null) {
+        isFlushing = false;
+        tableRowCount = 0;
+        if (isOverLimit) {
+          isOverLimit = false;
+          states = new GroupedStates(node);
+          memory.forceReserve(0);
+        }
+      }
+    }
+    return output;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return isInputFinished && !isFlushing;
+  }
+
+  @Override
+  public void close() {
+    if (bypassedRowCount > 0) {
+      context.addMetric("aggregation_bypassed_rows", bypassedRowCount);
+    }
+    memory.close();
+  }
+}

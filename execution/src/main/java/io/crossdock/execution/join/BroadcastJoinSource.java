@@ -1,0 +1,108 @@
+package io.crossdock.execution.join;
+
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.OperatorMemory;
+import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.operator.SequentialSource;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.RowBatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A join whose table comes from {@link SharedJoinBuilds}. */
+public final class BroadcastJoinSource extends SequentialSource {
+  private final PlanNode.Join join;
+  private final Supplier<SourceOperator> buildFactory;
+  private final HashJoinSource.ProbeFactory probeFactory;
+  private final SharedJoinBuilds sharedBuilds;
+  private final OperatorContext context;
+  private @Nullable SourceOperator buildSource;
+  private @Nullable JoinTableBuilder builder;
+  private boolean holdsClaim;
+  private boolean isProbing;
+
+  public BroadcastJoinSource(
+      PlanNode.Join join,
+      Supplier<SourceOperator> buildFactory,
+      HashJoinSource.ProbeFactory probeFactory,
+      SharedJoinBuilds sharedBuilds,
+      OperatorContext context) {
+    this.join = join;
+    this.buildFactory = buildFactory;
+    this.probeFactory = probeFactory;
+    this.sharedBuilds = sharedBuilds;
+    this.context = context;
+  }
+
+  @Override
+  protected @Nullable SourceOperator createNextSource() {
+    if (isProbing) {
+      return null;
+    }
+    return switch (builder == null ? sharedBuilds.claimBuild(join) : publishBuild(builder)) {
+      case SharedJoinBuilds.Claim.Granted _ -> {
+        holdsClaim = true;
+        builder =
+            new JoinTableBuilder(
+                join,
+                new OperatorMemory(sharedBuilds.createReservation(), context.getGuaranteedBytes()),
+                JoinTableBuilder.OverflowPolicy.STOP);
+        buildSource = buildFactory.get();
+        yield builder.createLoader(buildSource);
+      }
+      case SharedJoinBuilds.Claim.Pending pending -> createWait(pending.future());
+      case SharedJoinBuilds.Claim.Built built -> {
+        isProbing = true;
+        yield HashJoinSource.probeTable(join, built.table(), probeFactory, context);
+      }
+      case SharedJoinBuilds.Claim.Oversized _ -> {
+        isProbing = true;
+        yield new HashJoinSource(join, buildFactory, probeFactory, context);
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    if (holdsClaim) {
+      sharedBuilds.endBuild(join, null);
+    }
+    Resources.closeAll(super::close, buildSource, builder);
+  }
+
+  private SharedJoinBuilds.Claim publishBuild(JoinTableBuilder finishedBuilder) {
+    SharedJoinBuilds.Claim result =
+        finishedBuilder.isOverflowed()
+            ? new SharedJoinBuilds.Claim.Oversized()
+            : new SharedJoinBuilds.Claim.Built(finishedBuilder.getTable(), finishedBuilder);
+    SourceOperator source = buildSource;
+    buildSource = null;
+    builder = null;
+    holdsClaim = false;
+    sharedBuilds.endBuild(join, result);
+    Resources.closeAll(
+        source, result instanceof SharedJoinBuilds.Claim.Oversized ? finishedBuilder : null);
+    return result;
+  }
+
+  private static SourceOperator createWait(CompletableFuture<Void> future) {
+    return new SourceOperator() {
+      @Override
+      public @Nullable RowBatch pollOutput() {
+        return null;
+      }
+
+      @Override
+      public boolean isFinished() {
+        return future.isDone();
+      }
+
+      @Override
+      public CompletableFuture<?> getBlockingFuture() {
+        return future;
+      }
+    };
+  }
+}

@@ -1,0 +1,91 @@
+package io.crossdock.execution.join;
+
+import io.crossdock.execution.hash.ValueInterner;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.DictionaryVector;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.PhysicalType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One column of a join's build side. Strings that arrive dictionary-encoded and have few distinct
+ * values stay encoded, so that later operators can cache their work per value. Read-only once the
+ * build is finished.
+ */
+final class BuildColumn {
+  private static final int MAX_DISTINCT_COUNT = 4096;
+
+  private final DataType type;
+  private FlatVector values;
+  private @Nullable ValueInterner interner;
+  private IntVector valueIds = new IntVector(DataType.INTEGER);
+
+  BuildColumn(DataType type) {
+    this.type = type;
+    values = FlatVector.create(type);
+  }
+
+  void appendRows(ColumnVector source, int rowCount) {
+    if (interner == null
+        && values.getSize() == 0
+        && source instanceof DictionaryVector
+        && type.getPhysicalType() == PhysicalType.BYTES) {
+      interner = new ValueInterner(type);
+      values = interner.getValues();
+    }
+    if (interner == null) {
+      values.appendRange(source, 0, rowCount);
+      return;
+    }
+    int offset = valueIds.getSize();
+    valueIds.resize(offset + rowCount);
+    System.arraycopy(
+        interner.internValues(source, rowCount, true), 0, valueIds.getValues(), offset, rowCount);
+    if (values.getSize() > MAX_DISTINCT_COUNT) {
+      FlatVector flat = FlatVector.create(type);
+      flat.appendRows(values, valueIds.getValues(), 0, valueIds.getSize());
+      values = flat;
+      interner = null;
+      valueIds = new IntVector(DataType.INTEGER);
+    }
+  }
+
+  /** Replaces the contents of {@code output} with a range of rows, and returns it. */
+  FlatVector readRange(int offset, int count, FlatVector output) {
+    output.clear();
+    if (interner == null) {
+      output.appendRange(values, offset, count);
+    } else {
+      output.appendRows(values, valueIds.getValues(), offset, count);
+    }
+    return output;
+  }
+
+  /**
+   * Returns the first {@code count} of {@code rows} in one of the two scratch vectors. Strings are
+   * not copied.
+   */
+  ColumnVector gatherRows(int[] rows, int count, FlatVector flat, DictionaryVector dictionary) {
+    if (type.getPhysicalType() != PhysicalType.BYTES) {
+      flat.clear();
+      flat.appendRows(values, rows, 0, count);
+      return flat;
+    }
+    int[] indexes = dictionary.reset(values, count);
+    if (interner == null) {
+      System.arraycopy(rows, 0, indexes, 0, count);
+    } else {
+      int[] ids = valueIds.getValues();
+      for (int i = 0; i < count; i++) {
+        indexes[i] = ids[rows[i]];
+      }
+    }
+    return dictionary;
+  }
+
+  long getRetainedBytes() {
+    return values.getRetainedBytes() + valueIds.getRetainedBytes();
+  }
+}

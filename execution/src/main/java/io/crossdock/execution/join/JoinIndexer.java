@@ -1,0 +1,193 @@
+package io.crossdock.execution.join;
+
+import io.crossdock.execution.hash.GroupTable;
+import io.crossdock.execution.hash.ValueRange;
+import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.JoinType;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.ConstantVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.PhysicalType;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Indexes the collected rows of a build side in steps of bounded size. */
+final class JoinIndexer {
+  private static final int MAX_FILTERED_ROW_COUNT = 1 << 24;
+
+  private enum Phase {
+    INSERT_KEYS,
+    COUNT_ROWS,
+    PLACE_ROWS,
+    DONE
+  }
+
+  private final PlanNode.Join join;
+  private final BuildColumn[] columns;
+  private final int rowCount;
+  private final int[] keyIndexes;
+  private final List<FlatVector> keySlices;
+  private final GroupTable keys;
+  private final @Nullable KeySummary[] summaries;
+  private final IntVector nullKeyRows = new IntVector(DataType.INTEGER);
+  private final int[] sliceKeyIds;
+
+  /** The key id of each row; null while it equals the row. */
+  private int @Nullable [] keyIds;
+
+  private JoinTable.@Nullable RowIndex rowIndex;
+  private Phase phase = Phase.INSERT_KEYS;
+  private int offset;
+
+  JoinIndexer(PlanNode.Join join, BuildColumn[] columns, int rowCount, List<ValueRange> keyRanges) {
+    this.join = join;
+    this.columns = columns;
+    this.rowCount = rowCount;
+    keyIndexes = JoinSemantics.getBuildKeyIndexes(join);
+    List<DataType> keyTypes = join.keys().stream().map(key -> key.right().type()).toList();
+    keySlices = keyTypes.stream().map(FlatVector::create).toList();
+    keys = new GroupTable(keyTypes);
+    keys.reserveGroups(rowCount, keyRanges);
+    sliceKeyIds = new int[Math.min(rowCount, RowBatch.MAX_ROW_COUNT)];
+    summaries = new KeySummary[keyTypes.size()];
+    boolean filtersScans =
+        !JoinSemantics.keepsUnmatchedProbeRows(join.type())
+            && rowCount <= MAX_FILTERED_ROW_COUNT
+            && !join.left().findNodes(PlanNode.TableScan.class).isEmpty();
+    for (int i = 0; filtersScans && i < summaries.length; i++) {
+      if (!join.keys().get(i).matchesNull()
+          && !keyTypes.get(i).isNested()
+          && keyTypes.get(i).getPhysicalType() != PhysicalType.BOOLEAN) {
+        summaries[i] = new KeySummary(keyRanges.get(i), rowCount);
+      }
+    }
+  }
+
+  /** Returns the bytes that indexing {@code rowCount} rows needs, besides a copy of the keys. */
+  static long estimateBytes(int rowCount) {
+    return GroupTable.estimateIndexBytes(rowCount) + (long) rowCount * Long.BYTES;
+  }
+
+  /** Does one step, and returns the table after the last. */
+  @Nullable JoinTable runStep() {
+    int count = Math.min(RowBatch.MAX_ROW_COUNT, rowCount - offset);
+    switch (phase) {
+      case INSERT_KEYS -> insertKeys(count);
+      case COUNT_ROWS -> countRows(count);
+      case PLACE_ROWS -> placeRows(count);
+      case DONE -> {
+        return createTable();
+      }
+    }
+    offset += count;
+    if (offset == rowCount) {
+      offset = 0;
+      startNextPhase();
+    }
+    return null;
+  }
+
+  private void insertKeys(int count) {
+    boolean mayHaveNulls = false;
+    for (int i = 0; i < keyIndexes.length; i++) {
+      FlatVector slice = columns[keyIndexes[i]].readRange(offset, count, keySlices.get(i));
+      mayHaveNulls |= slice.mayHaveNulls();
+      KeySummary summary = summaries[i];
+      if (summary != null) {
+        summary.addValues(slice, count);
+      }
+    }
+    keys.addRows(keySlices, count, sliceKeyIds);
+    if (JoinSemantics.visitsPairs(join)) {
+      recordKeyIds(count);
+    }
+    for (int row = 0; mayHaveNulls && join.type() == JoinType.MARK && row < count; row++) {
+      if (JoinSemantics.hasNullKey(join, keySlices, row)) {
+        nullKeyRows.appendInt(offset + row);
+      }
+    }
+  }
+
+  private void recordKeyIds(int count) {
+    if (keyIds == null) {
+      int difference = 0;
+      for (int row = 0; row < count; row++) {
+        difference |= sliceKeyIds[row] ^ (offset + row);
+      }
+      if (difference == 0) {
+        return;
+      }
+      keyIds = new int[rowCount];
+      Arrays.setAll(keyIds, row -> row);
+    }
+    System.arraycopy(sliceKeyIds, 0, keyIds, offset, count);
+  }
+
+  // offsets[k + 2] counts the rows of key k. After the prefix sum, offsets[k + 1] is its start,
+  // which placing its rows advances to its end.
+  private void countRows(int count) {
+    int[] offsets = Objects.requireNonNull(rowIndex).offsets();
+    int[] ids = Objects.requireNonNull(keyIds);
+    for (int row = offset; row < offset + count; row++) {
+      offsets[ids[row] + 2]++;
+    }
+  }
+
+  private void placeRows(int count) {
+    int[] offsets = Objects.requireNonNull(rowIndex).offsets();
+    int[] rows = rowIndex.rows();
+    int[] ids = Objects.requireNonNull(keyIds);
+    for (int row = offset; row < offset + count; row++) {
+      rows[offsets[ids[row] + 1]++] = row;
+    }
+  }
+
+  private void startNextPhase() {
+    if (phase == Phase.INSERT_KEYS && keyIds != null) {
+      rowIndex = new JoinTable.RowIndex(new int[keys.getGroupCount() + 2], new int[rowCount]);
+      phase = Phase.COUNT_ROWS;
+    } else if (phase == Phase.COUNT_ROWS) {
+      int[] offsets = Objects.requireNonNull(rowIndex).offsets();
+      for (int i = 1; i < offsets.length; i++) {
+        offsets[i] += offsets[i - 1];
+      }
+      phase = Phase.PLACE_ROWS;
+    } else {
+      phase = Phase.DONE;
+    }
+  }
+
+  private JoinTable createTable() {
+    Set<Column> readColumns = Expressions.findColumns(JoinSemantics.getPairCondition(join));
+    readColumns.addAll(join.outputs());
+    List<Column> layout = join.right().getOutputColumns();
+    @Nullable BuildColumn[] keptColumns = new BuildColumn[columns.length];
+    for (Column column : readColumns) {
+      int index = ColumnLayout.findIndex(layout, column);
+      if (index >= 0 && keptColumns[index] == null) {
+        keptColumns[index] = columns[index];
+        if (join.type() == JoinType.LEFT || join.type() == JoinType.FULL) {
+          columns[index].appendRows(ConstantVector.of(column.type(), ScalarValue.ofNull(), 1), 1);
+        }
+      }
+    }
+    List<RuntimeFilter> filters = new ArrayList<>();
+    for (int i = 0; i < summaries.length; i++) {
+      KeySummary summary = summaries[i];
+      if (summary != null) {
+        filters.add(new RuntimeFilter(join.keys().get(i).left(), summary));
+      }
+    }
+    return new JoinTable(keys, keptColumns, rowCount, rowIndex, nullKeyRows, List.copyOf(filters));
+  }
+}

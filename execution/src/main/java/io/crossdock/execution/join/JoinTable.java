@@ -1,0 +1,76 @@
+package io.crossdock.execution.join;
+
+import io.crossdock.execution.hash.GroupTable;
+import io.crossdock.vector.IntVector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The finished build side of a join: its rows and an index on its keys. Immutable, so any number of
+ * threads can probe it.
+ */
+public final class JoinTable {
+  final GroupTable keys;
+
+  /**
+   * The build input's columns; null if the join does not read one. In a LEFT or FULL join, row
+   * {@link #rowCount} is all NULL.
+   */
+  final @Nullable BuildColumn[] columns;
+
+  final int rowCount;
+
+  /** The rows grouped by key id, or null if each key id is its only row. */
+  final @Nullable RowIndex rowIndex;
+
+  /** For a MARK join, the rows that have NULL in a key that does not match NULL. */
+  final IntVector nullKeyRows;
+
+  private final List<RuntimeFilter> runtimeFilters;
+
+  /**
+   * The rows of key {@code k} are {@code rows[offsets[k]]} up to {@code rows[offsets[k + 1]]},
+   * exclusive.
+   */
+  record RowIndex(int[] offsets, int[] rows) {}
+
+  JoinTable(
+      GroupTable keys,
+      @Nullable BuildColumn[] columns,
+      int rowCount,
+      @Nullable RowIndex rowIndex,
+      IntVector nullKeyRows,
+      List<RuntimeFilter> runtimeFilters) {
+    this.keys = keys;
+    this.columns = columns;
+    this.rowCount = rowCount;
+    this.rowIndex = rowIndex;
+    this.nullKeyRows = nullKeyRows;
+    this.runtimeFilters = runtimeFilters;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /**
+   * Returns filters on the probe side's key columns; none if the join returns unmatched probe rows.
+   */
+  public List<RuntimeFilter> getRuntimeFilters() {
+    return runtimeFilters;
+  }
+
+  long getRetainedBytes() {
+    long byteCount = keys.getRetainedBytes() + nullKeyRows.getRetainedBytes();
+    for (BuildColumn column : columns) {
+      byteCount += column == null ? 0 : column.getRetainedBytes();
+    }
+    for (RuntimeFilter filter : runtimeFilters) {
+      byteCount += filter.keys().getRetainedBytes();
+    }
+    return byteCount
+        + (rowIndex == null
+            ? 0
+            : ((long) rowIndex.offsets.length + rowIndex.rows.length) * Integer.BYTES);
+  }
+}

@@ -1,0 +1,38 @@
+package io.crossdock.execution.operator;
+
+import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
+
+/** Skips an offset and finishes after a row count. */
+public final class LimitOperator extends TransformOperator {
+  private final RowBuffer slice;
+  private long remainingOffset;
+  private long remainingCount;
+
+  public LimitOperator(PlanNode.Limit node) {
+    slice = new RowBuffer(node.getOutputTypes());
+    remainingOffset = node.offset();
+    remainingCount = node.count();
+  }
+
+  @Override
+  protected RowBatch transformBatch(RowBatch batch) {
+    releaseInput();
+    int offset = (int) Math.min(remainingOffset, batch.rowCount());
+    int count = (int) Math.min(remainingCount, batch.rowCount() - offset);
+    remainingOffset -= offset;
+    remainingCount -= count;
+    if (count == batch.rowCount()) {
+      return batch;
+    }
+    slice.clear();
+    slice.appendRange(batch, offset, count);
+    return slice.getBatch();
+  }
+
+  @Override
+  public boolean isFinished() {
+    return remainingCount == 0 || super.isFinished();
+  }
+}

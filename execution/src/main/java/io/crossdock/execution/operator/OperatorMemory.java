@@ -1,0 +1,76 @@
+package io.crossdock.execution.operator;
+
+import io.crossdock.vector.memory.MemoryReservation;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory of one operator. It reserves in steps, so that most batches do not take the pool's
+ * lock.
+ */
+public final class OperatorMemory implements AutoCloseable {
+  private final MemoryReservation reservation;
+  private final long guaranteedBytes;
+  private @Nullable CompletableFuture<Void> pendingRequest;
+
+  public OperatorMemory(OperatorContext context) {
+    this(context.createReservation(), context.getGuaranteedBytes());
+  }
+
+  public OperatorMemory(MemoryReservation reservation, long guaranteedBytes) {
+    this.reservation = reservation;
+    this.guaranteedBytes = guaranteedBytes;
+  }
+
+  /** Declares whether the operator spills when {@link #tryReserve} reports a revocation. */
+  public void setRevocable(boolean isRevocable) {
+    reservation.setRevocationListener(isRevocable ? () -> {} : null);
+  }
+
+  /**
+   * Resizes the reservation, or returns false if the operator should spill. Never fails up to the
+   * guaranteed size.
+   */
+  public boolean tryReserve(long byteCount) {
+    long currentBytes = reservation.getSizeBytes();
+    if (byteCount > guaranteedBytes && reservation.isRevocationRequested()) {
+      return false;
+    }
+    if (byteCount <= currentBytes && byteCount >= currentBytes / 2) {
+      return true;
+    }
+    if (byteCount <= guaranteedBytes) {
+      reservation.forceResize(byteCount + byteCount / 4);
+      return true;
+    }
+    return reservation.tryResize(byteCount + byteCount / 16);
+  }
+
+  /** Records memory that is already allocated and that the operator will not grow further. */
+  public void forceReserve(long byteCount) {
+    reservation.forceResize(byteCount);
+  }
+
+  /**
+   * Reserves memory that cannot be spilled. The operator then waits for {@link #getBlockingFuture},
+   * which can fail with SQLSTATE 53200.
+   */
+  public void requireBytes(long byteCount) {
+    if (getBlockingFuture() == null && !tryReserve(byteCount)) {
+      pendingRequest = reservation.resizeAsync(byteCount);
+    }
+  }
+
+  public @Nullable CompletableFuture<?> getBlockingFuture() {
+    if (pendingRequest != null && pendingRequest.state() == Future.State.SUCCESS) {
+      pendingRequest = null;
+    }
+    return pendingRequest;
+  }
+
+  @Override
+  public void close() {
+    reservation.close();
+  }
+}

@@ -1,0 +1,62 @@
+package io.crossdock.execution.pipeline;
+
+import io.crossdock.execution.aggregate.HashAggregationOperator;
+import io.crossdock.execution.aggregate.PartialAggregationOperator;
+import io.crossdock.execution.operator.ExpandOperator;
+import io.crossdock.execution.operator.FilterProjectOperator;
+import io.crossdock.execution.operator.LimitOperator;
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.TimeWindowOperator;
+import io.crossdock.execution.operator.UnnestOperator;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.QueryException;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the operators of plan nodes that have one input. */
+public final class Operators {
+  private Operators() {}
+
+  /**
+   * Returns the operator of {@code node}, which consumes the output columns of the node's input.
+   * Not for a table write.
+   */
+  public static Operator create(PlanNode node, OperatorContext context) {
+    EvaluationContext evaluation = context.getEvaluationContext();
+    return switch (node) {
+      case PlanNode.Filter filter ->
+          new FilterProjectOperator(
+              filter.getOutputColumns(), filter.predicate(), filter.getOutputColumns(), evaluation);
+      case PlanNode.Project project -> createProjection(project, null, evaluation);
+      case PlanNode.Aggregate aggregate ->
+          aggregate.step() == PlanNode.AggregateStep.PARTIAL
+              ? new PartialAggregationOperator(aggregate, context)
+              : new HashAggregationOperator(aggregate, context);
+      case PlanNode.Expand expand -> new ExpandOperator(expand, evaluation);
+      case PlanNode.Limit limit -> new LimitOperator(limit);
+      case PlanNode.Unnest unnest -> new UnnestOperator(unnest, evaluation);
+      case PlanNode.TimeWindow window -> new TimeWindowOperator(window);
+      case PlanNode.Sort _, PlanNode.TopN _, PlanNode.Window _ ->
+          throw QueryException.createUnsupported("sorting");
+      case PlanNode.TableScan _,
+          PlanNode.ExchangeRead _,
+          PlanNode.Values _,
+          PlanNode.Join _,
+          PlanNode.UnionAll _,
+          PlanNode.TableWrite _ ->
+          throw new IllegalArgumentException(
+              node.getClass().getSimpleName() + " has no unary operator");
+    };
+  }
+
+  static Operator createProjection(
+      PlanNode.Project project, @Nullable Expression predicate, EvaluationContext context) {
+    return new FilterProjectOperator(
+        project.input().getOutputColumns(),
+        predicate,
+        project.assignments().stream().map(PlanNode.Assignment::expression).toList(),
+        context);
+  }
+}

@@ -1,0 +1,95 @@
+package io.crossdock.execution.pipeline;
+
+import io.crossdock.execution.join.BroadcastJoinSource;
+import io.crossdock.execution.join.HashJoinSource;
+import io.crossdock.execution.join.RuntimeFilter;
+import io.crossdock.execution.join.SharedJoinBuilds;
+import io.crossdock.execution.operator.BatchSource;
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.Pipeline;
+import io.crossdock.execution.operator.SequentialSource;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Turns a plan tree into one source of its root's rows. The inputs of a join or union are created
+ * only when they start to run.
+ */
+public final class PlanCompiler {
+  private final TaskOperatorFactory factory;
+  private final SharedJoinBuilds sharedBuilds;
+  private final OperatorContext context;
+
+  public PlanCompiler(
+      TaskOperatorFactory factory, SharedJoinBuilds sharedBuilds, OperatorContext context) {
+    this.factory = factory;
+    this.sharedBuilds = sharedBuilds;
+    this.context = context;
+  }
+
+  public SourceOperator createSource(PlanNode node) {
+    return createSource(node, List.of());
+  }
+
+  /**
+   * Returns {@code source} followed by a new operator. Closes {@code source} if the operator cannot
+   * be created.
+   */
+  static SourceOperator appendOperator(SourceOperator source, Supplier<Operator> operatorFactory) {
+    try {
+      return new Pipeline(source, operatorFactory.get());
+    } catch (RuntimeException | Error e) {
+      source.close();
+      throw e;
+    }
+  }
+
+  private SourceOperator createSource(PlanNode node, List<RuntimeFilter> filters) {
+    return switch (node) {
+      case PlanNode.TableScan scan -> factory.createScan(scan, filters);
+      case PlanNode.ExchangeRead read -> factory.createExchangeRead(read);
+      case PlanNode.Values values -> BatchSource.ofValues(values);
+      case PlanNode.Join join -> createJoin(join, filters);
+      case PlanNode.UnionAll union ->
+          SequentialSource.concatenate(
+              IntStream.range(0, union.inputs().size())
+                  .<Supplier<SourceOperator>>mapToObj(
+                      index -> () -> createInput(union, index, filters))
+                  .toList());
+      case PlanNode.TableWrite write ->
+          appendOperator(createInput(write, 0, filters), () -> factory.createTableWrite(write));
+      case PlanNode.Project project when project.input() instanceof PlanNode.Filter filter ->
+          appendOperator(
+              createInput(filter, 0, RuntimeFilterPushdown.pushFilters(project, 0, filters)),
+              () ->
+                  Operators.createProjection(
+                      project, filter.predicate(), context.getEvaluationContext()));
+      default ->
+          appendOperator(createInput(node, 0, filters), () -> Operators.create(node, context));
+    };
+  }
+
+  private SourceOperator createInput(PlanNode node, int inputIndex, List<RuntimeFilter> filters) {
+    return createSource(
+        node.getInputs().get(inputIndex),
+        RuntimeFilterPushdown.pushFilters(node, inputIndex, filters));
+  }
+
+  private SourceOperator createJoin(PlanNode.Join join, List<RuntimeFilter> filters) {
+    Supplier<SourceOperator> buildFactory = () -> createInput(join, 1, filters);
+    HashJoinSource.ProbeFactory probeFactory =
+        ownFilters -> {
+          List<RuntimeFilter> probeFilters = new ArrayList<>(ownFilters);
+          probeFilters.addAll(RuntimeFilterPushdown.pushFilters(join, 0, filters));
+          return createSource(join.left(), probeFilters);
+        };
+    return join.isBroadcast()
+        ? new BroadcastJoinSource(join, buildFactory, probeFactory, sharedBuilds, context)
+        : new HashJoinSource(join, buildFactory, probeFactory, context);
+  }
+}
