@@ -1,0 +1,133 @@
+package io.crossdock.master.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.master.MasterContext;
+import io.crossdock.master.catalog.SnapshotPins;
+import io.crossdock.master.catalog.WriteIntent;
+import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A SQL transaction: a list of staged metadata changes that commit as one log entry.
+ *
+ * <p>Each statement reads a new snapshot with the staged changes applied to it, which is READ
+ * COMMITTED. A change is a function, so after a conflict it is applied again to the newer snapshot,
+ * and fails only if it cannot be. Not thread-safe.
+ */
+public final class SqlTransaction {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SqlTransaction.class);
+
+  /** A view this many log entries old is renewed before the commit, well within deduplication. */
+  private static final int MAX_VIEW_AGE = 1000;
+
+  private final MetadataLog log;
+  private final SnapshotPins pins;
+  private final Instant startTime;
+  private final List<Consumer<MetadataTransaction>> changes = new ArrayList<>();
+  private final List<String> writeIds = new ArrayList<>();
+  private final List<Consumer<Optional<QueryException>>> endListeners = new ArrayList<>();
+  private @Nullable MetadataTransaction view;
+  private boolean isExplicit;
+
+  public SqlTransaction(MasterContext context, Instant startTime) {
+    log = context.log();
+    pins = context.pins();
+    this.startTime = startTime;
+  }
+
+  public Instant getStartTime() {
+    return startTime;
+  }
+
+  /** Marks the transaction as started by BEGIN. */
+  public void markExplicit() {
+    isExplicit = true;
+  }
+
+  public boolean isExplicit() {
+    return isExplicit;
+  }
+
+  public boolean hasChanges() {
+    return !changes.isEmpty();
+  }
+
+  /** Returns the current metadata with the staged changes. The caller holds a snapshot pin. */
+  public MetadataTransaction refreshView() {
+    MetadataTransaction next = new MetadataTransaction(log.readSnapshot());
+    try {
+      changes.forEach(change -> change.accept(next));
+    } catch (QueryException e) {
+      if (isExplicit && e.getSqlState().getCode().startsWith("42")) {
+        throw new QueryException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access due to a concurrent change: " + e.getMessage(),
+            e);
+      }
+      throw e;
+    }
+    view = next;
+    return next;
+  }
+
+  /** Applies {@code change} to the latest view and stages it. After a failure, roll back. */
+  public void stageChange(Consumer<MetadataTransaction> change) {
+    change.accept(requireNonNull(view));
+    changes.add(change);
+  }
+
+  /** Logs a write's intent now, and aborts the write unless this transaction commits. */
+  void beginWrite(String writeId, WriteIntent intent) {
+    writeIds.add(writeId);
+    log.update(transaction -> transaction.put(WriteIntent.KEYSPACE, writeId, intent));
+  }
+
+  /** Calls {@code listener} at the end, with the error unless the transaction committed. */
+  void addEndListener(Consumer<Optional<QueryException>> listener) {
+    endListeners.add(listener);
+  }
+
+  /** Commits the staged changes. After a failure, roll back. */
+  public void commit() {
+    if (hasChanges()) {
+      try (SnapshotPins.Pin _ = pins.acquirePin()) {
+        MetadataTransaction attempt = requireNonNull(view);
+        if (log.getLocalSnapshot().getIndex() - attempt.getSnapshot().getIndex() > MAX_VIEW_AGE) {
+          attempt = refreshView();
+        }
+        while (attempt.hasWrites() && !log.commit(attempt)) {
+          attempt = refreshView();
+        }
+      }
+    }
+    endListeners.forEach(listener -> listener.accept(Optional.empty()));
+  }
+
+  /** Discards the changes. Safe after a commit of unknown outcome: an abort needs the intent. */
+  public void rollBack(QueryException reason) {
+    endListeners.forEach(listener -> listener.accept(Optional.of(reason)));
+    if (writeIds.isEmpty()) {
+      return;
+    }
+    // If this fails, this master has no quorum; the leader then fences it and aborts its writes.
+    Thread.startVirtualThread(() -> {
+      try {
+        log.update(transaction ->
+            writeIds.forEach(writeId -> WriteIntent.abortWrite(transaction, writeId)));
+      } catch (QueryException e) {
+        LOGGER.warn("Could not abort writes {}: {}", writeIds, e.getMessage());
+      }
+    });
+  }
+}

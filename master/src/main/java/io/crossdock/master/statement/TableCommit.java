@@ -1,0 +1,42 @@
+package io.crossdock.master.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.catalog.TableChange;
+import io.crossdock.catalog.TableStore;
+import io.crossdock.master.catalog.Garbage;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.metadata.MetadataTransaction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one change to a table's current snapshot, and expires the older snapshots. Prepares the
+ * metadata files again only if the table has changed since the previous attempt.
+ */
+final class TableCommit {
+  private record Prepared(String baseLocation, String location, List<String> unreferencedFiles) {}
+
+  private final TableStore tableStore;
+  private final TableChange change;
+  private @Nullable Prepared prepared;
+
+  TableCommit(TableStore tableStore, TableChange change) {
+    this.tableStore = tableStore;
+    this.change = change;
+  }
+
+  /** Swaps the metadata location of {@code table}, which {@code transaction} has read. */
+  void applyTo(MetadataTransaction transaction, Relation table) {
+    String baseLocation = requireNonNull(table.metadataLocation());
+    if (prepared == null || !prepared.baseLocation().equals(baseLocation)) {
+      var expiry = tableStore.expireSnapshots(tableStore.prepareCommit(baseLocation, change), 1);
+      prepared =
+          new Prepared(
+              baseLocation, expiry.metadataLocation(), List.copyOf(expiry.unreferencedFiles()));
+    }
+    Relations.putRelation(transaction, table.withMetadataLocation(prepared.location()));
+    Garbage.addFiles(transaction, prepared.unreferencedFiles());
+  }
+}
