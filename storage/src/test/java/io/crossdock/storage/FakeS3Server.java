@@ -1,0 +1,143 @@
+package io.crossdock.storage;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+
+/** The part of the S3 API that the blob store uses, for one bucket. It lists two keys per page. */
+final class FakeS3Server implements AutoCloseable {
+  private static final String PATH_PREFIX = "/bucket";
+
+  final TreeMap<String, byte[]> objects = new TreeMap<>();
+  final Map<String, TreeMap<Integer, byte[]>> uploads = new HashMap<>();
+  final AtomicInteger unavailableReplyCount = new AtomicInteger();
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+
+  FakeS3Server() throws IOException {
+    server.createContext(PATH_PREFIX, this::handleRequest);
+    server.start();
+  }
+
+  String getEndpoint() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  private synchronized void handleRequest(HttpExchange exchange) throws IOException {
+    byte[] body = exchange.getRequestBody().readAllBytes();
+    String key = exchange.getRequestURI().getPath().replaceFirst(PATH_PREFIX + "/?", "");
+    Map<String, String> query = new HashMap<>();
+    for (String parameter :
+        Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "").split("&")) {
+      String[] parts = parameter.split("=", 2);
+      query.put(
+          parts[0], parts.length == 2 ? URLDecoder.decode(parts[1], StandardCharsets.UTF_8) : "");
+    }
+    if (unavailableReplyCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+      sendXml(exchange, 503, "<Error><Code>ServiceUnavailable</Code></Error>");
+    } else if (query.containsKey("list-type")) {
+      listObjects(exchange, query);
+    } else if (query.containsKey("uploads")) {
+      uploads.put(key, new TreeMap<>());
+      sendXml(
+          exchange,
+          200,
+          "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
+    } else if (query.containsKey("uploadId")) {
+      continueUpload(exchange, key, query, body);
+    } else {
+      accessObject(exchange, key, body);
+    }
+    exchange.close();
+  }
+
+  private void listObjects(HttpExchange exchange, Map<String, String> query) throws IOException {
+    List<String> keys =
+        objects.tailMap(query.getOrDefault("continuation-token", "")).keySet().stream()
+            .filter(key -> key.startsWith(query.get("prefix")))
+            .toList();
+    String contents =
+        keys.stream()
+            .limit(2)
+            .map(key ->
+                "<Contents><Key>%s</Key><Size>%d</Size><LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
+                    .formatted(key, objects.get(key).length))
+            .collect(Collectors.joining());
+    String next =
+        keys.size() > 2
+            ? "<NextContinuationToken>%s</NextContinuationToken>".formatted(keys.get(2))
+            : "";
+    sendXml(exchange, 200, "<ListBucketResult>" + contents + next + "</ListBucketResult>");
+  }
+
+  private void continueUpload(
+      HttpExchange exchange, String key, Map<String, String> query, byte[] body)
+      throws IOException {
+    if (exchange.getRequestMethod().equals("PUT")) {
+      uploads.get(key).put(Integer.valueOf(query.get("partNumber")), body);
+      exchange.sendResponseHeaders(200, -1);
+      return;
+    }
+    ByteArrayOutputStream object = new ByteArrayOutputStream();
+    uploads.remove(key).values().forEach(object::writeBytes);
+    if (exchange.getRequestMethod().equals("POST")) {
+      objects.put(key, object.toByteArray());
+    }
+    sendXml(exchange, 200, "<CompleteMultipartUploadResult/>");
+  }
+
+  private void accessObject(HttpExchange exchange, String key, byte[] body) throws IOException {
+    String method = exchange.getRequestMethod();
+    byte[] object = objects.get(key);
+    String range = exchange.getRequestHeaders().getFirst("Range");
+    if (method.equals("PUT") || method.equals("DELETE")) {
+      objects.compute(key, (_, _) -> method.equals("PUT") ? body : null);
+      exchange.sendResponseHeaders(200, -1);
+    } else if (object == null) {
+      exchange.sendResponseHeaders(404, -1);
+    } else if (method.equals("HEAD")) {
+      exchange.getResponseHeaders().set("Content-Length", String.valueOf(object.length));
+      exchange.getResponseHeaders().set("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT");
+      exchange.sendResponseHeaders(200, -1);
+    } else if (range == null) {
+      sendBytes(exchange, 200, object);
+    } else {
+      String[] bounds = range.split("[=-]");
+      sendBytes(
+          exchange,
+          206,
+          Arrays.copyOfRange(
+              object,
+              Integer.parseInt(bounds[1]),
+              Math.min(object.length, Integer.parseInt(bounds[2]) + 1)));
+    }
+  }
+
+  private static void sendXml(HttpExchange exchange, int status, String xml) throws IOException {
+    sendBytes(exchange, status, xml.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static void sendBytes(HttpExchange exchange, int status, byte[] bytes)
+      throws IOException {
+    exchange.sendResponseHeaders(status, bytes.length);
+    exchange.getResponseBody().write(bytes);
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

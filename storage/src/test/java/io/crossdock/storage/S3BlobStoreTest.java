@@ -1,0 +1,86 @@
+package io.crossdock.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class S3BlobStoreTest {
+  private FakeS3Server server;
+  private BlobStore store;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = new FakeS3Server();
+    FakeS3Server stoppedServer = new FakeS3Server();
+    store =
+        BlobStores.create(
+            new S3Config(
+                List.of(stoppedServer.getEndpoint(), server.getEndpoint()),
+                "us-east-1",
+                "key",
+                "secret"));
+    stoppedServer.close();
+  }
+
+  @AfterEach
+  void stopServer() {
+    store.close();
+    server.close();
+  }
+
+  @Test
+  void rotatesEndpointsAfterConnectionErrorAndUnavailableReply() throws IOException {
+    server.unavailableReplyCount.set(2);
+    store.writeAll("s3://bucket/a", new byte[] {1, 2, 3});
+    assertThat(store.readAll("s3://bucket/a")).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void uploadsLargeObjectInPartsAndReadsRanges() throws IOException {
+    byte[] bytes = new byte[14_000_000];
+    new Random(1).nextBytes(bytes);
+    store.writeAll("s3://bucket/large", bytes);
+    assertThat(server.objects.get("large")).isEqualTo(bytes);
+    try (BlobReader reader = store.openReader("s3://bucket/large")) {
+      byte[] range = new byte[1_000];
+      reader.readFully(7_000_000, range, 0, range.length);
+      assertThat(range).isEqualTo(Arrays.copyOfRange(bytes, 7_000_000, 7_001_000));
+      assertThat(reader.getSizeBytes()).isEqualTo(bytes.length);
+      assertThatThrownBy(() -> reader.readFully(bytes.length - 10, range, 0, 11))
+          .isInstanceOf(EOFException.class);
+    }
+  }
+
+  @Test
+  void abortsUploadThatIsNotCommitted() throws IOException {
+    try (BlobWriter writer = store.createWriter("s3://bucket/large")) {
+      writer.write(new byte[7_000_000]);
+      assertThat(server.uploads).hasSize(1);
+    }
+    assertThat(server.uploads).isEmpty();
+    assertThat(store.findInfo("s3://bucket/large")).isEmpty();
+    assertThatThrownBy(() -> store.readAll("s3://bucket/large"))
+        .isInstanceOf(NoSuchFileException.class);
+  }
+
+  @Test
+  void listsAndDeletesEveryPageOfOneDirectory() throws IOException {
+    for (String key : List.of("d/1", "d/2", "d/3", "d/e/4", "d/e/5", "d2/6")) {
+      store.writeAll("s3://bucket/" + key, new byte[1]);
+    }
+    assertThat(store.list("s3://bucket/d")).hasSize(5);
+    store.deleteDirectory("s3://bucket/d");
+    assertThat(server.objects).containsOnlyKeys("d2/6");
+  }
+}

@@ -1,0 +1,53 @@
+package io.crossdock.worker;
+
+import io.crossdock.execution.join.RuntimeFilter;
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.SeriesSource;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.IoScheduler;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.memory.MemoryPool;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Creates the operators that read and write data outside the engine. One per worker; thread-safe.
+ */
+@SuppressWarnings("DoNotCallSuggester")
+public final class Connectors {
+  @SuppressWarnings("UnusedVariable")
+  Connectors(
+      BlobStore blobStore,
+      IoScheduler ioScheduler,
+      MemoryPool memoryPool,
+      boolean isColumnCacheEnabled) {}
+
+  /**
+   * Returns a scan of {@code splits}, which may apply {@code runtimeFilters} to its output columns.
+   */
+  public SourceOperator createScan(
+      PlanNode.TableScan scan,
+      List<Split> splits,
+      List<RuntimeFilter> runtimeFilters,
+      TaskContext context) {
+    return switch (scan.source()) {
+      case ScanSource.Series _ -> SeriesSource.create(scan, splits, context.getEvaluationContext());
+      case ScanSource.IcebergTable _, ScanSource.ParquetFiles _ ->
+          throw QueryException.createUnsupported("Parquet scans");
+      case ScanSource.Kafka _ -> throw QueryException.createUnsupported("Kafka scans");
+    };
+  }
+
+  /**
+   * Returns an operator that writes data files and passes each durable one to {@code fileListener}.
+   */
+  public Operator createTableWrite(
+      PlanNode.TableWrite write, TaskContext context, Consumer<WrittenFile> fileListener) {
+    throw QueryException.createUnsupported("table writes");
+  }
+}

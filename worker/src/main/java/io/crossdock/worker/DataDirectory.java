@@ -1,0 +1,71 @@
+package io.crossdock.worker;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * A worker's directory, locked so that a second process cannot delete the segments of the first.
+ */
+final class DataDirectory implements AutoCloseable {
+  private final Path path;
+  private final FileChannel lockFile;
+  private final long incarnation;
+
+  private DataDirectory(Path path, FileChannel lockFile, long incarnation) {
+    this.path = path;
+    this.lockFile = lockFile;
+    this.incarnation = incarnation;
+  }
+
+  /**
+   * Locks the directory and starts an incarnation. That is the time in milliseconds, so it also
+   * rises after the loss of the directory; the recorded one covers a clock that was set back.
+   */
+  static DataDirectory lock(Path path) throws IOException {
+    Files.createDirectories(path);
+    FileChannel lockFile =
+        FileChannel.open(
+            path.resolve("incarnation"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE);
+    try {
+      if (lockFile.tryLock() == null) {
+        throw new OverlappingFileLockException();
+      }
+      ByteBuffer recorded = ByteBuffer.allocate(Long.BYTES);
+      lockFile.read(recorded, 0);
+      long incarnation = Math.max(System.currentTimeMillis(), recorded.getLong(0) + 1);
+      lockFile.write(recorded.clear().putLong(0, incarnation), 0);
+      return new DataDirectory(path, lockFile, incarnation);
+    } catch (IOException | OverlappingFileLockException e) {
+      lockFile.close();
+      throw e instanceof IOException failure
+          ? failure
+          : new IOException("another worker uses the data directory " + path, e);
+    }
+  }
+
+  long getIncarnation() {
+    return incarnation;
+  }
+
+  Path getSegmentDirectory() {
+    return path.resolve("segments");
+  }
+
+  @Override
+  public void close() {
+    try {
+      lockFile.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

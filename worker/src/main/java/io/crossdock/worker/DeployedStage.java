@@ -1,0 +1,41 @@
+package io.crossdock.worker;
+
+import io.crossdock.execution.join.SharedJoinBuilds;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.protocol.MasterMessage.StartStage;
+import io.crossdock.vector.memory.MemoryClass;
+import io.crossdock.vector.memory.MemoryPool;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A stage on this worker: its latest deployment and the join builds that its tasks share. The
+ * builds are freed when the stage has been stopped and its last running attempt has ended.
+ */
+final class DeployedStage {
+  /** The plan of the first deployment. Shared builds are keyed by the identity of its nodes. */
+  final PlanNode root;
+
+  final SharedJoinBuilds joinBuilds;
+
+  /** Replaced when the coordinator sends new commit lists. */
+  volatile StartStage message;
+
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  DeployedStage(StartStage message, MemoryPool memoryPool) {
+    this.message = message;
+    root = message.stage().root();
+    MemoryClass memoryClass = MemoryClass.of(message.workloadClass());
+    joinBuilds = new SharedJoinBuilds(() -> memoryPool.createReservation(memoryClass));
+  }
+
+  void retain() {
+    referenceCount.incrementAndGet();
+  }
+
+  void release() {
+    if (referenceCount.decrementAndGet() == 0) {
+      joinBuilds.close();
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.crossdock.worker;
+
+import io.crossdock.exchange.SegmentStore;
+import io.crossdock.protocol.MasterMessage.WorkerList;
+import io.crossdock.protocol.WorkerInfo;
+import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.NodeAddress;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Applies the masters' worker lists to the segment store. Each master has its own failure detector.
+ */
+final class PeerDirectory {
+  private final WorkerInfo localWorker;
+  private final SegmentStore store;
+  private final Map<Connection, WorkerList> lists = new HashMap<>();
+
+  PeerDirectory(WorkerInfo localWorker, SegmentStore store) {
+    this.localWorker = localWorker;
+    this.store = store;
+  }
+
+  synchronized void applyList(Connection master, WorkerList list) {
+    WorkerList previous = lists.put(master, list);
+    Set<WorkerInfo> previousWorkers = previous == null ? Set.of() : Set.copyOf(previous.workers());
+    Set<NodeAddress> addresses =
+        list.workers().stream().map(WorkerInfo::address).collect(Collectors.toSet());
+    for (WorkerInfo worker : previousWorkers) {
+      if (!addresses.contains(worker.address())
+          && !worker.address().equals(localWorker.address())) {
+        store.getClient().markUnavailable(worker.address());
+      }
+    }
+    for (WorkerInfo worker : list.workers()) {
+      if (!previousWorkers.contains(worker)) {
+        store.getClient().markAvailable(worker.address());
+      }
+    }
+    // The list of a master that has just started is incomplete, so a peer in any list remains a
+    // peer.
+    Set<WorkerInfo> peers = new HashSet<>();
+    lists.values().forEach(entry -> peers.addAll(entry.workers()));
+    lists
+        .values()
+        .forEach(entry -> peers.removeIf(peer -> entry.drainingNames().contains(peer.name())));
+    peers.removeIf(peer -> peer.name().equals(localWorker.name()));
+    if (peers.stream()
+        .anyMatch(peer -> !peer.failureDomain().equals(localWorker.failureDomain()))) {
+      peers.removeIf(peer -> peer.failureDomain().equals(localWorker.failureDomain()));
+    }
+    store.setPeers(peers.stream().map(WorkerInfo::address).collect(Collectors.toSet()));
+  }
+
+  synchronized void removeMaster(Connection master) {
+    lists.remove(master);
+  }
+}

@@ -1,0 +1,134 @@
+package io.crossdock.worker;
+
+import io.crossdock.exchange.SealedSegment;
+import io.crossdock.exchange.SegmentId;
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.execution.pipeline.TaskExecutor;
+import io.crossdock.execution.scheduler.CooperativeTask;
+import io.crossdock.execution.scheduler.TaskHandle;
+import io.crossdock.execution.shuffle.SegmentSpillFile;
+import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.TaskAssignment;
+import io.crossdock.protocol.TaskMetrics;
+import io.crossdock.protocol.WorkerMessage;
+import io.crossdock.protocol.WorkerMessage.TaskFinished;
+import io.crossdock.rpc.Connection;
+import io.crossdock.vector.WorkloadClass;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt on this worker. It builds its operators in its first quantum, on a scheduler thread.
+ */
+final class TaskAttempt implements CooperativeTask {
+  private final WorkerContext worker;
+  private final DeployedStage stage;
+  private final TaskAssignment assignment;
+  private final Connection master;
+  private final TaskContext context;
+  private final long receivedNanos = System.nanoTime();
+  private volatile @Nullable StageTaskFactory factory;
+  private volatile @Nullable TaskHandle handle;
+  private @Nullable TaskExecutor executor;
+
+  TaskAttempt(
+      WorkerContext worker, DeployedStage stage, TaskAssignment assignment, Connection master) {
+    this.worker = worker;
+    this.stage = stage;
+    this.assignment = assignment;
+    this.master = master;
+    context =
+        new TaskContext(
+            worker, getId().getOutputSegmentId(), getWorkloadClass(), stage.message.context());
+  }
+
+  AttemptId getId() {
+    return assignment.attempt();
+  }
+
+  WorkloadClass getWorkloadClass() {
+    return stage.message.workloadClass();
+  }
+
+  /** Returns the connection on which the attempt was started and is reported. */
+  Connection getMaster() {
+    return master;
+  }
+
+  /** Returns null while the attempt is queued. */
+  @Nullable TaskHandle getHandle() {
+    return handle;
+  }
+
+  TaskHandle submit() {
+    stage.retain();
+    TaskHandle submitted = worker.cpuScheduler().submit(getId().jobId(), getWorkloadClass(), this);
+    handle = submitted;
+    return submitted;
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> runQuantum(long deadlineNanos) {
+    if (executor == null) {
+      StageTaskFactory operators = new StageTaskFactory(worker, stage.message, assignment, context);
+      factory = operators;
+      executor = new TaskExecutor(stage.root, operators, stage.joinBuilds, context);
+    }
+    return executor.runQuantum(deadlineNanos);
+  }
+
+  @Override
+  public boolean isFinished() {
+    return executor != null && executor.isFinished();
+  }
+
+  @Override
+  public void close() {
+    try (context) {
+      if (executor != null) {
+        executor.close();
+      }
+    } finally {
+      stage.release();
+    }
+  }
+
+  /** Returns the report of an attempt that has ended, with {@code failure} or successfully. */
+  WorkerMessage createReport(@Nullable Throwable failure) {
+    if (failure != null) {
+      return TaskFailures.createReport(getId(), failure, this::isInputSegment, getMetrics());
+    }
+    StageTaskFactory operators = Objects.requireNonNull(factory);
+    SealedSegment output = operators.getOutput();
+    SegmentRef segment = output.getRowCount() == 0 ? null : output.completion().resultNow();
+    return new TaskFinished(
+        getId(),
+        segment,
+        output.partitionBytes(),
+        output.partitionRowCounts(),
+        operators.getWrittenFiles(),
+        createMetrics(output.getRowCount(), output.getSizeBytes()));
+  }
+
+  private boolean isInputSegment(SegmentId id) {
+    return !id.name().startsWith(AttemptId.getStagePrefix(getId().stageId()));
+  }
+
+  TaskMetrics getMetrics() {
+    return createMetrics(0, 0);
+  }
+
+  private TaskMetrics createMetrics(long outputRowCount, long outputBytes) {
+    StageTaskFactory operators = factory;
+    TaskHandle submitted = handle;
+    return new TaskMetrics(
+        operators == null ? 0 : operators.getInputRowCount(),
+        outputRowCount,
+        outputBytes,
+        context.getMetric(SegmentSpillFile.SPILLED_BYTES_METRIC),
+        submitted == null ? 0 : submitted.getCpuNanos(),
+        submitted == null ? 0 : submitted.getBlockedNanos(),
+        System.nanoTime() - receivedNanos);
+  }
+}

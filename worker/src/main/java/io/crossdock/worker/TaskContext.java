@@ -1,0 +1,82 @@
+package io.crossdock.worker;
+
+import io.crossdock.exchange.SegmentId;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.SpillFile;
+import io.crossdock.execution.shuffle.SegmentSpillFile;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.storage.IoClass;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.WorkloadClass;
+import io.crossdock.vector.memory.MemoryClass;
+import io.crossdock.vector.memory.MemoryReservation;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The {@link OperatorContext} of one task. Closing it frees whatever its operators left behind. */
+public final class TaskContext implements OperatorContext, AutoCloseable {
+  private final WorkerContext worker;
+  private final SegmentId spillPrefix;
+  private final WorkloadClass workloadClass;
+  private final EvaluationContext evaluationContext;
+  private final Map<String, Long> metrics = new ConcurrentHashMap<>();
+  private int spillFileCount;
+
+  /**
+   * Creates a context; {@code taskId} is unique in the cluster, and starts the names of its spills.
+   */
+  public TaskContext(
+      WorkerContext worker,
+      SegmentId taskId,
+      WorkloadClass workloadClass,
+      EvaluationContext evaluationContext) {
+    this.worker = worker;
+    this.spillPrefix = new SegmentId(taskId.jobId(), taskId.name() + "-spill");
+    this.workloadClass = workloadClass;
+    this.evaluationContext = evaluationContext;
+  }
+
+  @Override
+  public EvaluationContext getEvaluationContext() {
+    return evaluationContext;
+  }
+
+  @Override
+  public WorkloadClass getWorkloadClass() {
+    return workloadClass;
+  }
+
+  public IoClass getIoClass() {
+    return workloadClass == WorkloadClass.BATCH ? IoClass.BATCH : IoClass.QUERY;
+  }
+
+  @Override
+  public MemoryReservation createReservation() {
+    return worker.memoryPool().createReservation(MemoryClass.of(workloadClass));
+  }
+
+  @Override
+  public SpillFile createSpillFile(List<DataType> types, int partitionCount) {
+    SegmentId id = new SegmentId(spillPrefix.jobId(), spillPrefix.name() + spillFileCount++);
+    return new SegmentSpillFile(
+        worker.segmentStore(), id, types, partitionCount, getIoClass(), this);
+  }
+
+  @Override
+  public void addMetric(String name, long value) {
+    metrics.merge(name, value, Long::sum);
+  }
+
+  /** Returns a counter, or 0 if nothing was added to it. Thread-safe. */
+  public long getMetric(String name) {
+    return metrics.getOrDefault(name, 0L);
+  }
+
+  @Override
+  public void close() {
+    if (spillFileCount > 0) {
+      worker.segmentStore().deleteSegments(spillPrefix.jobId(), spillPrefix.name());
+    }
+  }
+}

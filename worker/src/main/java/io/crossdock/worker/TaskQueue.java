@@ -1,0 +1,90 @@
+package io.crossdock.worker;
+
+import io.crossdock.vector.WorkloadClass;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the tasks that run at once, because each holds buffers that cannot be spilled. The CPU
+ * scheduler then orders the running ones. Not thread-safe.
+ *
+ * <p>The next free slot of a class goes to the job with the fewest running tasks. A job with none
+ * may exceed the class's slots, so a short query never waits for a task of a long one to end.
+ */
+final class TaskQueue<T> {
+  private static final long MEMORY_BYTES_PER_TASK = 64 << 20;
+
+  private static final class Job<T> {
+    final WorkloadClass workloadClass;
+    final Deque<T> queuedTasks = new ArrayDeque<>();
+    final Set<T> runningTasks = new HashSet<>();
+
+    Job(WorkloadClass workloadClass) {
+      this.workloadClass = workloadClass;
+    }
+  }
+
+  private final int slotsPerJob;
+  private final int[] slotsByClass = new int[WorkloadClass.values().length];
+  private final int[] runningByClass = new int[WorkloadClass.values().length];
+  private final Map<String, Job<T>> jobs = new LinkedHashMap<>();
+
+  TaskQueue(int coreCount, long memoryBytes) {
+    int memorySlots = (int) Math.max(2, memoryBytes / MEMORY_BYTES_PER_TASK);
+    // The extra task keeps the cores busy while another waits for I/O.
+    slotsPerJob = coreCount + 1;
+    Arrays.fill(slotsByClass, Math.min(memorySlots, 8 * coreCount));
+    slotsByClass[WorkloadClass.BATCH.ordinal()] = Math.min(memorySlots / 2, slotsPerJob);
+  }
+
+  void addTask(String jobId, WorkloadClass workloadClass, T task) {
+    jobs.computeIfAbsent(jobId, _ -> new Job<>(workloadClass)).queuedTasks.add(task);
+  }
+
+  /** Returns a task that may start, which now occupies a slot, or null if there is none. */
+  @Nullable T pollTask() {
+    Job<T> selected = null;
+    for (Job<T> job : jobs.values()) {
+      if (canStartTask(job)
+          && (selected == null || job.runningTasks.size() < selected.runningTasks.size())) {
+        selected = job;
+      }
+    }
+    if (selected == null) {
+      return null;
+    }
+    T task = selected.queuedTasks.remove();
+    selected.runningTasks.add(task);
+    runningByClass[selected.workloadClass.ordinal()]++;
+    return task;
+  }
+
+  private boolean canStartTask(Job<T> job) {
+    int classIndex = job.workloadClass.ordinal();
+    int slotCount =
+        job.runningTasks.isEmpty() ? 2 * slotsByClass[classIndex] : slotsByClass[classIndex];
+    return !job.queuedTasks.isEmpty()
+        && job.runningTasks.size() < slotsPerJob
+        && runningByClass[classIndex] < slotCount;
+  }
+
+  /** Removes a queued task, or frees the slot of a running one. */
+  void removeTask(String jobId, T task) {
+    Job<T> job = Objects.requireNonNull(jobs.get(jobId));
+    if (job.runningTasks.remove(task)) {
+      runningByClass[job.workloadClass.ordinal()]--;
+    } else {
+      job.queuedTasks.remove(task);
+    }
+    if (job.runningTasks.isEmpty() && job.queuedTasks.isEmpty()) {
+      jobs.remove(jobId);
+    }
+  }
+}

@@ -1,0 +1,269 @@
+package io.crossdock.worker;
+
+import io.crossdock.exchange.SegmentStore;
+import io.crossdock.exchange.channel.ChannelManager;
+import io.crossdock.execution.scheduler.CpuScheduler;
+import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.protocol.MasterMessage.AdoptJob;
+import io.crossdock.protocol.MasterMessage.CancelTask;
+import io.crossdock.protocol.MasterMessage.FinishStage;
+import io.crossdock.protocol.MasterMessage.ListTasks;
+import io.crossdock.protocol.MasterMessage.ReleaseJob;
+import io.crossdock.protocol.MasterMessage.ReleaseStage;
+import io.crossdock.protocol.MasterMessage.RunningTasks;
+import io.crossdock.protocol.MasterMessage.StartStage;
+import io.crossdock.protocol.MasterMessage.StartTasks;
+import io.crossdock.protocol.MasterMessage.WorkerList;
+import io.crossdock.protocol.TaskAssignment;
+import io.crossdock.protocol.WorkerInfo;
+import io.crossdock.protocol.WorkerMessage.Heartbeat;
+import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.MessageContext;
+import io.crossdock.rpc.NettyTransport;
+import io.crossdock.rpc.Transport;
+import io.crossdock.rpc.TransportConfig;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.BlobStores;
+import io.crossdock.storage.IoScheduler;
+import io.crossdock.vector.WorkloadClass;
+import io.crossdock.vector.memory.MemoryClass;
+import io.crossdock.vector.memory.MemoryPool;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One worker: its shared services, its registrations with the masters and its tasks. */
+public final class WorkerServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerServer.class);
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 500;
+  private static final long COLLECTION_INTERVAL_SECONDS = 10;
+  private static final Duration WARM_UP_DURATION = Duration.ofSeconds(3);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Time for the masters to learn of a drain, during which tasks may still arrive. */
+  private static final Duration DRAIN_NOTICE_PERIOD = Duration.ofMillis(500);
+
+  private final WorkerContext context;
+  private final DataDirectory dataDirectory;
+  private final TaskManager tasks;
+  private final PeerDirectory peers;
+  private final List<MasterLink> masterLinks;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("worker-timer").factory());
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private volatile boolean isDraining;
+
+  private WorkerServer(WorkerConfig config, DataDirectory dataDirectory, Transport transport)
+      throws IOException {
+    this.dataDirectory = dataDirectory;
+    MemoryPool memoryPool = new MemoryPool(config.memoryBytes());
+    IoScheduler ioScheduler = new IoScheduler(Math.max(8, 4 * config.coreCount()));
+    BlobStore blobStore = BlobStores.create(config.s3());
+    // The column cache registers its evictor first, so it yields to the segments of running jobs.
+    Connectors connectors =
+        new Connectors(blobStore, ioScheduler, memoryPool, config.isColumnCacheEnabled());
+    SegmentStore store =
+        new SegmentStore(
+            dataDirectory.getSegmentDirectory(),
+            config.diskLimitBytes(),
+            memoryPool,
+            ioScheduler,
+            blobStore,
+            transport);
+    context =
+        new WorkerContext(
+            config,
+            transport,
+            new CpuScheduler(config.coreCount()),
+            memoryPool,
+            ioScheduler,
+            blobStore,
+            store,
+            new ChannelManager(transport),
+            connectors);
+    WorkerInfo info =
+        new WorkerInfo(
+            config.name(),
+            dataDirectory.getIncarnation(),
+            transport.getLocalAddress(),
+            config.failureDomain(),
+            config.coreCount(),
+            config.memoryBytes());
+    tasks = new TaskManager(context);
+    peers = new PeerDirectory(info, store);
+    masterLinks =
+        config.masters().stream()
+            .map(master -> new MasterLink(transport, master, info, timer, this::removeMaster))
+            .toList();
+    transport.registerHandler(MasterMessage.class, this::handleMessage);
+  }
+
+  /** Starts a worker, which keeps trying to register with each master in the background. */
+  public static WorkerServer start(WorkerConfig config) throws IOException {
+    return start(config, WARM_UP_DURATION);
+  }
+
+  /**
+   * Like {@link #start(WorkerConfig)}, with the time to spend on {@link WarmUp} before it
+   * registers.
+   */
+  public static WorkerServer start(WorkerConfig config, Duration warmUpDuration)
+      throws IOException {
+    DataDirectory dataDirectory = DataDirectory.lock(config.dataDirectory());
+    NettyTransport transport = null;
+    WorkerServer server;
+    try {
+      transport =
+          NettyTransport.bind(
+              new TransportConfig(
+                  config.address(), config.nodeSecret(), Math.clamp(config.coreCount() / 2, 1, 8)));
+      server = new WorkerServer(config, dataDirectory, transport);
+    } catch (IOException | RuntimeException e) {
+      if (transport != null) {
+        transport.close();
+      }
+      dataDirectory.close();
+      throw e;
+    }
+    transport.startAccepting();
+    server.masterLinks.forEach(MasterLink::connect);
+    server.scheduleRepeatedly(server::sendHeartbeats, Duration.ofMillis(HEARTBEAT_INTERVAL_MILLIS));
+    server.scheduleRepeatedly(
+        server::collectEndedJobs, Duration.ofSeconds(COLLECTION_INTERVAL_SECONDS));
+    LOG.info(
+        "Worker {} listens on {} with {} cores and {} MB",
+        config.name(),
+        transport.getLocalAddress(),
+        config.coreCount(),
+        config.memoryBytes() >> 20);
+    return server;
+  }
+
+  public WorkerContext getContext() {
+    return context;
+  }
+
+  private void scheduleRepeatedly(Runnable action, Duration interval) {
+    timer.scheduleWithFixedDelay(
+        () -> {
+          try {
+            action.run();
+          } catch (RuntimeException | OutOfMemoryError e) {
+            LOG.warn("A periodic action failed", e);
+          }
+        },
+        interval.toMillis(),
+        interval.toMillis(),
+        TimeUnit.MILLISECONDS);
+  }
+
+  private void handleMessage(MasterMessage message, MessageContext origin) {
+    Connection master = origin.getConnection();
+    switch (message) {
+      case WorkerList list -> {
+        masterLinks.forEach(link -> link.markAccepted(master));
+        peers.applyList(master, list);
+      }
+      case StartStage stage -> tasks.startStage(stage, master);
+      case StartTasks(List<TaskAssignment> assignments) -> tasks.startTasks(assignments, master);
+      case CancelTask(AttemptId attempt) -> tasks.cancelTask(attempt, master);
+      case FinishStage(String jobId, long epoch, int stageId) ->
+          tasks.finishStage(jobId, epoch, stageId);
+      case ReleaseStage(String jobId, long epoch, int stageId) ->
+          tasks.releaseStage(jobId, epoch, stageId);
+      case ReleaseJob(String jobId, long epoch) -> tasks.releaseJob(jobId, epoch);
+      case AdoptJob adoption -> origin.reply(tasks.adoptJob(adoption, master));
+      case ListTasks _ -> origin.reply(new RunningTasks(tasks.listRunningTasks()));
+    }
+  }
+
+  private void removeMaster(Connection master) {
+    peers.removeMaster(master);
+    tasks.removeMaster(master);
+  }
+
+  private List<Connection> listMasters() {
+    return masterLinks.stream()
+        .map(MasterLink::getAcceptedConnection)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  CompletableFuture<Void> collectEndedJobs() {
+    return EndedJobCollector.collectEndedJobs(tasks, listMasters());
+  }
+
+  private void sendHeartbeats() {
+    Map<WorkloadClass, Long> cpuNanos = new EnumMap<>(WorkloadClass.class);
+    for (WorkloadClass workloadClass : WorkloadClass.values()) {
+      cpuNanos.put(workloadClass, context.cpuScheduler().getClassCpuNanos(workloadClass));
+    }
+    MemoryPool pool = context.memoryPool();
+    Heartbeat heartbeat =
+        new Heartbeat(
+            pool.getUsedBytes(),
+            pool.getUsedBytes(MemoryClass.CACHE),
+            context.segmentStore().getDiskUsedBytes(),
+            context.config().diskLimitBytes(),
+            cpuNanos,
+            tasks.getTaskCount(),
+            isDraining);
+    listMasters().forEach(master -> master.send(Lane.CONTROL, heartbeat));
+  }
+
+  /**
+   * Prepares a planned stop: asks the masters for no new tasks, waits for the running ones and
+   * replicates their output. Returns after a minute at the latest; what remains is recovered as
+   * after a crash.
+   */
+  public void drain() {
+    LOG.info("Worker {} is draining", context.config().name());
+    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    isDraining = true;
+    sendHeartbeats();
+    try {
+      do {
+        Thread.sleep(DRAIN_NOTICE_PERIOD);
+      } while (tasks.getTaskCount() > 0 && deadlineNanos - System.nanoTime() > 0);
+      context
+          .segmentStore()
+          .flushReplicas()
+          .get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException e) {
+      LOG.warn("The drain did not replicate every segment", e);
+    }
+  }
+
+  /** Stops at once. The masters see a lost worker. */
+  @Override
+  public void close() {
+    if (isClosed.getAndSet(true)) {
+      return;
+    }
+    masterLinks.forEach(MasterLink::close);
+    context.transport().close();
+    timer.shutdownNow();
+    context.cpuScheduler().close();
+    context.segmentStore().close();
+    context.ioScheduler().close();
+    context.blobStore().close();
+    dataDirectory.close();
+  }
+}

@@ -1,0 +1,44 @@
+package io.crossdock.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.vector.WorkloadClass;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TaskQueueTest {
+  private final TaskQueue<String> queue = new TaskQueue<>(2, 256 << 20);
+
+  private void addTasks(String jobId, WorkloadClass workloadClass, int taskCount) {
+    IntStream.range(0, taskCount)
+        .forEach(index -> queue.addTask(jobId, workloadClass, jobId + index));
+  }
+
+  private List<String> pollTasks() {
+    return Stream.generate(queue::pollTask).takeWhile(Objects::nonNull).toList();
+  }
+
+  @Test
+  void newQueryStartsWhileAllSlotsAreTaken() {
+    addTasks("batch", WorkloadClass.BATCH, 9);
+    addTasks("a", WorkloadClass.INTERACTIVE, 9);
+    addTasks("b", WorkloadClass.INTERACTIVE, 9);
+    assertThat(pollTasks()).containsExactlyInAnyOrder("batch0", "batch1", "a0", "a1", "b0", "b1");
+    addTasks("c", WorkloadClass.INTERACTIVE, 9);
+    assertThat(pollTasks()).containsExactly("c0");
+  }
+
+  @Test
+  void freedSlotGoesToJobWithFewestRunningTasks() {
+    addTasks("a", WorkloadClass.INTERACTIVE, 9);
+    assertThat(pollTasks()).containsExactly("a0", "a1", "a2");
+    addTasks("b", WorkloadClass.INTERACTIVE, 9);
+    assertThat(pollTasks()).containsExactly("b0");
+    queue.removeTask("b", "b1");
+    queue.removeTask("a", "a0");
+    assertThat(pollTasks()).containsExactly("b2");
+  }
+}
