@@ -11,8 +11,8 @@ public sealed interface Relation {
   /** A table, materialized view, source or set of files. */
   record Scan(ScanSource source, List<TableColumn> columns) implements Relation {}
 
-  /** A view, whose names the same resolver resolves. */
-  record View(ParsedQuery query) implements Relation {}
+  /** A view, and the resolver for the search path under which it was created. */
+  record View(ParsedQuery query, RelationResolver resolver) implements Relation {}
 
   /** The current content of a system table. */
   record Rows(List<DataType.Field> fields, List<List<ScalarValue>> rows) implements Relation {}

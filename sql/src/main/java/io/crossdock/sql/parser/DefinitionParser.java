@@ -7,17 +7,20 @@ import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ColumnDefinition;
 import io.crossdock.sql.Statement.ObjectKind;
 import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.Durations;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.Intervals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.text.ValueText;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Parses CREATE, DROP and ALTER statements, after their first word. */
@@ -165,17 +168,10 @@ final class DefinitionParser {
       }
       if (SyntaxNodes.findConstruct(cursor.expressionParser.parseExpression())
               instanceof Construct.Constant delay
-          && ValueText.parse(DataType.INTERVAL, delay.text(), java.time.ZoneOffset.UTC)
-              instanceof ScalarValue.Int128Value(long high, long micros)
-          && Intervals.getMonths(high) == 0
-          && Intervals.getDays(high) >= 0
-          && micros >= 0) {
-        return new Statement.Watermark(
-            columnName,
-            com.google.common.math.LongMath.saturatedAdd(
-                micros,
-                com.google.common.math.LongMath.saturatedMultiply(
-                    Intervals.getDays(high), Intervals.MICROS_PER_DAY)));
+          && ValueText.parse(DataType.INTERVAL, delay.text(), ZoneOffset.UTC)
+              instanceof ScalarValue.Int128Value interval
+          && Durations.toMicros(interval) >= 0) {
+        return new Statement.Watermark(columnName, Durations.toMicros(interval));
       }
     }
     throw QueryException.createUnsupported(
@@ -210,7 +206,7 @@ final class DefinitionParser {
   }
 
   private static List<ColumnDefinition> validateColumns(List<ColumnDefinition> columns) {
-    java.util.Set<String> names = new java.util.HashSet<>();
+    Set<String> names = new HashSet<>();
     for (ColumnDefinition column : columns) {
       if (!names.add(column.name())) {
         throw new QueryException(

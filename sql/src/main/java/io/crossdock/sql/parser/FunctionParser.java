@@ -5,6 +5,7 @@ import static io.crossdock.sql.syntax.SyntaxNodes.createConstant;
 import static io.crossdock.sql.syntax.SyntaxNodes.createFunction;
 
 import com.google.common.base.Ascii;
+import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.plan.WindowCall.BoundKind;
 import io.crossdock.plan.WindowCall.Exclusion;
 import io.crossdock.plan.WindowCall.FrameMode;
@@ -186,8 +187,7 @@ final class FunctionParser {
     }
     ignoresNulls |= parseNullTreatment();
 
-    boolean isAggregate =
-        name.equals("grouping") || Set.of("count", "sum", "min", "max", "avg").contains(name);
+    boolean isAggregate = name.equals("grouping") || AggregateRegistry.isAggregate(name);
     if (!isAggregate && (isDistinct || hasStar || !sortItems.isEmpty() || filter != null)) {
       throw isWithinGroup
           ? QueryException.createUnsupported("ordered-set aggregate " + name)

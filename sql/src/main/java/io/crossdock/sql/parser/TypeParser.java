@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses type names and the literals that start with one. */
 final class TypeParser {
-  /** Stands in for NUMERIC without a precision where no value decides the scale. */
-  private static final DataType DEFAULT_NUMERIC = DataType.ofNumeric(DataType.MAX_PRECISION, 15);
-
   private static final Set<String> INTERVAL_FIELDS =
       Set.of("year", "month", "day", "hour", "minute", "second");
   private static final Set<String> UNSUPPORTED_TYPES =
@@ -203,7 +200,7 @@ final class TypeParser {
 
   private TypeName parseNumeric() throws ParseException {
     if (!cursor.acceptTokens("(")) {
-      return createType("numeric", DEFAULT_NUMERIC);
+      return createType("numeric", TypeName.DEFAULT_NUMERIC);
     }
     int precision = cursor.parseUnsignedInteger();
     int scale = cursor.acceptTokens(",") ? cursor.parseUnsignedInteger() : 0;

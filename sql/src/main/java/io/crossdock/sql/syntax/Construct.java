@@ -71,7 +71,8 @@ public sealed interface Construct {
 
   record Cast(TypeName type) implements Construct {}
 
-  record Row(List<String> fieldNames) implements Construct {}
+  /** A row constructor, or all columns of a FROM item if {@code isWholeRow}. */
+  record Row(List<String> fieldNames, boolean isWholeRow) implements Construct {}
 
   record Field(String name) implements Construct {}
 
@@ -124,5 +125,5 @@ public sealed interface Construct {
   record RenamedStar(String relationName, List<String> names) implements Construct {}
 
   /** A column of an enclosing query, or of an earlier FROM item, after name resolution. */
-  record OuterColumn(SqlValidatorNamespace fromItem, int index, String name) implements Construct {}
+  record OuterColumn(SqlValidatorNamespace fromItem, int index) implements Construct {}
 }

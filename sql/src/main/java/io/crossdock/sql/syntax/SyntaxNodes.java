@@ -52,7 +52,8 @@ public final class SyntaxNodes {
   /** Returns a row whose fields have PostgreSQL's default names. */
   public static SqlNode createRow(List<SqlNode> fields) {
     return createCall(
-        new Construct.Row(IntStream.rangeClosed(1, fields.size()).mapToObj(i -> "f" + i).toList()),
+        new Construct.Row(
+            IntStream.rangeClosed(1, fields.size()).mapToObj(i -> "f" + i).toList(), false),
         fields);
   }
 

@@ -12,6 +12,9 @@ import io.crossdock.vector.DataType;
 public record TypeName(String name, DataType type, int modifier) {
   public static final int NO_MODIFIER = -1;
 
+  /** Stands in for NUMERIC without a precision where no value decides the scale. */
+  public static final DataType DEFAULT_NUMERIC = DataType.ofNumeric(DataType.MAX_PRECISION, 15);
+
   public boolean hasModifier() {
     return modifier != NO_MODIFIER;
   }

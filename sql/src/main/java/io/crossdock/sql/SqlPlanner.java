@@ -1,0 +1,78 @@
+package io.crossdock.sql;
+
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.conversion.QueryConverter;
+import io.crossdock.sql.validation.AnalyzedQuery;
+import io.crossdock.sql.validation.QueryAnalyzer;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/**
+ * Turns the query of one statement into a logical plan. Every method throws {@code QueryException}
+ * for an invalid query. Not thread-safe.
+ *
+ * <p>A parameter is a typed literal or comes from {@link #createUntypedParameter}. To describe a
+ * statement, plan it with a NULL of the declared type or of type UNKNOWN for each parameter.
+ */
+public final class SqlPlanner {
+  private final RelationResolver resolver;
+  private final EvaluationContext context;
+  private final IdAllocator ids;
+
+  public SqlPlanner(RelationResolver resolver, EvaluationContext context, IdAllocator ids) {
+    this.resolver = resolver;
+    this.context = context;
+    this.ids = ids;
+  }
+
+  /** Returns a parameter that takes its type from its context, as a quoted literal does. */
+  public static Literal createUntypedParameter(String text) {
+    return new Literal(DataType.UNKNOWN, ScalarValue.ofText(text));
+  }
+
+  /** Loads and exercises the planner's classes, which takes about a second. */
+  public static void warmUp() {
+    PlannerWarmUp.planSampleQueries();
+  }
+
+  public LogicalPlan planQuery(ParsedQuery query, List<Literal> parameters) {
+    return createPlan(query, parameters, QueryConverter::convertQuery);
+  }
+
+  /**
+   * Returns a plan that outputs the rows to insert, with one column per table column.
+   *
+   * @param columnNames the columns that the query supplies; empty for the leading ones
+   */
+  public LogicalPlan planInsert(
+      ParsedQuery query,
+      List<TableColumn> tableColumns,
+      List<String> columnNames,
+      List<Literal> parameters) {
+    return createPlan(
+        query,
+        parameters,
+        (converter, analyzed) -> converter.convertInsert(analyzed, tableColumns, columnNames));
+  }
+
+  private LogicalPlan createPlan(
+      ParsedQuery query,
+      List<Literal> parameters,
+      BiFunction<QueryConverter, AnalyzedQuery, LogicalPlan> conversion) {
+    try {
+      return conversion.apply(
+          new QueryConverter(resolver, context, ids, parameters),
+          new QueryAnalyzer(resolver).analyzeQuery(query.sql()));
+    } catch (StackOverflowError _) {
+      // The parser bounds explicit nesting, but not chains of joins, set operations or views.
+      throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package io.crossdock.sql.conversion;
+
+import com.google.common.primitives.Longs;
+import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.execution.function.ResolvedFunction;
+import io.crossdock.execution.function.TypeCoercion;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.TypeName;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.NumberText;
+import io.crossdock.vector.text.TimeZones;
+import io.crossdock.vector.text.ValueText;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the registry's type rules. Every conversion of a query passes through here, which is how
+ * the types of its untyped parameters are inferred.
+ */
+final class Coercions {
+  private static final int MICROSECOND_DIGITS = 6;
+  private static final Map<String, ComparisonOperator> COMPARISONS =
+      Arrays.stream(ComparisonOperator.values())
+          .collect(Collectors.toMap(ComparisonOperator::getSymbol, operator -> operator));
+
+  private final ZoneId timeZone;
+  private final List<Literal> parameters;
+  private final List<DataType> parameterTypes;
+  private final IdentityHashMap<Expression, Integer> untypedParameterIndexes =
+      new IdentityHashMap<>();
+
+  Coercions(EvaluationContext context, List<Literal> parameters) {
+    timeZone = TimeZones.parseZone(context.timeZone());
+    this.parameters = parameters;
+    parameterTypes = new ArrayList<>(parameters.stream().map(Literal::type).toList());
+  }
+
+  static @Nullable ComparisonOperator findComparison(String symbol) {
+    return COMPARISONS.get(symbol);
+  }
+
+  static boolean isUntyped(Expression expression) {
+    return expression.type().kind() == TypeKind.UNKNOWN;
+  }
+
+  List<DataType> getParameterTypes() {
+    return parameterTypes.stream()
+        .map(type -> type.kind() == TypeKind.UNKNOWN ? DataType.TEXT : type)
+        .toList();
+  }
+
+  Expression getParameter(int number) {
+    if (number > parameters.size()) {
+      throw new QueryException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number);
+    }
+    Literal parameter = parameters.get(number - 1);
+    if (!isUntyped(parameter)) {
+      return parameter;
+    }
+    Literal occurrence = new Literal(parameter.type(), parameter.value());
+    untypedParameterIndexes.put(occurrence, number - 1);
+    DataType inferredType = parameterTypes.get(number - 1);
+    return inferredType.kind() == TypeKind.NUMERIC
+        ? castToAnyNumeric(occurrence, inferredType)
+        : convertType(occurrence, inferredType);
+  }
+
+  Expression convertConstant(Construct.Constant constant) {
+    Literal literal =
+        switch (constant.kind()) {
+          case NULL -> Literal.ofNull(DataType.UNKNOWN);
+          case BOOLEAN -> Literal.ofBoolean(constant.text().equals("true"));
+          case STRING -> new Literal(DataType.UNKNOWN, ScalarValue.ofText(constant.text()));
+          case NUMBER -> parseNumber(constant.text());
+        };
+    return constant.type() == null ? literal : castExplicitly(literal, constant.type());
+  }
+
+  /** Converts by any cast that exists. An untyped literal is parsed now, as in PostgreSQL. */
+  Expression convertType(Expression expression, DataType type) {
+    if (expression.type().equals(type)) {
+      return expression;
+    } else if (expression instanceof Literal literal && isUntyped(literal)) {
+      Integer parameterIndex = untypedParameterIndexes.get(literal);
+      if (parameterIndex != null && parameterTypes.get(parameterIndex).kind() == TypeKind.UNKNOWN) {
+        parameterTypes.set(parameterIndex, type);
+      }
+      return literal.value().isNull()
+          ? Literal.ofNull(type)
+          : new Literal(type, ValueText.parse(type, literal.value().toString(), timeZone));
+    } else if (expression instanceof Literal(DataType literalType, ScalarValue value)
+        && isExactNumber(literalType)
+        && !value.isNull()) {
+      // Long lists of numbers are common, and these two conversions need no kernel.
+      if (type.equals(DataType.BIGINT) && literalType.isInteger()) {
+        return new Literal(type, value);
+      } else if (type.kind() == TypeKind.NUMERIC && type.scale() >= literalType.scale()) {
+        BigDecimal number = value.toBigDecimal(literalType).setScale(type.scale());
+        if (number.precision() <= type.precision()) {
+          return new Literal(type, ScalarValue.ofNumeric(type, number));
+        }
+      }
+    }
+    return TypeCoercion.coerce(expression, type);
+  }
+
+  /** Gives an untyped literal the type that it has without a context. */
+  Expression resolveUntyped(Expression expression) {
+    return isUntyped(expression) ? convertType(expression, DataType.TEXT) : expression;
+  }
+
+  Expression requireBoolean(Expression expression, String clauseName) {
+    if (!isUntyped(expression) && !expression.type().equals(DataType.BOOLEAN)) {
+      throw new QueryException(
+          SqlState.DATATYPE_MISMATCH,
+          "argument of %s must be type boolean, not type %s"
+              .formatted(clauseName, expression.type()));
+    }
+    return convertType(expression, DataType.BOOLEAN);
+  }
+
+  Expression convertForAssignment(Expression expression, DataType.Field target) {
+    if (!TypeCoercion.canAssign(expression.type(), target.type())) {
+      throw new QueryException(
+          SqlState.DATATYPE_MISMATCH,
+          "%s is of type %s but expression is of type %s"
+              .formatted(target.name(), target.type(), expression.type()));
+    }
+    return convertType(expression, target.type());
+  }
+
+  List<Expression> convertToCommonType(List<Expression> expressions) {
+    DataType type = TypeCoercion.deriveCommonType(expressions);
+    return expressions.stream().map(expression -> convertType(expression, type)).toList();
+  }
+
+  Expression createComparison(ComparisonOperator operator, Expression left, Expression right) {
+    DataType type = TypeCoercion.findComparisonType(left.type(), right.type());
+    if (type == null) {
+      throw new QueryException(
+          SqlState.UNDEFINED_FUNCTION,
+          "operator does not exist: %s %s %s"
+              .formatted(left.type(), operator.getSymbol(), right.type()));
+    } else if (type.kind() == TypeKind.NUMERIC || type.kind() == TypeKind.UNKNOWN) {
+      type = TypeCoercion.deriveCommonType(List.of(left, right));
+    }
+    return new Expression.Comparison(operator, convertType(left, type), convertType(right, type));
+  }
+
+  Expression createCall(String name, List<Expression> arguments) {
+    ResolvedFunction function = FunctionRegistry.resolveFunction(name, arguments);
+    return new Expression.Call(
+        name, convertTypes(arguments, function.argumentTypes()), function.resultType());
+  }
+
+  List<Expression> convertTypes(List<Expression> expressions, List<DataType> types) {
+    return IntStream.range(0, types.size())
+        .mapToObj(i -> convertType(expressions.get(i), types.get(i)))
+        .toList();
+  }
+
+  Expression castExplicitly(Expression operand, TypeName typeName) {
+    DataType type = typeName.type();
+    if (!typeName.hasModifier()) {
+      return type.kind() == TypeKind.NUMERIC
+          ? castToAnyNumeric(operand, type)
+          : convertType(operand, type);
+    }
+    Expression value = convertType(operand, type);
+    if (type.kind() == TypeKind.TEXT) {
+      Expression prefix =
+          createCall("left", List.of(value, Literal.ofLong(DataType.INTEGER, typeName.modifier())));
+      // The trailing spaces of character(n) are insignificant, and text has no padding.
+      return typeName.name().equals("bpchar") ? createCall("rtrim", List.of(prefix)) : prefix;
+    } else if (type.kind() == TypeKind.NUMERIC || typeName.modifier() >= MICROSECOND_DIGITS) {
+      return value;
+    } else if (type.kind() == TypeKind.INTERVAL) {
+      throw QueryException.createUnsupported("intervals with a precision below 6");
+    }
+    return roundFraction(value, typeName.modifier());
+  }
+
+  /** Rounds a time or timestamp to {@code digitCount} digits of a second. */
+  private Expression roundFraction(Expression value, int digitCount) {
+    long unitMicros = Math.powExact(10L, MICROSECOND_DIGITS - digitCount);
+    DataType timestampType = value.type().equals(DataType.TIME) ? DataType.TIMESTAMP : value.type();
+    Expression timestamp =
+        value.type().equals(DataType.TIME)
+            ? createCall("+", List.of(Literal.ofLong(DataType.DATE, 0), value))
+            : value;
+    Expression shifted = createCall("+", List.of(timestamp, createInterval(unitMicros / 2)));
+    return convertType(
+        createCall(
+            "date_bin",
+            List.of(createInterval(unitMicros), shifted, Literal.ofLong(timestampType, 0))),
+        value.type());
+  }
+
+  /**
+   * Casts to NUMERIC without a precision, which keeps the digits of an exact number or a literal.
+   */
+  private Expression castToAnyNumeric(Expression operand, DataType defaultType) {
+    if (isExactNumber(operand.type())) {
+      return convertType(operand, TypeCoercion.toNumericType(operand.type()));
+    }
+    return convertType(
+        operand,
+        operand instanceof Literal literal && literal.value() instanceof ScalarValue.BytesValue text
+            ? TypeCoercion.getLiteralType(NumberText.parseNumeric(text.toString()))
+            : defaultType);
+  }
+
+  /** A number that NUMERIC cannot hold is an error, unless an exponent makes it DOUBLE. */
+  private Literal parseNumber(String text) {
+    Long integer = Longs.tryParse(text);
+    if (integer != null) {
+      return Literal.ofLong(
+          integer == integer.intValue() ? DataType.INTEGER : DataType.BIGINT, integer);
+    }
+    BigDecimal number = NumberText.parseNumeric(text);
+    DataType type = TypeCoercion.getLiteralType(number);
+    boolean fitsNumeric =
+        number.scale() <= type.scale()
+            && (long) number.precision() - number.scale() <= DataType.MAX_PRECISION;
+    if (!fitsNumeric && (text.contains("e") || text.contains("E"))) {
+      type = DataType.DOUBLE;
+    }
+    return new Literal(type, ValueText.parse(type, text, timeZone));
+  }
+
+  private static boolean isExactNumber(DataType type) {
+    return type.isInteger() || type.kind() == TypeKind.NUMERIC;
+  }
+
+  private static Literal createInterval(long micros) {
+    return new Literal(DataType.INTERVAL, new ScalarValue.Int128Value(0, micros));
+  }
+}

@@ -1,0 +1,295 @@
+package io.crossdock.sql.conversion;
+
+import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.execution.window.WindowFunctions;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.Construct.Form;
+import io.crossdock.sql.syntax.TypeName;
+import io.crossdock.sql.validation.AlgebraNodes;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Types the scalar expressions over one input. A subquery or window function extends the input's
+ * plan, and its value is a column of that plan.
+ */
+final class ExpressionConverter {
+  private final QueryContext context;
+  private final Coercions coercions;
+  private final PlanBuilder builder;
+  private final List<Column> fields;
+  private final @Nullable RowMultiplier multiplier;
+  private final Predicates predicates;
+
+  /** {@code multiplier} is null where set-returning functions are not allowed. */
+  ExpressionConverter(
+      QueryContext context,
+      PlanBuilder builder,
+      List<Column> fields,
+      @Nullable RowMultiplier multiplier) {
+    this.context = context;
+    this.builder = builder;
+    this.fields = fields;
+    this.multiplier = multiplier;
+    coercions = context.coercions;
+    predicates = new Predicates(context);
+  }
+
+  /** Returns a converter for operands that are evaluated before set-returning functions. */
+  ExpressionConverter withoutMultiplier() {
+    return new ExpressionConverter(context, builder, fields, null);
+  }
+
+  List<Expression> convertExpressions(List<RexNode> nodes) {
+    List<Expression> expressions = new ArrayList<>(nodes.size());
+    for (RexNode node : nodes) {
+      expressions.add(convertExpression(node));
+    }
+    return expressions;
+  }
+
+  Expression convertCondition(RexNode node, String clauseName) {
+    return coercions.requireBoolean(convertExpression(node), clauseName);
+  }
+
+  /** Returns the fields of a row constructor, which can still be untyped, or else the one value. */
+  List<Expression> convertTuple(RexNode node) {
+    return AlgebraNodes.findConstruct(node) instanceof Construct.Row row && !row.isWholeRow()
+        ? convertExpressions(((RexCall) node).getOperands())
+        : List.of(convertExpression(node));
+  }
+
+  Expression convertExpression(RexNode node) {
+    if (node instanceof RexInputRef reference) {
+      return fields.get(reference.getIndex());
+    }
+    List<RexNode> operands = ((RexCall) node).getOperands();
+    Construct construct = Objects.requireNonNull(AlgebraNodes.findConstruct(node));
+    if (SubqueryConverter.isSubquery(node)) {
+      return new SubqueryConverter(context, builder, withoutMultiplier())
+          .convertSubquery((RexCall) node);
+    }
+    return switch (construct) {
+      case Construct.Constant _, Construct.Parameter _ -> convertLeaf(construct);
+      case Construct.OuterColumn reference -> context.getOuterColumn(reference);
+      case Construct.Operator(String name) when Coercions.findComparison(name) != null ->
+          predicates.applyOperator(
+              name, convertTuple(operands.getFirst()), convertTuple(operands.getLast()));
+      case Construct.Operator(String name) ->
+          predicates.applyOperator(name, convertExpressions(operands));
+      case Construct.Function(String name) -> convertFunction(name, operands);
+      case Construct.Cast(TypeName type) -> convertCast(operands.getFirst(), type);
+      case Construct.Row row -> convertRow(row, convertExpressions(operands));
+      case Construct.Field(String name) ->
+          accessField(convertExpression(operands.getFirst()), name);
+      case Construct.Quantified quantified ->
+          predicates.compareWithArray(
+              quantified,
+              convertExpression(operands.getFirst()),
+              convertExpression(operands.getLast()));
+      case Construct.WindowFunction function ->
+          new WindowConverter(context, builder, withoutMultiplier())
+              .convertCall(function, operands);
+      case Form form -> convertForm(form, operands);
+      default ->
+          throw new IllegalStateException("unexpected construct in an expression: " + construct);
+    };
+  }
+
+  /** Converts an item of a value list other than an operand. */
+  Expression convertLeaf(Construct construct) {
+    return switch (construct) {
+      case Construct.Constant constant -> coercions.convertConstant(constant);
+      case Construct.Parameter(int number) -> coercions.getParameter(number);
+      default ->
+          throw new QueryException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+    };
+  }
+
+  private Expression convertForm(Form form, List<RexNode> operands) {
+    return switch (form) {
+      case AND ->
+          new Expression.And(
+              operands.stream().map(operand -> convertCondition(operand, "AND")).toList());
+      case OR ->
+          new Expression.Or(
+              operands.stream().map(operand -> convertCondition(operand, "OR")).toList());
+      case NOT -> new Expression.Not(convertCondition(operands.getFirst(), "NOT"));
+      case IS_NULL, IS_NOT_NULL ->
+          Predicates.testNull(
+              coercions.resolveUntyped(convertExpression(operands.getFirst())),
+              form == Form.IS_NULL);
+      case IS_TRUE -> Predicates.testTrue(convertCondition(operands.getFirst(), "IS TRUE"));
+      case IS_FALSE ->
+          Predicates.testTrue(
+              new Expression.Not(convertCondition(operands.getFirst(), "IS FALSE")));
+      case IS_UNKNOWN -> new Expression.IsNull(convertCondition(operands.getFirst(), "IS UNKNOWN"));
+      case NOT_DISTINCT ->
+          predicates.applyOperator(
+              ComparisonOperator.NOT_DISTINCT.getSymbol(),
+              convertTuple(operands.getFirst()),
+              convertTuple(operands.getLast()));
+      case BETWEEN, BETWEEN_SYMMETRIC ->
+          convertBetween(
+              operands.stream().map(this::convertTuple).toList(), form == Form.BETWEEN_SYMMETRIC);
+      case IN -> convertInList(convertTuple(operands.getFirst()), (RexCall) operands.getLast());
+      case CASE -> convertCase(null, operands);
+      case SIMPLE_CASE ->
+          convertCase(
+              coercions.resolveUntyped(convertExpression(operands.getFirst())),
+              operands.subList(1, operands.size()));
+      case COALESCE ->
+          new Expression.Coalesce(coercions.convertToCommonType(convertExpressions(operands)));
+      case NULLIF -> coercions.createCall("nullif", convertExpressions(operands));
+      case ARRAY -> {
+        if (operands.isEmpty()) {
+          throw new QueryException(
+              SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+        }
+        yield coercions.createCall("array", convertExpressions(operands));
+      }
+      case SUBSCRIPT ->
+          coercions.createCall(
+              operands.size() == 2 ? "subscript" : "array_slice", convertExpressions(operands));
+      case ORDINALITY -> Objects.requireNonNull(multiplier).getOrdinality();
+      case WINDOW_START, WINDOW_END ->
+          Objects.requireNonNull(multiplier)
+              .getTimeWindowColumn(convertExpressions(operands), form == Form.WINDOW_START);
+      case DEFAULT -> convertLeaf(form);
+      case QUERY, EXISTS, SCALAR_SUBQUERY, ARRAY_SUBQUERY, OPERAND ->
+          throw new IllegalStateException("unexpected construct in an expression: " + form);
+    };
+  }
+
+  private Expression convertFunction(String name, List<RexNode> operands) {
+    if (RowMultiplier.isSetReturning(name)) {
+      if (multiplier == null) {
+        throw QueryException.createUnsupported(
+            "set-returning function " + name + " outside FROM and the top level of a select list");
+      }
+      return multiplier.addFunction(name, withoutMultiplier().convertExpressions(operands));
+    } else if (WindowFunctions.hasFunction(name)) {
+      throw new QueryException(
+          SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
+    }
+    return SessionFunctions.createCall(context, name, convertExpressions(operands));
+  }
+
+  /** The cast of an array constructor applies to its elements, which need no common type. */
+  private Expression convertCast(RexNode operand, TypeName type) {
+    if (AlgebraNodes.findConstruct(operand) != Form.ARRAY || type.type().kind() != TypeKind.ARRAY) {
+      return coercions.castExplicitly(convertExpression(operand), type);
+    }
+    List<RexNode> elements = ((RexCall) operand).getOperands();
+    TypeName elementType =
+        new TypeName(type.name(), type.type().getElementType(), TypeName.NO_MODIFIER);
+    return elements.isEmpty()
+        ? new Literal(type.type(), new ScalarValue.ListValue(List.of()))
+        : coercions.createCall(
+            "array",
+            elements.stream()
+                .map(element ->
+                    convertCast(
+                        element,
+                        AlgebraNodes.findConstruct(element) == Form.ARRAY ? type : elementType))
+                .toList());
+  }
+
+  private Expression convertRow(Construct.Row row, List<Expression> values) {
+    Expression call =
+        coercions.createCall("row", values.stream().map(coercions::resolveUntyped).toList());
+    List<DataType.Field> rowFields =
+        IntStream.range(0, values.size())
+            .mapToObj(i ->
+                new DataType.Field(row.fieldNames().get(i), call.type().fields().get(i).type()))
+            .toList();
+    return coercions.convertType(call, DataType.ofRow(rowFields));
+  }
+
+  private static Expression accessField(Expression row, String name) {
+    if (row.type().kind() != TypeKind.ROW) {
+      throw new QueryException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "column notation .%s applied to type %s, which is not a composite type"
+              .formatted(name, row.type()));
+    }
+    int index = row.type().fields().stream().map(DataType.Field::name).toList().indexOf(name);
+    if (index < 0) {
+      throw new QueryException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" not found in data type %s".formatted(name, row.type()));
+    }
+    return new Expression.FieldAccess(row, index);
+  }
+
+  private Expression convertBetween(List<List<Expression>> operands, boolean isSymmetric) {
+    List<Expression> value = operands.getFirst();
+    value.forEach(Predicates::validateRepeatedOperand);
+    Expression ascending =
+        new Expression.And(
+            List.of(
+                predicates.applyOperator(">=", value, operands.get(1)),
+                predicates.applyOperator("<=", value, operands.get(2))));
+    return isSymmetric
+        ? new Expression.Or(
+            List.of(
+                ascending, convertBetween(List.of(value, operands.get(2), operands.get(1)), false)))
+        : ascending;
+  }
+
+  private Expression convertInList(List<Expression> value, RexCall list) {
+    Iterator<RexNode> operands = list.getOperands().iterator();
+    List<List<Expression>> items = new ArrayList<>();
+    for (Construct item :
+        ((Construct.ValueList) Objects.requireNonNull(AlgebraNodes.findConstruct(list))).items()) {
+      items.add(item == Form.OPERAND ? convertTuple(operands.next()) : List.of(convertLeaf(item)));
+    }
+    return predicates.testMembership(value.stream().map(this::evaluateOnce).toList(), items);
+  }
+
+  private Expression convertCase(@Nullable Expression operand, List<RexNode> operands) {
+    Expression value = operand == null ? null : evaluateOnce(operand);
+    List<Expression> conditions = new ArrayList<>();
+    List<Expression> results = new ArrayList<>();
+    for (int i = 0; i < operands.size() - 1; i += 2) {
+      conditions.add(
+          value == null
+              ? convertCondition(operands.get(i), "CASE/WHEN")
+              : coercions.createComparison(
+                  ComparisonOperator.EQUAL, value, convertExpression(operands.get(i))));
+      results.add(convertExpression(operands.get(i + 1)));
+    }
+    results.add(convertExpression(operands.getLast()));
+    List<Expression> typedResults = coercions.convertToCommonType(results);
+    return new Expression.Case(
+        IntStream.range(0, conditions.size())
+            .mapToObj(i -> new Expression.When(conditions.get(i), typedResults.get(i)))
+            .toList(),
+        typedResults.getLast());
+  }
+
+  /**
+   * Returns an operand that can be repeated: {@code CASE floor(random() * 3) WHEN ...} draws one
+   * number.
+   */
+  private Expression evaluateOnce(Expression operand) {
+    Predicates.validateRepeatedOperand(operand);
+    return FunctionRegistry.isDeterministic(operand) ? operand : builder.computeColumn(operand);
+  }
+}

@@ -1,0 +1,241 @@
+package io.crossdock.sql.conversion;
+
+import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.execution.aggregate.AggregateSignature;
+import io.crossdock.plan.AggregateCall;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.SortKey;
+import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.ConstructOperator;
+import io.crossdock.sql.validation.AlgebraNodes;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.util.ImmutableBitSet;
+
+/** Converts one aggregation. Several grouping sets become an Expand below one Aggregate. */
+final class GroupingConverter {
+  /** The aggregates to which a row of NULL arguments adds nothing. */
+  private static final Set<String> NULL_SKIPPING_AGGREGATES =
+      Set.of("count", "sum", "avg", "min", "max");
+
+  private final QueryContext context;
+  private final AlgebraNodes.Grouping grouping;
+  private final List<RexNode> inputValues;
+  private final PlanBuilder builder;
+  private final ExpressionConverter converter;
+  private final List<Column> keys = new ArrayList<>();
+  private final List<AggregateCall> calls = new ArrayList<>();
+
+  /** The result columns of GROUPING(), with the indexes of their arguments. */
+  private final Map<Column, List<Integer>> groupingCalls = new LinkedHashMap<>();
+
+  GroupingConverter(QueryContext context, AlgebraNodes.Grouping grouping) {
+    this.context = context;
+    this.grouping = grouping;
+    // The projection of the arguments is converted here, where their parameter types are known.
+    RelNode input = grouping.getInput();
+    if (!grouping.getCalls().isEmpty() && input instanceof LogicalProject project) {
+      inputValues = project.getProjects();
+      input = project.getInput();
+    } else {
+      inputValues =
+          List.copyOf(input.getCluster().getRexBuilder().identityProjects(input.getRowType()));
+    }
+    ConvertedPlan plan = new RelationConverter(context).convertNode(input);
+    builder = new PlanBuilder(context, plan.node());
+    converter = new ExpressionConverter(context, builder, plan.fields(), null);
+  }
+
+  ConvertedPlan convertGrouping() {
+    grouping
+        .getKeys()
+        .forEach(index ->
+            keys.add(builder.computeColumn(converter.convertExpression(inputValues.get(index)))));
+    List<Column> results =
+        grouping.getCalls().stream()
+            .map(call ->
+                convertCall(
+                    ((ConstructOperator) call.getAggregation()).getConstruct(), call.getArgList()))
+            .toList();
+    List<Column> fields = new ArrayList<>(keys);
+    PlanNode node;
+    if (grouping.getGroupingSets().size() == 1) {
+      node =
+          LogicalNodes.appendColumns(
+              LogicalNodes.createAggregate(builder.getNode(), keys, calls),
+              groupingCalls.keySet().stream()
+                  .map(column ->
+                      new PlanNode.Assignment(column, Literal.ofLong(DataType.INTEGER, 0)))
+                  .toList());
+    } else {
+      fields.replaceAll(context::copyColumn);
+      node = aggregateGroupingSets(fields);
+      IntStream.range(0, keys.size())
+          .forEach(i -> context.registerGroupedColumn(keys.get(i), fields.get(i)));
+    }
+    if (node instanceof PlanNode.Aggregate aggregate
+        && aggregate.groupKeys().isEmpty()
+        && calls.isEmpty()) {
+      node = LogicalNodes.SINGLE_ROW;
+    }
+    fields.addAll(results);
+    return new ConvertedPlan(node, fields);
+  }
+
+  private Column convertCall(Construct construct, List<Integer> operandIndexes) {
+    Construct.Aggregate aggregate = (Construct.Aggregate) construct;
+    if (aggregate.name().equals("grouping")) {
+      if (operandIndexes.isEmpty()
+          || operandIndexes.size() >= Integer.SIZE
+          || !grouping.getKeys().contains(ImmutableBitSet.of(operandIndexes))) {
+        throw new QueryException(
+            SqlState.GROUPING_ERROR,
+            "arguments to GROUPING must be 1 to 31 grouping expressions of the associated query level");
+      }
+      Column output = context.createColumn("grouping", DataType.INTEGER);
+      groupingCalls.put(output, operandIndexes);
+      return output;
+    }
+    List<Expression> operands =
+        converter.convertExpressions(operandIndexes.stream().map(inputValues::get).toList());
+    int sortEnd = aggregate.argumentCount() + aggregate.sortOrders().size();
+    List<Expression> arguments =
+        operands.subList(0, aggregate.isWithinGroup() ? sortEnd : aggregate.argumentCount());
+    List<Expression> sortValues = operands.subList(aggregate.argumentCount(), sortEnd);
+    if (aggregate.isDistinct() && !arguments.containsAll(sortValues)) {
+      throw new QueryException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    }
+    Expression filter =
+        aggregate.hasFilter()
+            ? context.coercions.requireBoolean(operands.getLast(), "FILTER")
+            : null;
+    AggregateSignature signature =
+        AggregateRegistry.resolve(
+            aggregate.name(), arguments.stream().map(Expression::type).toList());
+    arguments =
+        context.coercions.convertTypes(arguments, signature.parameterTypes()).stream()
+            .map(argument -> builder.computeArgument(argument, filter))
+            .toList();
+    sortValues =
+        aggregate.isWithinGroup()
+            ? arguments.subList(aggregate.argumentCount(), sortEnd)
+            : sortValues.stream().map(value -> builder.computeArgument(value, filter)).toList();
+    Column output = context.createColumn(aggregate.name(), signature.resultType());
+    calls.add(
+        new AggregateCall(
+            output,
+            aggregate.name(),
+            arguments,
+            aggregate.isDistinct(),
+            filter == null ? null : builder.computeColumn(filter),
+            builder.computeSortKeys(sortValues, aggregate.sortOrders()),
+            List.of()));
+    return output;
+  }
+
+  /**
+   * An empty grouping set has a result row even without input. One row of NULLs, which no aggregate
+   * takes, creates that group.
+   */
+  private PlanNode aggregateGroupingSets(List<Column> expandedKeys) {
+    boolean hasEmptySet = grouping.getGroupingSets().contains(ImmutableBitSet.of());
+    Map<Column, Column> expandedInputs = new LinkedHashMap<>();
+    UnaryOperator<Column> expandInput =
+        column -> expandedInputs.computeIfAbsent(column, context::copyColumn);
+    List<AggregateCall> expandedCalls = new ArrayList<>();
+    for (AggregateCall call : calls) {
+      Column filter = call.filter();
+      if (filter == null
+          && hasEmptySet
+          && !(NULL_SKIPPING_AGGREGATES.contains(call.name())
+              && call.arguments().stream().anyMatch(Column.class::isInstance))) {
+        filter = builder.computeColumn(Literal.ofBoolean(true));
+      }
+      expandedCalls.add(
+          new AggregateCall(
+              call.output(),
+              call.name(),
+              call.arguments().stream()
+                  .map(argument ->
+                      argument instanceof Column column ? expandInput.apply(column) : argument)
+                  .toList(),
+              call.isDistinct(),
+              filter == null ? null : expandInput.apply(filter),
+              call.sortKeys().stream()
+                  .map(key ->
+                      new SortKey(
+                          expandInput.apply(key.column()), key.isAscending(), key.nullsFirst()))
+                  .toList(),
+              List.of()));
+    }
+    List<Column> groupKeys = new ArrayList<>(expandedKeys);
+    groupKeys.add(context.createColumn("grouping_set", DataType.INTEGER));
+    groupKeys.addAll(groupingCalls.keySet());
+    List<Column> outputs =
+        Stream.concat(groupKeys.stream(), expandedInputs.values().stream()).toList();
+
+    List<List<Expression>> projections = new ArrayList<>();
+    List<List<ScalarValue>> emptyGroupRows = new ArrayList<>();
+    for (ImmutableBitSet set : grouping.getGroupingSets()) {
+      List<Expression> projection = createKeyValues(set, projections.size());
+      projection.addAll(expandedInputs.keySet());
+      projections.add(projection);
+      if (set.isEmpty()) {
+        emptyGroupRows.add(
+            projection.stream()
+                .map(value ->
+                    value instanceof Literal literal ? literal.value() : ScalarValue.ofNull())
+                .toList());
+      }
+    }
+    PlanNode expanded =
+        hasEmptySet
+            ? new PlanNode.UnionAll(
+                List.of(
+                    new PlanNode.Expand(
+                        builder.getNode(),
+                        outputs.stream().map(context::copyColumn).toList(),
+                        projections),
+                    new PlanNode.Values(
+                        outputs.stream().map(context::copyColumn).toList(), emptyGroupRows)),
+                outputs)
+            : new PlanNode.Expand(builder.getNode(), outputs, projections);
+    return LogicalNodes.createAggregate(expanded, groupKeys, expandedCalls);
+  }
+
+  /** Returns the keys of one grouping set, its number, and the results of GROUPING(). */
+  private List<Expression> createKeyValues(ImmutableBitSet set, int setNumber) {
+    List<Expression> values = new ArrayList<>();
+    for (int index : grouping.getKeys()) {
+      Column key = keys.get(values.size());
+      values.add(set.get(index) ? key : Literal.ofNull(key.type()));
+    }
+    values.add(Literal.ofLong(DataType.INTEGER, setNumber));
+    for (List<Integer> indexes : groupingCalls.values()) {
+      values.add(
+          Literal.ofLong(
+              DataType.INTEGER,
+              indexes.stream().reduce(0, (mask, index) -> mask * 2 + (set.get(index) ? 0 : 1))));
+    }
+    return values;
+  }
+}

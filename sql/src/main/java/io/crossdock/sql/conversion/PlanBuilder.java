@@ -1,0 +1,136 @@
+package io.crossdock.sql.conversion;
+
+import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.PlanNode.Assignment;
+import io.crossdock.plan.SortKey;
+import io.crossdock.plan.WindowCall;
+import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.sql.syntax.Construct;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A plan that grows while expressions over it are converted. Computed columns and window calls are
+ * collected, so that several share one node.
+ */
+final class PlanBuilder {
+  private record WindowKeys(List<Column> partitionKeys, List<SortKey> sortKeys) {}
+
+  private final QueryContext context;
+  private final List<Assignment> pendingAssignments = new ArrayList<>();
+  private final Map<WindowKeys, List<WindowCall>> pendingWindows = new LinkedHashMap<>();
+  private final Set<Column> pendingColumns = new HashSet<>();
+  private final Map<Expression, Column> computedColumns = new HashMap<>();
+  private PlanNode node;
+  private @Nullable Set<Column> nodeColumns;
+
+  PlanBuilder(QueryContext context, PlanNode node) {
+    this.context = context;
+    this.node = node;
+  }
+
+  PlanNode getNode() {
+    PlanNode result = LogicalNodes.appendColumns(node, pendingAssignments);
+    for (Map.Entry<WindowKeys, List<WindowCall>> window : pendingWindows.entrySet()) {
+      result =
+          new PlanNode.Window(
+              result,
+              window.getKey().partitionKeys(),
+              window.getKey().sortKeys(),
+              window.getValue());
+    }
+    pendingAssignments.clear();
+    pendingWindows.clear();
+    pendingColumns.clear();
+    setNode(result);
+    return result;
+  }
+
+  /** Replaces the result of {@link #getNode} by a node that has at least its columns. */
+  void setNode(PlanNode replacement) {
+    node = replacement;
+    nodeColumns = null;
+  }
+
+  boolean isOutputColumn(Expression expression) {
+    if (!(expression instanceof Column column)) {
+      return false;
+    }
+    if (nodeColumns == null) {
+      nodeColumns = new HashSet<>(node.getOutputColumns());
+    }
+    return nodeColumns.contains(column) || pendingColumns.contains(column);
+  }
+
+  /** Returns an output column that has the value of {@code expression}. */
+  Column computeColumn(Expression expression) {
+    if (isOutputColumn(expression)) {
+      return (Column) expression;
+    }
+    Column column = computedColumns.get(expression);
+    if (column == null) {
+      if (!Collections.disjoint(Expressions.findColumns(expression), pendingColumns)) {
+        getNode();
+      }
+      Expression typed = context.coercions.resolveUntyped(expression);
+      column =
+          context.createColumn(
+              typed instanceof Expression.Call call && Character.isLetter(call.name().charAt(0))
+                  ? call.name()
+                  : "expression",
+              typed.type());
+      pendingAssignments.add(new Assignment(column, typed));
+      pendingColumns.add(column);
+      if (FunctionRegistry.isDeterministic(typed)) {
+        computedColumns.put(expression, column);
+      }
+    }
+    return column;
+  }
+
+  /**
+   * Returns a literal or an output column, for an argument that is read only where {@code filter}
+   * is true.
+   */
+  Expression computeArgument(Expression argument, @Nullable Expression filter) {
+    Expression folded = context.foldConstants(argument);
+    if (folded instanceof Expression.Literal) {
+      return folded;
+    }
+    return computeColumn(
+        filter == null || !FunctionRegistry.canFail(folded)
+            ? folded
+            : new Expression.Case(
+                List.of(new Expression.When(filter, folded)),
+                Expression.Literal.ofNull(folded.type())));
+  }
+
+  List<SortKey> computeSortKeys(List<Expression> values, List<Construct.SortOrder> orders) {
+    Map<Column, SortKey> keys = new LinkedHashMap<>();
+    for (int i = 0; i < values.size(); i++) {
+      Column column = computeColumn(values.get(i));
+      keys.putIfAbsent(
+          column, new SortKey(column, orders.get(i).isAscending(), orders.get(i).nullsFirst()));
+    }
+    return List.copyOf(keys.values());
+  }
+
+  /** Nodes follow the order of their first calls, so a call can have earlier results as keys. */
+  void addWindowCall(List<Column> partitionKeys, List<SortKey> sortKeys, WindowCall call) {
+    pendingWindows
+        .computeIfAbsent(new WindowKeys(partitionKeys, sortKeys), _ -> new ArrayList<>())
+        .add(call);
+    pendingColumns.add(call.output());
+  }
+}

@@ -1,0 +1,205 @@
+package io.crossdock.sql.conversion;
+
+import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.execution.function.TypeCoercion;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.Expressions;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.TypeName;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Creates comparisons of values, rows, lists and arrays with SQL's three-valued logic. */
+final class Predicates {
+  private static final int MAX_REPEATED_OPERAND_SIZE = 10_000;
+  private static final String NEGATION_PREFIX = "not ";
+
+  private final QueryContext context;
+  private final Coercions coercions;
+
+  Predicates(QueryContext context) {
+    this.context = context;
+    coercions = context.coercions;
+  }
+
+  static Expression testTrue(Expression condition) {
+    return new Expression.Coalesce(List.of(condition, Literal.ofBoolean(false)));
+  }
+
+  /** A row IS NULL if all its fields are, and IS NOT NULL if none is. */
+  static Expression testNull(Expression value, boolean isNull) {
+    List<Expression> parts =
+        value.type().kind() != TypeKind.ROW
+            ? List.of(value)
+            : IntStream.range(0, value.type().fields().size())
+                .<Expression>mapToObj(i -> new Expression.FieldAccess(value, i))
+                .toList();
+    return combineWithAnd(
+        parts.stream()
+            .<Expression>map(part ->
+                isNull
+                    ? new Expression.IsNull(part)
+                    : new Expression.Not(new Expression.IsNull(part)))
+            .toList());
+  }
+
+  /**
+   * Refuses an operand whose repetition, if nested, would make the plan exponential in the text.
+   */
+  static void validateRepeatedOperand(Expression operand) {
+    int[] nodeCount = {0};
+    if (Expressions.containsMatch(operand, _ -> ++nodeCount[0] > MAX_REPEATED_OPERAND_SIZE)) {
+      throw new QueryException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "operand of BETWEEN, IN or CASE has more than " + MAX_REPEATED_OPERAND_SIZE + " nodes");
+    }
+  }
+
+  /** Applies an operator that is not a comparison. */
+  Expression applyOperator(String name, List<Expression> operands) {
+    return name.startsWith(NEGATION_PREFIX)
+        ? new Expression.Not(
+            coercions.createCall(name.substring(NEGATION_PREFIX.length()), operands))
+        : coercions.createCall(name, operands);
+  }
+
+  /**
+   * Applies an infix operator to two values, or a comparison to the fields of two row constructors.
+   */
+  Expression applyOperator(String name, List<Expression> left, List<Expression> right) {
+    ComparisonOperator operator = Coercions.findComparison(name);
+    if (operator == null) {
+      return applyOperator(name, List.of(packRow(left), packRow(right)));
+    } else if (left.size() != right.size()) {
+      if (Math.min(left.size(), right.size()) > 1) {
+        throw new QueryException(
+            SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
+      }
+      return coercions.createComparison(operator, packRow(left), packRow(right));
+    }
+    List<Expression> comparisons = compareFields(operator, left, right);
+    if (operator == ComparisonOperator.EQUAL || operator == ComparisonOperator.NOT_DISTINCT) {
+      return combineWithAnd(comparisons);
+    } else if (operator == ComparisonOperator.NOT_EQUAL) {
+      return combineWithOr(comparisons);
+    }
+    // The first pair of fields that is not equal decides.
+    ComparisonOperator strictOperator =
+        operator.matchesOrder(-1) ? ComparisonOperator.LESS : ComparisonOperator.GREATER;
+    Expression result = comparisons.getLast();
+    for (int i = left.size() - 2; i >= 0; i--) {
+      result =
+          new Expression.Or(
+              List.of(
+                  coercions.createComparison(strictOperator, left.get(i), right.get(i)),
+                  new Expression.And(
+                      List.of(
+                          coercions.createComparison(
+                              ComparisonOperator.EQUAL, left.get(i), right.get(i)),
+                          result))));
+    }
+    return result;
+  }
+
+  Expression testMembership(List<Expression> value, List<List<Expression>> items) {
+    List<Expression> terms = new ArrayList<>();
+    List<Expression> constants = new ArrayList<>();
+    for (List<Expression> item : items) {
+      if (value.size() == 1
+          && item.size() == 1
+          && context.foldConstants(item.getFirst()) instanceof Literal constant) {
+        constants.add(constant);
+      } else {
+        terms.add(applyOperator("=", value, item));
+      }
+    }
+    if (constants.size() == 1) {
+      terms.add(applyOperator("=", value, constants));
+    } else if (!constants.isEmpty()) {
+      terms.add(testConstants(value.getFirst(), constants));
+    }
+    return combineWithOr(terms);
+  }
+
+  /** Returns {@code value operator ANY | ALL (array)}. */
+  Expression compareWithArray(Construct.Quantified quantified, Expression value, Expression array) {
+    if (Coercions.isUntyped(array)) {
+      DataType elementType = Coercions.isUntyped(value) ? DataType.TEXT : value.type();
+      array =
+          coercions.convertType(
+              array,
+              DataType.ofArray(
+                  elementType.kind() == TypeKind.NUMERIC ? TypeName.DEFAULT_NUMERIC : elementType));
+    } else if (array.type().kind() != TypeKind.ARRAY) {
+      throw new QueryException(
+          SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+    }
+    String operator = quantified.operator();
+    DataType elementType = array.type().getElementType();
+    if (elementType.kind() != TypeKind.ARRAY
+        && context.foldConstants(array)
+            instanceof Literal(_, ScalarValue.ListValue(List<ScalarValue> values))) {
+      List<Expression> elements =
+          values.stream().<Expression>map(element -> new Literal(elementType, element)).toList();
+      if (elements.isEmpty()) {
+        return Literal.ofBoolean(quantified.isAll());
+      } else if (operator.equals(quantified.isAll() ? "<>" : "=")) {
+        Expression membership = testConstants(value, elements);
+        return quantified.isAll() ? new Expression.Not(membership) : membership;
+      }
+      List<Expression> terms =
+          elements.stream()
+              .map(element -> applyOperator(operator, List.of(value), List.of(element)))
+              .toList();
+      return quantified.isAll() ? combineWithAnd(terms) : combineWithOr(terms);
+    }
+    String name = operator + (quantified.isAll() ? " all" : " any");
+    if (!FunctionRegistry.hasFunction(name)) {
+      throw QueryException.createUnsupported(name + " over an array that is not constant");
+    }
+    return coercions.createCall(name, List.of(value, array));
+  }
+
+  private Expression testConstants(Expression value, List<Expression> constants) {
+    List<Expression> operands = new ArrayList<>(constants);
+    operands.add(value);
+    for (Expression constant : constants) {
+      if (TypeCoercion.findComparisonType(value.type(), constant.type()) == null) {
+        return coercions.createComparison(ComparisonOperator.EQUAL, value, constant);
+      }
+    }
+    operands = coercions.convertToCommonType(operands);
+    return new Expression.InList(
+        operands.getLast(),
+        operands.subList(0, constants.size()).stream()
+            .map(constant -> context.evaluateConstant(constant, "IN").value())
+            .toList());
+  }
+
+  private List<Expression> compareFields(
+      ComparisonOperator operator, List<Expression> left, List<Expression> right) {
+    return IntStream.range(0, left.size())
+        .mapToObj(i -> coercions.createComparison(operator, left.get(i), right.get(i)))
+        .toList();
+  }
+
+  private Expression packRow(List<Expression> tuple) {
+    return tuple.size() == 1 ? tuple.getFirst() : coercions.createCall("row", tuple);
+  }
+
+  private static Expression combineWithAnd(List<Expression> terms) {
+    return terms.size() == 1 ? terms.getFirst() : new Expression.And(terms);
+  }
+
+  private static Expression combineWithOr(List<Expression> terms) {
+    return terms.size() == 1 ? terms.getFirst() : new Expression.Or(terms);
+  }
+}

@@ -1,0 +1,83 @@
+package io.crossdock.sql.conversion;
+
+import io.crossdock.execution.expression.ConstantFolder;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.sql.RelationResolver;
+import io.crossdock.sql.decorrelation.Decorrelator;
+import io.crossdock.sql.decorrelation.PlanSize;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.calcite.sql.validate.SqlValidatorNamespace;
+
+/** The state of one query's conversion. */
+final class QueryContext {
+  final RelationResolver resolver;
+  final EvaluationContext evaluationContext;
+  final IdAllocator ids;
+  final Coercions coercions;
+  final Decorrelator decorrelator;
+
+  /** The columns of the latest conversion of each FROM item, which its subqueries follow. */
+  private final IdentityHashMap<SqlValidatorNamespace, List<Column>> fromItemColumns =
+      new IdentityHashMap<>();
+
+  /** The columns that replace the keys of an aggregation with grouping sets. */
+  private final Map<Column, Column> groupedColumns = new HashMap<>();
+
+  QueryContext(
+      RelationResolver resolver,
+      EvaluationContext evaluationContext,
+      IdAllocator ids,
+      List<Expression.Literal> parameters) {
+    this.resolver = resolver;
+    this.evaluationContext = evaluationContext;
+    this.ids = ids;
+    coercions = new Coercions(evaluationContext, parameters);
+    decorrelator = new Decorrelator(ids);
+  }
+
+  Column createColumn(String name, DataType type) {
+    return PlanSize.validateColumn(ids.createColumn(name, type));
+  }
+
+  Column copyColumn(Column column) {
+    return createColumn(column.name(), column.type());
+  }
+
+  void registerFromItem(SqlValidatorNamespace fromItem, List<Column> columns) {
+    fromItemColumns.put(fromItem, columns);
+  }
+
+  void registerGroupedColumn(Column key, Column replacement) {
+    groupedColumns.put(key, replacement);
+  }
+
+  Column getOuterColumn(Construct.OuterColumn reference) {
+    Column column =
+        Objects.requireNonNull(fromItemColumns.get(reference.fromItem())).get(reference.index());
+    return groupedColumns.getOrDefault(column, column);
+  }
+
+  /** Returns the value of {@code expression}, which must be the same for all rows. */
+  Expression.Literal evaluateConstant(Expression expression, String description) {
+    if (!Expressions.findColumns(expression).isEmpty()) {
+      throw QueryException.createUnsupported("columns in " + description);
+    }
+    return new Expression.Literal(
+        expression.type(), ConstantFolder.evaluateConstant(expression, evaluationContext));
+  }
+
+  Expression foldConstants(Expression expression) {
+    return ConstantFolder.foldConstants(expression, evaluationContext);
+  }
+}

@@ -1,0 +1,107 @@
+package io.crossdock.sql.conversion;
+
+import io.crossdock.plan.Column;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.PlanNode.Assignment;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.LogicalPlan;
+import io.crossdock.sql.RelationResolver;
+import io.crossdock.sql.decorrelation.OuterColumns;
+import io.crossdock.sql.validation.AnalyzedQuery;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.calcite.rel.logical.LogicalProject;
+
+/** Converts one analyzed query, and gives its plan the columns that the statement requires. */
+public final class QueryConverter {
+  private final QueryContext context;
+
+  public QueryConverter(
+      RelationResolver resolver,
+      EvaluationContext evaluationContext,
+      IdAllocator ids,
+      List<Expression.Literal> parameters) {
+    context = new QueryContext(resolver, evaluationContext, ids, parameters);
+  }
+
+  public LogicalPlan convertQuery(AnalyzedQuery query) {
+    ConvertedPlan plan = new RelationConverter(context).convertNode(query.root());
+    return createPlan(plan.node(), query.columnNames(), plan.fields());
+  }
+
+  public LogicalPlan convertInsert(
+      AnalyzedQuery query, List<TableColumn> tableColumns, List<String> columnNames) {
+    List<String> tableColumnNames = tableColumns.stream().map(TableColumn::name).toList();
+    List<String> targetNames = columnNames.isEmpty() ? tableColumnNames : columnNames;
+    int valueCount = query.columnNames().size();
+    if (valueCount > targetNames.size()
+        || (valueCount < targetNames.size() && !columnNames.isEmpty())) {
+      throw new QueryException(
+          SqlState.SYNTAX_ERROR,
+          "INSERT has %d expressions for %d target columns"
+              .formatted(valueCount, targetNames.size()));
+    }
+    List<DataType.Field> targets = new ArrayList<>();
+    for (String name : targetNames.subList(0, valueCount)) {
+      if (!tableColumnNames.contains(name)) {
+        throw new QueryException(
+            SqlState.UNDEFINED_COLUMN,
+            "column \"" + name + "\" of the target table does not exist");
+      } else if (targetNames.indexOf(name) < targets.size()) {
+        throw new QueryException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+      }
+      targets.add(
+          new DataType.Field(
+              "column \"" + name + "\"", tableColumns.get(tableColumnNames.indexOf(name)).type()));
+    }
+    ConvertedPlan plan =
+        query.root() instanceof LogicalProject project && ValuesConverter.isValues(project)
+            ? new ValuesConverter(context).convertValues(project, targets)
+            : new RelationConverter(context).convertNode(query.root());
+    List<Expression> values = new ArrayList<>();
+    for (TableColumn column : tableColumns) {
+      int index = targetNames.indexOf(column.name());
+      values.add(
+          index < 0 || index >= valueCount
+              ? Expression.Literal.ofNull(column.type())
+              : context.coercions.convertForAssignment(
+                  plan.getUntypedField(index), targets.get(index)));
+    }
+    return createPlan(plan.node(), tableColumnNames, values);
+  }
+
+  private LogicalPlan createPlan(
+      PlanNode input, List<String> names, List<? extends Expression> values) {
+    // A subquery above an aggregation can name a column that the aggregation has dropped.
+    Set<Column> unboundColumns = OuterColumns.findOuterColumns(input);
+    if (!unboundColumns.isEmpty()) {
+      throw new QueryException(
+          SqlState.GROUPING_ERROR,
+          "subquery uses ungrouped column \""
+              + unboundColumns.iterator().next().name()
+              + "\" from outer query");
+    }
+    List<Assignment> assignments =
+        IntStream.range(0, names.size())
+            .mapToObj(i ->
+                new Assignment(
+                    context.createColumn(names.get(i), values.get(i).type()), values.get(i)))
+            .toList();
+    return new LogicalPlan(
+        new PlanNode.Project(input, assignments),
+        assignments.stream()
+            .map(assignment ->
+                new DataType.Field(assignment.column().name(), assignment.column().type()))
+            .toList(),
+        context.coercions.getParameterTypes());
+  }
+}

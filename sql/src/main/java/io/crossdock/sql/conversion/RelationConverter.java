@@ -1,0 +1,265 @@
+package io.crossdock.sql.conversion;
+
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.JoinType;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.PlanNode.Assignment;
+import io.crossdock.plan.SortKey;
+import io.crossdock.sql.Relation;
+import io.crossdock.sql.decorrelation.Decorrelator;
+import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.validation.AlgebraNodes;
+import io.crossdock.sql.validation.QueryAnalyzer.ResolvedRelation;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.calcite.rel.RelFieldCollation;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.SetOp;
+import org.apache.calcite.rel.logical.LogicalFilter;
+import org.apache.calcite.rel.logical.LogicalJoin;
+import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rel.logical.LogicalSort;
+import org.apache.calcite.rel.logical.LogicalValues;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the relational operators of the algebra. */
+final class RelationConverter {
+  private final QueryContext context;
+
+  RelationConverter(QueryContext context) {
+    this.context = context;
+  }
+
+  ConvertedPlan convertNode(RelNode node) {
+    return switch (node) {
+      case AlgebraNodes.RelationScan scan -> convertScan(scan.getRelation());
+      case AlgebraNodes.FromItem item -> {
+        ConvertedPlan plan = convertNode(item.getInput());
+        context.registerFromItem(item.getNamespace(), plan.fields());
+        yield new ConvertedPlan(plan.node(), plan.fields());
+      }
+      case AlgebraNodes.Grouping grouping ->
+          new GroupingConverter(context, grouping).convertGrouping();
+      case LogicalValues _ -> new ConvertedPlan(LogicalNodes.SINGLE_ROW, List.of());
+      case LogicalProject project ->
+          ValuesConverter.isValues(project)
+              ? new ValuesConverter(context).convertValues(project, null)
+              : convertProject(project);
+      case LogicalFilter filter -> {
+        ConvertedPlan input = convertNode(filter.getInput());
+        yield input.withNode(
+            applyCondition(input.node(), input.fields(), filter.getCondition(), "WHERE"));
+      }
+      case LogicalJoin join -> convertJoin(join);
+      case LogicalSort sort -> convertSort(sort);
+      case SetOp operation -> new SetOperationConverter(context).convertOperation(operation);
+      default ->
+          throw new IllegalStateException(
+              "unexpected node in the algebra: " + node.getRelTypeName());
+    };
+  }
+
+  private ConvertedPlan convertScan(ResolvedRelation resolved) {
+    PlanNode node;
+    switch (resolved.relation()) {
+      case Relation.View _ -> {
+        return convertNode(Objects.requireNonNull(resolved.viewQuery()).root());
+      }
+      case Relation.Scan scan ->
+          node =
+              PlanNode.TableScan.of(
+                  context.ids.createScanId(),
+                  scan.source(),
+                  scan.columns().stream()
+                      .map(column ->
+                          new PlanNode.ScanColumn(
+                              context.createColumn(column.name(), column.type()), column))
+                      .toList());
+      case Relation.Rows rows ->
+          node =
+              new PlanNode.Values(
+                  rows.fields().stream()
+                      .map(field -> context.createColumn(field.name(), field.type()))
+                      .toList(),
+                  rows.rows());
+    }
+    return new ConvertedPlan(node, node.getOutputColumns());
+  }
+
+  private ConvertedPlan convertProject(LogicalProject project) {
+    ConvertedPlan input = convertNode(project.getInput());
+    PlanBuilder builder = new PlanBuilder(context, input.node());
+    RowMultiplier multiplier = new RowMultiplier(context, builder);
+    ExpressionConverter converter =
+        new ExpressionConverter(context, builder, input.fields(), multiplier);
+    List<Expression> expressions = converter.convertExpressions(project.getProjects());
+    multiplier.addUnnest();
+
+    Map<Column, Assignment> assignments = new LinkedHashMap<>();
+    Map<Column, Expression> untypedLiterals = new HashMap<>(input.untypedLiterals());
+    List<Column> fields = new ArrayList<>();
+    for (Expression expression : expressions) {
+      Column column;
+      if (builder.isOutputColumn(expression)) {
+        column = (Column) expression;
+      } else {
+        String name = AlgebraNodes.getColumnName(project, fields.size());
+        column =
+            context.createColumn(
+                name, Coercions.isUntyped(expression) ? DataType.TEXT : expression.type());
+      }
+      if (expression instanceof Expression.Literal literal && Coercions.isUntyped(literal)) {
+        untypedLiterals.put(column, literal);
+        assignments.put(
+            column, new Assignment(column, new Expression.Literal(DataType.TEXT, literal.value())));
+      } else {
+        assignments.put(column, new Assignment(column, expression));
+      }
+      fields.add(column);
+    }
+    return new ConvertedPlan(
+        new PlanNode.Project(builder.getNode(), List.copyOf(assignments.values())),
+        fields,
+        untypedLiterals);
+  }
+
+  /** Applies the conjuncts without subqueries first, so that subqueries see the fewest rows. */
+  private PlanNode applyCondition(
+      PlanNode input, List<Column> fields, RexNode condition, String clauseName) {
+    Map<Boolean, List<RexNode>> conjuncts =
+        splitConjuncts(condition)
+            .collect(Collectors.partitioningBy(AlgebraNodes::containsSubquery));
+    PlanBuilder builder = new PlanBuilder(context, input);
+    ExpressionConverter converter = new ExpressionConverter(context, builder, fields, null);
+    List<Expression> predicates =
+        conjuncts.getOrDefault(false, List.of()).stream()
+            .map(conjunct -> converter.convertCondition(conjunct, clauseName))
+            .toList();
+    builder.setNode(LogicalNodes.addFilter(builder.getNode(), predicates));
+    for (RexNode conjunct : conjuncts.getOrDefault(true, List.of())) {
+      if (!new SubqueryConverter(context, builder, converter).tryFilteringJoin(conjunct)) {
+        Expression predicate = converter.convertCondition(conjunct, clauseName);
+        builder.setNode(new PlanNode.Filter(builder.getNode(), predicate));
+      }
+    }
+    return builder.getNode();
+  }
+
+  private static Stream<RexNode> splitConjuncts(RexNode condition) {
+    if (AlgebraNodes.findConstruct(condition) == Construct.Form.AND) {
+      return ((RexCall) condition)
+          .getOperands().stream().flatMap(RelationConverter::splitConjuncts);
+    }
+    return condition.isAlwaysTrue() ? Stream.of() : Stream.of(condition);
+  }
+
+  private ConvertedPlan convertJoin(LogicalJoin join) {
+    ConvertedPlan left = convertNode(join.getLeft());
+    ConvertedPlan right = convertNode(join.getRight());
+    List<Column> fields = Stream.concat(left.fields().stream(), right.fields().stream()).toList();
+    JoinType type = JoinType.valueOf(join.getJoinType().name());
+    RexNode condition = join.getCondition();
+    Decorrelator decorrelator = context.decorrelator;
+    if (!AlgebraNodes.containsSubquery(condition)) {
+      ExpressionConverter converter =
+          new ExpressionConverter(context, new PlanBuilder(context, left.node()), fields, null);
+      List<Expression> conjuncts =
+          Expressions.splitConjuncts(
+              Expressions.combineConjuncts(
+                  splitConjuncts(condition)
+                      .map(conjunct -> converter.convertCondition(conjunct, "JOIN/ON"))
+                      .toList()));
+      return new ConvertedPlan(
+          decorrelator.createJoin(type, left.node(), right.node(), conjuncts, null), fields);
+    }
+    // An outer join's condition becomes a correlated filter on the side that can be unmatched.
+    PlanNode node =
+        switch (type) {
+          case INNER ->
+              applyCondition(
+                  decorrelator.createJoin(type, left.node(), right.node(), List.of(), null),
+                  fields,
+                  condition,
+                  "JOIN/ON");
+          case LEFT ->
+              decorrelator.createJoin(
+                  type,
+                  left.node(),
+                  applyCondition(right.node(), fields, condition, "JOIN/ON"),
+                  List.of(),
+                  null);
+          case RIGHT ->
+              decorrelator.createJoin(
+                  JoinType.LEFT,
+                  right.node(),
+                  applyCondition(left.node(), fields, condition, "JOIN/ON"),
+                  List.of(),
+                  null);
+          default ->
+              throw QueryException.createUnsupported("subqueries in the condition of a FULL JOIN");
+        };
+    return new ConvertedPlan(node, fields);
+  }
+
+  private ConvertedPlan convertSort(LogicalSort sort) {
+    ConvertedPlan input = convertNode(sort.getInput());
+    Map<Column, SortKey> keys = new LinkedHashMap<>();
+    for (RelFieldCollation key : sort.getCollation().getFieldCollations()) {
+      keys.computeIfAbsent(
+          input.fields().get(key.getFieldIndex()),
+          column ->
+              new SortKey(
+                  column,
+                  !key.direction.isDescending(),
+                  key.nullDirection == RelFieldCollation.NullDirection.FIRST));
+    }
+    PlanNode node =
+        keys.isEmpty() ? input.node() : new PlanNode.Sort(input.node(), List.copyOf(keys.values()));
+    long offset =
+        evaluateRowCount(sort.offset, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_OFFSET_CLAUSE)
+            .orElse(0);
+    long count =
+        evaluateRowCount(sort.fetch, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)
+            .orElse(Long.MAX_VALUE);
+    return input.withNode(
+        offset == 0 && count == Long.MAX_VALUE ? node : new PlanNode.Limit(node, offset, count));
+  }
+
+  private OptionalLong evaluateRowCount(
+      @Nullable RexNode rowCount, String clauseName, SqlState negativeCountState) {
+    if (rowCount == null) {
+      return OptionalLong.empty();
+    }
+    Expression expression =
+        new ExpressionConverter(
+                context, new PlanBuilder(context, LogicalNodes.SINGLE_ROW), List.of(), null)
+            .convertExpression(rowCount);
+    expression =
+        context.coercions.convertForAssignment(
+            expression, new DataType.Field(clauseName, DataType.BIGINT));
+    if (!(context.evaluateConstant(expression, clauseName).value()
+        instanceof ScalarValue.LongValue(long value))) {
+      return OptionalLong.empty();
+    } else if (value < 0) {
+      throw new QueryException(negativeCountState, clauseName + " must not be negative");
+    } else {
+      return OptionalLong.of(value);
+    }
+  }
+}

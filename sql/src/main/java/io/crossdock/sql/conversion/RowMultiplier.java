@@ -1,0 +1,175 @@
+package io.crossdock.sql.conversion;
+
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.sql.syntax.Durations;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the items of one select list that return several rows per input row: set-returning
+ * functions, which advance in lockstep, and the columns of TUMBLE and HOP.
+ */
+final class RowMultiplier {
+  private static final int MAX_WINDOWS_PER_ROW = 100_000;
+
+  /** The function that returns the rows of each set-returning function as an array. */
+  private static final Map<String, String> ARRAY_FUNCTIONS =
+      Map.ofEntries(
+          Map.entry("generate_series", "generate_series_array"),
+          Map.entry("regexp_split_to_table", "regexp_split_to_array"),
+          Map.entry("string_to_table", "string_to_array"),
+          Map.entry("regexp_matches", "regexp_matches_array"),
+          Map.entry("json_array_elements", "json_elements_array"),
+          Map.entry("jsonb_array_elements", "json_elements_array"),
+          Map.entry("json_array_elements_text", "json_elements_text_array"),
+          Map.entry("jsonb_array_elements_text", "json_elements_text_array"),
+          Map.entry("json_object_keys", "json_keys_array"),
+          Map.entry("jsonb_object_keys", "json_keys_array"));
+
+  private final QueryContext context;
+  private final PlanBuilder builder;
+  private final List<Expression> arrays = new ArrayList<>();
+  private final List<Column> elements = new ArrayList<>();
+  private @Nullable Column ordinality;
+  private PlanNode.@Nullable TimeWindow timeWindow;
+
+  RowMultiplier(QueryContext context, PlanBuilder builder) {
+    this.context = context;
+    this.builder = builder;
+  }
+
+  static boolean isSetReturning(String name) {
+    return name.equals("unnest") || ARRAY_FUNCTIONS.containsKey(name);
+  }
+
+  /** Returns the column of a function's values, which exists after {@link #addUnnest}. */
+  Column addFunction(String name, List<Expression> arguments) {
+    if (name.equals("generate_series") && arguments.size() == 2) {
+      arguments.add(Literal.ofLong(DataType.INTEGER, 1));
+    }
+    Expression array =
+        ARRAY_FUNCTIONS.containsKey(name)
+            ? context.coercions.createCall(ARRAY_FUNCTIONS.get(name), arguments)
+            : arguments.size() == 1 ? arguments.getFirst() : null;
+    if (array == null
+        || (array.type().kind() != TypeKind.ARRAY && array.type().kind() != TypeKind.MAP)) {
+      throw new QueryException(
+          SqlState.UNDEFINED_FUNCTION, "function unnest requires one array or map");
+    }
+    arrays.add(array);
+    elements.add(context.createColumn(name, array.type().getElementType()));
+    return elements.getLast();
+  }
+
+  Expression getOrdinality() {
+    if (arrays.isEmpty()) {
+      return Literal.ofLong(DataType.BIGINT, 1);
+    }
+    ordinality = context.createColumn("ordinality", DataType.BIGINT);
+    return ordinality;
+  }
+
+  void addUnnest() {
+    if (arrays.isEmpty()) {
+      return;
+    }
+    ScanSource.Series series =
+        arrays.size() == 1 && ordinality == null ? findConstantSeries(arrays.getFirst()) : null;
+    if (series != null && builder.getNode().equals(LogicalNodes.SINGLE_ROW)) {
+      Column value = elements.getFirst();
+      builder.setNode(
+          PlanNode.TableScan.of(
+              context.ids.createScanId(),
+              series,
+              List.of(new PlanNode.ScanColumn(value, TableColumn.of(value.name(), value.type())))));
+    } else {
+      builder.setNode(new PlanNode.Unnest(builder.getNode(), arrays, elements, ordinality, false));
+    }
+  }
+
+  /** Returns the series that a scan can produce in parallel and without an array. */
+  private ScanSource.@Nullable Series findConstantSeries(Expression array) {
+    if (!(array instanceof Expression.Call call)
+        || !call.name().equals(ARRAY_FUNCTIONS.get("generate_series"))
+        || !array.type().getElementType().isInteger()) {
+      return null;
+    }
+    List<BigInteger> values = new ArrayList<>();
+    for (Expression argument : call.arguments()) {
+      if (!(context.foldConstants(argument)
+          instanceof Literal(_, ScalarValue.LongValue(long value)))) {
+        return null;
+      }
+      values.add(BigInteger.valueOf(value));
+    }
+    BigInteger step = values.get(2);
+    if (step.signum() == 0) {
+      return null;
+    }
+    BigInteger count =
+        values.get(1).subtract(values.getFirst()).add(step).divide(step).max(BigInteger.ZERO);
+    return new ScanSource.Series(
+        values.getFirst().longValue(),
+        step.longValue(),
+        count.min(BigInteger.valueOf(Long.MAX_VALUE)).longValue());
+  }
+
+  /** {@code arguments} are the time, the slide and the size. */
+  Column getTimeWindowColumn(List<Expression> arguments, boolean isStart) {
+    if (timeWindow == null) {
+      DataType type = arguments.getFirst().type();
+      if (!type.equals(DataType.TIMESTAMP) && !type.equals(DataType.TIMESTAMPTZ)) {
+        throw new QueryException(
+            SqlState.DATATYPE_MISMATCH,
+            "the time column of TUMBLE or HOP must be a timestamp, not type " + type);
+      }
+      long slideMicros = evaluateDuration(arguments.get(1));
+      long sizeMicros = evaluateDuration(arguments.get(2));
+      if (sizeMicros / slideMicros > MAX_WINDOWS_PER_ROW) {
+        throw new QueryException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the size of HOP exceeds " + MAX_WINDOWS_PER_ROW + " slides");
+      }
+      Column time = builder.computeColumn(arguments.getFirst());
+      timeWindow =
+          new PlanNode.TimeWindow(
+              builder.getNode(),
+              time,
+              slideMicros,
+              sizeMicros,
+              context.createColumn("window_start", type),
+              context.createColumn("window_end", type));
+      builder.setNode(timeWindow);
+    }
+    return isStart ? timeWindow.startColumn() : timeWindow.endColumn();
+  }
+
+  private long evaluateDuration(Expression interval) {
+    Expression typed =
+        context.coercions.convertForAssignment(
+            interval, new DataType.Field("window duration", DataType.INTERVAL));
+    ScalarValue value = context.evaluateConstant(typed, "a window duration").value();
+    long micros =
+        value instanceof ScalarValue.Int128Value duration ? Durations.toMicros(duration) : -1;
+    if (micros <= 0) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a window duration must be a positive interval without months or years");
+    }
+    return micros;
+  }
+}

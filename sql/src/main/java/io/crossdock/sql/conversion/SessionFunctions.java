@@ -1,0 +1,73 @@
+package io.crossdock.sql.conversion;
+
+import com.google.common.base.Ascii;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import java.util.List;
+import java.util.Optional;
+
+/** The functions whose value the planner knows, and the SQL keywords that stand for a function. */
+final class SessionFunctions {
+  private SessionFunctions() {}
+
+  /** Returns a call of one of these functions, or else of a function of the registry. */
+  static Expression createCall(QueryContext context, String name, List<Expression> arguments) {
+    return switch (name + "/" + arguments.size()) {
+      case "current_schema/0" -> getSetting(context, "current_schema", true);
+      case "current_database/0", "current_catalog/0" ->
+          getSetting(context, "current_database", true);
+      case "version/0" ->
+          Literal.ofText(
+              "PostgreSQL "
+                  + context.resolver.findSetting("server_version").orElse("15")
+                  + " (Crossdock)");
+      case "current_setting/1", "current_setting/2" -> {
+        List<ScalarValue> values =
+            context
+                .coercions
+                .convertTypes(
+                    arguments,
+                    List.of(DataType.TEXT, DataType.BOOLEAN).subList(0, arguments.size()))
+                .stream()
+                .map(argument -> context.evaluateConstant(argument, name).value())
+                .toList();
+        yield values.getFirst().isNull()
+            ? Literal.ofNull(DataType.TEXT)
+            : getSetting(
+                context,
+                Ascii.toLowerCase(values.getFirst().toString()),
+                values.getLast() instanceof ScalarValue.BooleanValue(boolean isOptional)
+                    && isOptional);
+      }
+      case "pg_typeof/1" -> Literal.ofText(formatType(arguments.getFirst().type()));
+      case "current_role/0", "session_user/0", "user/0" ->
+          context.coercions.createCall("current_user", arguments);
+      case "current_timestamp/0" -> context.coercions.createCall("now", arguments);
+      case "position/2" -> context.coercions.createCall("strpos", arguments);
+      default -> context.coercions.createCall(name, arguments);
+    };
+  }
+
+  private static Expression getSetting(QueryContext context, String name, boolean isOptional) {
+    Optional<String> value = context.resolver.findSetting(name);
+    if (value.isEmpty() && !isOptional) {
+      throw new QueryException(
+          SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+    }
+    return value.map(Literal::ofText).orElse(Literal.ofNull(DataType.TEXT));
+  }
+
+  private static String formatType(DataType type) {
+    return switch (type.kind()) {
+      case TIME, TIMESTAMP -> type + " without time zone";
+      case TIMESTAMPTZ -> "timestamp with time zone";
+      case ARRAY -> formatType(type.getElementType()) + "[]";
+      case ROW -> "record";
+      default -> type.kind().getSqlName();
+    };
+  }
+}

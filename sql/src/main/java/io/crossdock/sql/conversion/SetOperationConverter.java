@@ -1,0 +1,120 @@
+package io.crossdock.sql.conversion;
+
+import io.crossdock.execution.function.TypeCoercion;
+import io.crossdock.plan.AggregateCall;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.PlanNode.Assignment;
+import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.vector.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.SetOp;
+import org.apache.calcite.rel.logical.LogicalUnion;
+import org.apache.calcite.sql.SqlKind;
+
+/** Converts UNION, INTERSECT and EXCEPT to a UnionAll and an aggregation. */
+final class SetOperationConverter {
+  private final QueryContext context;
+
+  SetOperationConverter(QueryContext context) {
+    this.context = context;
+  }
+
+  ConvertedPlan convertOperation(SetOp operation) {
+    List<RelNode> operands = new ArrayList<>();
+    collectOperands(operation, operands);
+    List<ConvertedPlan> plans =
+        operands.stream().map(new RelationConverter(context)::convertNode).toList();
+    List<Column> fields = new ArrayList<>();
+    for (Column field : plans.getFirst().fields()) {
+      int index = fields.size();
+      fields.add(
+          context.createColumn(
+              field.name(),
+              TypeCoercion.deriveCommonType(
+                  plans.stream().map(plan -> plan.getUntypedField(index)).toList())));
+    }
+    List<PlanNode> inputs = plans.stream().map(plan -> convertOperand(plan, fields)).toList();
+    if (operation.kind != SqlKind.UNION) {
+      return new ConvertedPlan(compareInputs(operation, inputs, fields), fields);
+    }
+    PlanNode union = new PlanNode.UnionAll(inputs, fields);
+    return new ConvertedPlan(
+        operation.all ? union : LogicalNodes.createAggregate(union, fields, List.of()), fields);
+  }
+
+  /** Flattens nested unions of the same kind. */
+  private static void collectOperands(SetOp operation, List<RelNode> operands) {
+    for (RelNode input : operation.getInputs()) {
+      if (operation.kind == SqlKind.UNION
+          && input instanceof LogicalUnion union
+          && union.all == operation.all) {
+        collectOperands(union, operands);
+      } else {
+        operands.add(input);
+      }
+    }
+  }
+
+  private PlanNode convertOperand(ConvertedPlan plan, List<Column> fields) {
+    return new PlanNode.Project(
+        plan.node(),
+        IntStream.range(0, fields.size())
+            .mapToObj(i ->
+                new Assignment(
+                    context.copyColumn(fields.get(i)),
+                    context.coercions.convertType(plan.getUntypedField(i), fields.get(i).type())))
+            .toList());
+  }
+
+  /**
+   * Groups the rows of both inputs, and keeps the groups that have rows of the right inputs. With
+   * ALL, equal rows are numbered in each input first, which makes them distinct.
+   */
+  private PlanNode compareInputs(SetOp operation, List<PlanNode> inputs, List<Column> fields) {
+    List<Column> keys = new ArrayList<>(fields);
+    Column occurrence = context.createColumn("occurrence", DataType.BIGINT);
+    Column side = context.createColumn("side", DataType.INTEGER);
+    if (operation.all) {
+      keys.add(occurrence);
+    }
+    List<PlanNode> markedInputs = new ArrayList<>();
+    for (PlanNode input : inputs) {
+      PlanNode numbered =
+          operation.all
+              ? LogicalNodes.addRowNumber(
+                  input, input.getOutputColumns(), List.of(), context.copyColumn(occurrence))
+              : input;
+      markedInputs.add(
+          LogicalNodes.appendColumns(
+              numbered,
+              List.of(
+                  new Assignment(
+                      context.copyColumn(side),
+                      Literal.ofLong(DataType.INTEGER, markedInputs.size())))));
+    }
+    Column firstSide = context.createColumn("first_side", DataType.INTEGER);
+    Column lastSide = context.createColumn("last_side", DataType.INTEGER);
+    PlanNode groups =
+        LogicalNodes.createAggregate(
+            new PlanNode.UnionAll(
+                markedInputs, Stream.concat(keys.stream(), Stream.of(side)).toList()),
+            keys,
+            List.of(
+                AggregateCall.of(firstSide, "min", List.of(side)),
+                AggregateCall.of(lastSide, "max", List.of(side))));
+    return new PlanNode.Filter(
+        groups,
+        operation.kind == SqlKind.INTERSECT
+            ? new Expression.Comparison(ComparisonOperator.LESS, firstSide, lastSide)
+            : new Expression.Comparison(
+                ComparisonOperator.EQUAL, lastSide, Literal.ofLong(DataType.INTEGER, 0)));
+  }
+}

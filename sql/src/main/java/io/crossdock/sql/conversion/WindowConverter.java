@@ -1,0 +1,140 @@
+package io.crossdock.sql.conversion;
+
+import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.execution.aggregate.AggregateSignature;
+import io.crossdock.execution.function.ResolvedFunction;
+import io.crossdock.execution.function.TypeCoercion;
+import io.crossdock.execution.window.WindowFunctions;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.WindowCall;
+import io.crossdock.plan.WindowCall.BoundKind;
+import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.validation.AlgebraNodes;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
+
+/** Adds a window function to the plan over which it is evaluated. */
+final class WindowConverter {
+  private final QueryContext context;
+  private final PlanBuilder builder;
+  private final ExpressionConverter converter;
+
+  WindowConverter(QueryContext context, PlanBuilder builder, ExpressionConverter converter) {
+    this.context = context;
+    this.builder = builder;
+    this.converter = converter;
+  }
+
+  Column convertCall(Construct.WindowFunction function, List<RexNode> operands) {
+    List<Expression> arguments =
+        converter.convertExpressions(operands.subList(0, function.argumentCount()));
+    Expression filter =
+        function.hasFilter()
+            ? converter.convertCondition(operands.get(function.argumentCount()), "FILTER")
+            : null;
+    ResolvedFunction signature = resolveFunction(function.name(), arguments);
+    arguments =
+        context.coercions.convertTypes(arguments, signature.argumentTypes()).stream()
+            .map(argument -> builder.computeArgument(argument, filter))
+            .toList();
+    Column filterColumn = filter == null ? null : builder.computeColumn(filter);
+
+    RexCall windowCall = (RexCall) operands.getLast();
+    Construct.WindowSpecification window =
+        (Construct.WindowSpecification)
+            Objects.requireNonNull(AlgebraNodes.findConstruct(windowCall));
+    List<Expression> windowOperands = converter.convertExpressions(windowCall.getOperands());
+    int keyCount = window.partitionKeyCount() + window.sortOrders().size();
+    List<Column> partitionKeys =
+        windowOperands.subList(0, window.partitionKeyCount()).stream()
+            .map(builder::computeColumn)
+            .distinct()
+            .toList();
+    List<Expression> sortValues =
+        new ArrayList<>(windowOperands.subList(window.partitionKeyCount(), keyCount));
+    WindowCall.Frame frame =
+        window.frame() == null
+            ? LogicalNodes.DEFAULT_FRAME
+            : convertFrame(
+                window.frame(),
+                sortValues,
+                windowOperands.subList(keyCount, windowOperands.size()));
+
+    Column output = context.createColumn(function.name(), signature.resultType());
+    builder.addWindowCall(
+        partitionKeys,
+        builder.computeSortKeys(sortValues, window.sortOrders()),
+        new WindowCall(
+            output, function.name(), arguments, filterColumn, function.ignoresNulls(), frame));
+    return output;
+  }
+
+  private static ResolvedFunction resolveFunction(String name, List<Expression> arguments) {
+    List<DataType> types = arguments.stream().map(Expression::type).toList();
+    if (AggregateRegistry.isAggregate(name)) {
+      AggregateSignature signature = AggregateRegistry.resolve(name, types);
+      return new ResolvedFunction(signature.parameterTypes(), signature.resultType());
+    }
+    return WindowFunctions.resolveTypes(name, types);
+  }
+
+  /** Converts a frame, and widens the sort value if its RANGE offsets require that. */
+  private WindowCall.Frame convertFrame(
+      Construct.Frame frame, List<Expression> sortValues, List<Expression> offsets) {
+    DataType offsetType = DataType.BIGINT;
+    if (frame.mode() == WindowCall.FrameMode.GROUPS && sortValues.isEmpty()) {
+      throw new QueryException(SqlState.WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause");
+    } else if (frame.mode() == WindowCall.FrameMode.RANGE && !offsets.isEmpty()) {
+      if (sortValues.size() != 1) {
+        throw new QueryException(
+            SqlState.WINDOWING_ERROR,
+            "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
+      }
+      offsetType = getRangeOffsetType(sortValues.getFirst(), offsets);
+      if (offsetType.isNumber()) {
+        sortValues.set(0, context.coercions.convertType(sortValues.getFirst(), offsetType));
+      }
+    }
+    DataType.Field target = new DataType.Field("frame offset", offsetType);
+    Iterator<Expression.Literal> values =
+        offsets.stream()
+            .map(offset ->
+                context.evaluateConstant(
+                    context.coercions.convertForAssignment(offset, target), "a frame offset"))
+            .iterator();
+    return new WindowCall.Frame(
+        frame.mode(),
+        createBound(frame.start(), values),
+        createBound(frame.end(), values),
+        frame.exclusion());
+  }
+
+  private static DataType getRangeOffsetType(Expression sortValue, List<Expression> offsets) {
+    if (sortValue.type().isNumber()) {
+      return TypeCoercion.deriveCommonType(
+          Stream.concat(Stream.of(sortValue), offsets.stream()).toList());
+    }
+    return switch (sortValue.type().kind()) {
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> DataType.INTERVAL;
+      default ->
+          throw QueryException.createUnsupported(
+              "RANGE with an offset for column type " + sortValue.type());
+    };
+  }
+
+  private static WindowCall.Bound createBound(
+      BoundKind kind, Iterator<Expression.Literal> offsets) {
+    return new WindowCall.Bound(
+        kind, kind == BoundKind.PRECEDING || kind == BoundKind.FOLLOWING ? offsets.next() : null);
+  }
+}

@@ -1,0 +1,134 @@
+package io.crossdock.sql.validation;
+
+import com.google.common.collect.ImmutableList;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.sql.validation.QueryAnalyzer.ResolvedRelation;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.calcite.plan.RelOptCluster;
+import org.apache.calcite.plan.hep.HepPlanner;
+import org.apache.calcite.plan.hep.HepProgram;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.RelRoot;
+import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.logical.LogicalJoin;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexSubQuery;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.validate.SqlValidatorNamespace;
+import org.apache.calcite.sql2rel.SqlToRelConverter;
+import org.apache.calcite.util.ImmutableBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calcite's converter without its rewrites: subqueries stay in their expressions, and no rule runs.
+ */
+final class AlgebraConverter extends SqlToRelConverter {
+  private static final int MAX_FROM_ITEM_COUNT = 10_000;
+  private static final RexBuilder REX_BUILDER = new RexBuilder(RowTypes.TYPE_FACTORY);
+  private static final HepProgram EMPTY_PROGRAM = HepProgram.builder().build();
+  private static final Config CONFIG =
+      config()
+          .withExpand(false)
+          .withRemoveSortInSubQuery(false)
+          .withRelBuilderConfigTransform(
+              builder -> builder.withSimplify(false).withSimplifyValues(false).withBloat(-1));
+
+  private final QueryValidator queryValidator;
+  private final Function<String, ResolvedRelation> relationLoader;
+  private int fromItemCount;
+
+  AlgebraConverter(
+      QueryValidator validator,
+      CatalogReader catalog,
+      Function<String, ResolvedRelation> relationLoader) {
+    super(
+        (_, _, _, _) -> {
+          throw new IllegalStateException("QueryAnalyzer expands views");
+        },
+        validator,
+        catalog,
+        RelOptCluster.create(new HepPlanner(EMPTY_PROGRAM), REX_BUILDER),
+        _ -> null,
+        CONFIG);
+    this.queryValidator = validator;
+    this.relationLoader = relationLoader;
+  }
+
+  RelNode convertToAlgebra(SqlNode query) {
+    return convertQueryRecursive(query, false, null).rel;
+  }
+
+  @Override
+  public RelRoot convertWith(SqlWith with, boolean isTop) {
+    return convertQueryRecursive(with.body, false, null);
+  }
+
+  @Override
+  protected void convertFrom(
+      Blackboard blackboard, @Nullable SqlNode from, @Nullable List<String> fieldNames) {
+    if (from == null || from.getKind() != SqlKind.AS) {
+      super.convertFrom(blackboard, from, fieldNames);
+      return;
+    }
+    // Each reference expands a WITH query again, so the count can be exponential in the text.
+    if (++fromItemCount > MAX_FROM_ITEM_COUNT) {
+      throw new QueryException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "query expands to more than " + MAX_FROM_ITEM_COUNT + " FROM items");
+    }
+    SqlValidatorNamespace namespace = queryValidator.getItemNamespace(from);
+    SqlNode definition = namespace.resolve().getNode();
+    RelNode input =
+        definition == null
+            ? new AlgebraNodes.RelationScan(
+                cluster, relationLoader.apply(((SqlIdentifier) SqlUtil.stripAs(from)).getSimple()))
+            : convertToAlgebra(definition instanceof SqlWithItem item ? item.query : definition);
+    blackboard.setRoot(new AlgebraNodes.FromItem(input, namespace), true);
+  }
+
+  @Override
+  protected RelNode createJoin(
+      Blackboard blackboard, RelNode left, RelNode right, RexNode condition, JoinRelType type) {
+    return LogicalJoin.create(left, right, List.of(), condition, Set.of(), type);
+  }
+
+  @Override
+  protected RelNode createAggregate(
+      Blackboard blackboard,
+      ImmutableBitSet keys,
+      ImmutableList<ImmutableBitSet> groupingSets,
+      List<AggregateCall> calls) {
+    return new AlgebraNodes.Grouping(
+        Objects.requireNonNull(blackboard.root), keys, groupingSets, calls);
+  }
+
+  @Override
+  protected @Nullable RexNode convertExtendedExpression(SqlNode node, Blackboard blackboard) {
+    if (node.getKind() == SqlKind.AS) {
+      return blackboard.convertExpression(SqlUtil.stripAs(node));
+    }
+    if (!(node instanceof ConstructCall call)) {
+      return null;
+    }
+    if (call.getConstruct() == Construct.Form.QUERY) {
+      return RexSubQuery.exists(convertToAlgebra(call.operand(0)));
+    }
+    return rexBuilder.makeCall(
+        RowTypes.VALUE_TYPE,
+        call.getOperator(),
+        call.getOperandList().stream().map(blackboard::convertExpression).toList());
+  }
+}

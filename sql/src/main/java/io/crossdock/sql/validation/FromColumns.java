@@ -1,0 +1,125 @@
+package io.crossdock.sql.validation;
+
+import com.google.common.collect.Sets;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.validate.SqlValidatorNamespace;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The columns that FROM items expose. USING and NATURAL merge two columns into one, which Calcite
+ * does only in select lists and for two tables.
+ */
+final class FromColumns {
+  /** A column, its fully qualified expression and the FROM items that it comes from. */
+  record VisibleColumn(String name, SqlNode expression, Set<SqlValidatorNamespace> sources) {}
+
+  private record MergedColumnKey(String name, Set<SqlValidatorNamespace> sources) {}
+
+  private final QueryValidator validator;
+  private final IdentityHashMap<SqlNode, List<VisibleColumn>> mergedJoinColumns =
+      new IdentityHashMap<>();
+  private final Map<MergedColumnKey, SqlNode> mergedColumns = new HashMap<>();
+
+  FromColumns(QueryValidator validator) {
+    this.validator = validator;
+  }
+
+  /** Returns the columns of a validated FROM item, in the order of {@code SELECT *}. */
+  List<VisibleColumn> getColumns(SqlNode item) {
+    List<VisibleColumn> columns = new ArrayList<>();
+    if (mergedJoinColumns.containsKey(item)) {
+      columns.addAll(mergedJoinColumns.get(item));
+    } else if (item instanceof SqlJoin join) {
+      columns.addAll(getColumns(join.getLeft()));
+      columns.addAll(getColumns(join.getRight()));
+    } else {
+      String alias = ((SqlCall) item).<SqlIdentifier>operand(1).getSimple();
+      SqlValidatorNamespace namespace = validator.getItemNamespace(item);
+      for (String fieldName : namespace.getRowType().getFieldNames()) {
+        columns.add(
+            new VisibleColumn(
+                RowTypes.getColumnName(fieldName),
+                SyntaxNodes.createIdentifier(alias, fieldName),
+                Set.of(namespace)));
+      }
+    }
+    return columns;
+  }
+
+  /** Returns the column into which the columns {@code name} of {@code sources} were merged. */
+  @Nullable SqlNode findMergedColumn(String name, Set<SqlValidatorNamespace> sources) {
+    return mergedColumns.get(new MergedColumnKey(name, sources));
+  }
+
+  /** Merges the common columns of a USING or NATURAL join, and returns its condition. */
+  SqlNode mergeColumns(SqlJoin join) {
+    List<VisibleColumn> leftColumns = getColumns(join.getLeft());
+    List<VisibleColumn> rightColumns = getColumns(join.getRight());
+    List<String> names =
+        join.getCondition() instanceof SqlNodeList usingList
+            ? SqlIdentifier.simpleNames(usingList)
+            : leftColumns.stream()
+                .map(VisibleColumn::name)
+                .filter(
+                    name -> rightColumns.stream().anyMatch(column -> column.name().equals(name)))
+                .toList();
+    List<VisibleColumn> columns = new ArrayList<>();
+    List<SqlNode> equalities = new ArrayList<>();
+    for (String name : names) {
+      VisibleColumn left = removeColumn(leftColumns, name, "left");
+      VisibleColumn right = removeColumn(rightColumns, name, "right");
+      equalities.add(
+          SyntaxNodes.createCall(
+              new Construct.Operator("="), left.expression(), right.expression()));
+      SqlNode merged =
+          switch (join.getJoinType()) {
+            case FULL ->
+                SyntaxNodes.createCall(
+                    Construct.Form.COALESCE, left.expression(), right.expression());
+            case RIGHT -> right.expression();
+            default -> left.expression();
+          };
+      Set<SqlValidatorNamespace> sources = Set.copyOf(Sets.union(left.sources(), right.sources()));
+      columns.add(new VisibleColumn(name, merged, sources));
+      mergedColumns.put(new MergedColumnKey(name, sources), merged);
+    }
+    columns.addAll(leftColumns);
+    columns.addAll(rightColumns);
+    mergedJoinColumns.put(join, columns);
+    return equalities.isEmpty()
+        ? SyntaxNodes.createConstant(Construct.ConstantKind.BOOLEAN, "true")
+        : SyntaxNodes.createCall(Construct.Form.AND, equalities);
+  }
+
+  private static VisibleColumn removeColumn(
+      List<VisibleColumn> columns, String name, String sideName) {
+    List<VisibleColumn> matches =
+        columns.stream().filter(column -> column.name().equals(name)).toList();
+    if (matches.isEmpty()) {
+      throw new QueryException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" specified in USING clause does not exist in %s table"
+              .formatted(name, sideName));
+    } else if (matches.size() > 1) {
+      throw new QueryException(
+          SqlState.AMBIGUOUS_COLUMN,
+          "common column name \"%s\" appears more than once in %s table".formatted(name, sideName));
+    }
+    columns.remove(matches.getFirst());
+    return matches.getFirst();
+  }
+}

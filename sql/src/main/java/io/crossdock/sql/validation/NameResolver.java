@@ -1,0 +1,236 @@
+package io.crossdock.sql.validation;
+
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.Construct.WindowSpecification;
+import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.sql.validation.FromColumns.VisibleColumn;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.validate.DelegatingScope;
+import org.apache.calcite.sql.validate.SqlNameMatcher;
+import org.apache.calcite.sql.validate.SqlNameMatchers;
+import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.apache.calcite.sql.validate.SqlValidatorScope.Resolve;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves the names in the expressions of one scope, and validates their subqueries. A column of
+ * the scope becomes {@code alias.field}, and any other a {@link Construct.OuterColumn}, so Calcite
+ * never sees a correlation.
+ */
+final class NameResolver {
+  private static final SqlNameMatcher NAME_MATCHER = SqlNameMatchers.withCaseSensitive(true);
+
+  private final QueryValidator validator;
+  private final FromColumns fromColumns;
+  private final SqlValidatorScope scope;
+  private final Map<String, ConstructCall> windows;
+
+  NameResolver(
+      QueryValidator validator,
+      FromColumns fromColumns,
+      SqlValidatorScope scope,
+      Map<String, ConstructCall> windows) {
+    this.validator = validator;
+    this.fromColumns = fromColumns;
+    this.scope = scope;
+    this.windows = windows;
+  }
+
+  SqlNode resolveExpression(SqlNode expression) {
+    if (expression instanceof SqlIdentifier identifier) {
+      return resolveIdentifier(identifier);
+    }
+    ConstructCall call = (ConstructCall) expression;
+    Construct construct = call.getConstruct();
+    if (construct == Construct.Form.QUERY) {
+      validator.validateQuery(call.operand(0), scope, validator.getUnknownType());
+      return call;
+    } else if (call.operandCount() == 0 && !(construct instanceof WindowSpecification)) {
+      return call;
+    }
+    List<SqlNode> operands = new ArrayList<>();
+    for (SqlNode operand : call.getOperandList()) {
+      operands.add(resolveExpression(operand));
+    }
+    if (construct instanceof Construct.Aggregate || construct instanceof Construct.WindowFunction) {
+      validateOperands(construct, operands);
+    }
+    return construct instanceof WindowSpecification window && window.baseName() != null
+        ? extendWindow(window, operands)
+        : SyntaxNodes.createCall(construct, operands);
+  }
+
+  /** Returns the columns of the FROM item {@code alias}. */
+  List<VisibleColumn> getColumns(String alias) {
+    Resolve item = findItem(scope, alias);
+    if (item == null) {
+      throw createMissingItemError(alias);
+    }
+    List<String> names = RowTypes.getColumnNames(item.namespace.getRowType());
+    return IntStream.range(0, names.size())
+        .mapToObj(i ->
+            new VisibleColumn(
+                names.get(i), createReference(item, alias, i), Set.of(item.namespace)))
+        .toList();
+  }
+
+  boolean isLocalColumn(String name) {
+    return findAliases(name).stream()
+        .map(alias -> findColumn(alias, name))
+        .anyMatch(SqlIdentifier.class::isInstance);
+  }
+
+  private SqlNode resolveIdentifier(SqlIdentifier identifier) {
+    List<String> names = identifier.names;
+    if (identifier.isStar()) {
+      return createWholeRow(names.get(names.size() - 2));
+    }
+    // The qualifier is a FROM item, a schema and a FROM item, or absent. Field names can follow.
+    for (int columnIndex = 1; columnIndex < Math.min(names.size(), 3); columnIndex++) {
+      SqlNode column = findColumn(names.get(columnIndex - 1), names.get(columnIndex));
+      if (column != null) {
+        return accessFields(column, names.subList(columnIndex + 1, names.size()));
+      }
+    }
+    String name = names.getFirst();
+    SqlNode column = findUnqualifiedColumn(name);
+    if (column != null) {
+      return accessFields(column, names.subList(1, names.size()));
+    }
+    boolean isItemName = findItem(scope, name) != null;
+    if (isItemName && identifier.isSimple()) {
+      return createWholeRow(name);
+    }
+    throw isItemName || identifier.isSimple()
+        ? new QueryException(
+            SqlState.UNDEFINED_COLUMN, "column \"" + String.join(".", names) + "\" does not exist")
+        : createMissingItemError(names.get(names.size() - 2));
+  }
+
+  private @Nullable SqlNode findUnqualifiedColumn(String name) {
+    Set<String> aliases = findAliases(name);
+    if (aliases.size() <= 1) {
+      return aliases.isEmpty() ? null : findColumn(aliases.iterator().next(), name);
+    }
+    SqlNode merged =
+        fromColumns.findMergedColumn(
+            name,
+            aliases.stream()
+                .map(alias -> Objects.requireNonNull(findItem(scope, alias)).namespace)
+                .collect(Collectors.toSet()));
+    if (merged == null) {
+      throw RowTypes.createAmbiguityError(name);
+    }
+    return resolveExpression(merged);
+  }
+
+  /** Returns the FROM items that have the column, in the innermost scope that has any. */
+  private Set<String> findAliases(String columnName) {
+    Map<String, ?> items =
+        scope.findQualifyingTableNames(columnName, scope.getNode(), NAME_MATCHER);
+    return items.keySet();
+  }
+
+  private @Nullable SqlNode findColumn(String alias, String name) {
+    for (Resolve item = findItem(scope, alias);
+        item != null;
+        item =
+            findItem(((DelegatingScope) Objects.requireNonNull(item.scope)).getParent(), alias)) {
+      int index = RowTypes.findColumn(item.namespace.getRowType(), name);
+      if (index >= 0) {
+        return createReference(item, alias, index);
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Resolve findItem(SqlValidatorScope startScope, String alias) {
+    SqlValidatorScope.ResolvedImpl resolved = new SqlValidatorScope.ResolvedImpl();
+    startScope.resolve(List.of(alias), NAME_MATCHER, false, resolved);
+    return resolved.count() == 0 ? null : resolved.only();
+  }
+
+  private SqlNode createReference(Resolve item, String alias, int index) {
+    String fieldName = item.namespace.getRowType().getFieldList().get(index).getName();
+    return item.scope == scope
+        ? SyntaxNodes.createIdentifier(alias, fieldName)
+        : SyntaxNodes.createCall(new Construct.OuterColumn(item.namespace, index));
+  }
+
+  private SqlNode createWholeRow(String alias) {
+    List<VisibleColumn> columns = getColumns(alias);
+    return SyntaxNodes.createCall(
+        new Construct.Row(columns.stream().map(VisibleColumn::name).toList(), true),
+        columns.stream().map(VisibleColumn::expression).toList());
+  }
+
+  private static SqlNode accessFields(SqlNode row, List<String> fieldNames) {
+    for (String name : fieldNames) {
+      row = SyntaxNodes.createCall(new Construct.Field(name), row);
+    }
+    return row;
+  }
+
+  private SqlNode extendWindow(WindowSpecification window, List<SqlNode> operands) {
+    ConstructCall baseCall = windows.get(window.baseName());
+    if (baseCall == null) {
+      throw new QueryException(
+          SqlState.UNDEFINED_OBJECT, "window \"" + window.baseName() + "\" does not exist");
+    } else if (operands.isEmpty() && window.frame() == null) {
+      return baseCall;
+    }
+    WindowSpecification base = (WindowSpecification) baseCall.getConstruct();
+    if (window.partitionKeyCount() > 0
+        || base.frame() != null
+        || (!base.sortOrders().isEmpty() && !window.sortOrders().isEmpty())) {
+      throw new QueryException(
+          SqlState.WINDOWING_ERROR,
+          "cannot override a clause of window \"" + window.baseName() + "\"");
+    }
+    operands.addAll(0, baseCall.getOperandList());
+    return SyntaxNodes.createCall(
+        new WindowSpecification(
+            null,
+            base.partitionKeyCount(),
+            window.sortOrders().isEmpty() ? base.sortOrders() : window.sortOrders(),
+            window.frame()),
+        operands);
+  }
+
+  private static void validateOperands(Construct construct, List<SqlNode> operands) {
+    SqlNode allOperands = SyntaxNodes.createCall(Construct.Form.ARRAY, operands);
+    if (construct instanceof Construct.WindowFunction) {
+      SelectResolver.refuseWindowFunctions(allOperands, "a window function call");
+      return;
+    }
+    SelectResolver.refuseAggregates(allOperands, "an aggregate function call");
+    // Such an aggregate belongs to the enclosing query.
+    if (SyntaxNodes.containsConstruct(allOperands, Construct.OuterColumn.class::isInstance)
+        && !containsLocalColumn(allOperands)) {
+      throw QueryException.createUnsupported(
+          "aggregates whose arguments are all columns of an enclosing query");
+    }
+  }
+
+  private static boolean containsLocalColumn(SqlNode node) {
+    return node instanceof SqlIdentifier
+        || (node instanceof ConstructCall call
+            && call.getOperandList().stream().anyMatch(NameResolver::containsLocalColumn));
+  }
+
+  private static QueryException createMissingItemError(String alias) {
+    return new QueryException(
+        SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + alias + "\"");
+  }
+}

@@ -1,0 +1,117 @@
+package io.crossdock.sql.validation;
+
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Relation;
+import io.crossdock.sql.RelationResolver;
+import io.crossdock.sql.parser.TextParser;
+import io.crossdock.sql.syntax.TableReference;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.runtime.CalciteException;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** Analyzes one query and the views that it uses. Each name is resolved once. */
+public final class QueryAnalyzer {
+  private static final int MAX_VIEW_DEPTH = 32;
+
+  /**
+   * A resolved table reference.
+   *
+   * @param viewQuery the definition of a {@link Relation.View}
+   */
+  public record ResolvedRelation(
+      Relation relation, List<String> columnNames, @Nullable AnalyzedQuery viewQuery) {}
+
+  private final RelationResolver resolver;
+  private final Map<String, ResolvedRelation> relations = new HashMap<>();
+
+  private final int viewDepth;
+
+  public QueryAnalyzer(RelationResolver resolver) {
+    this(resolver, 0);
+  }
+
+  private QueryAnalyzer(RelationResolver resolver, int viewDepth) {
+    this.resolver = resolver;
+    this.viewDepth = viewDepth;
+  }
+
+  public AnalyzedQuery analyzeQuery(String sql) {
+    try {
+      CatalogReader catalog =
+          new CatalogReader(identifier -> resolveRelation(identifier).columnNames());
+      QueryValidator validator = new QueryValidator(catalog);
+      SqlNode query = validator.validate(TextParser.parseQuery(sql));
+      RelNode root =
+          new AlgebraConverter(validator, catalog, this::resolveRelation).convertToAlgebra(query);
+      return new AnalyzedQuery(
+          root, RowTypes.getColumnNames(validator.getValidatedNodeType(query)));
+    } catch (CalciteException error) {
+      throw translateError(error);
+    }
+  }
+
+  private ResolvedRelation resolveRelation(String identifier) {
+    ResolvedRelation resolved = relations.get(identifier);
+    if (resolved == null) {
+      Relation relation =
+          switch (TableReference.parseIdentifier(identifier)) {
+            case TableReference.Named(QualifiedName name) ->
+                resolver
+                    .findRelation(name)
+                    .orElseThrow(() ->
+                        new QueryException(
+                            SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+            case TableReference.Files(String functionName, String pattern) ->
+                resolver.resolveFiles(functionName, pattern);
+          };
+      resolved =
+          switch (relation) {
+            case Relation.Scan scan ->
+                new ResolvedRelation(
+                    relation, scan.columns().stream().map(TableColumn::name).toList(), null);
+            case Relation.Rows rows ->
+                new ResolvedRelation(
+                    relation, rows.fields().stream().map(DataType.Field::name).toList(), null);
+            case Relation.View view -> analyzeView(identifier, view);
+          };
+      relations.put(identifier, resolved);
+    }
+    return resolved;
+  }
+
+  private ResolvedRelation analyzeView(String identifier, Relation.View view) {
+    if (viewDepth == MAX_VIEW_DEPTH) {
+      throw new QueryException(
+          SqlState.INVALID_OBJECT_DEFINITION,
+          "view \"%s\" is recursive or nested more than %d levels deep"
+              .formatted(identifier.replace('\0', '.'), MAX_VIEW_DEPTH));
+    }
+    AnalyzedQuery query =
+        new QueryAnalyzer(view.resolver(), viewDepth + 1).analyzeQuery(view.query().sql());
+    return new ResolvedRelation(view, query.columnNames(), query);
+  }
+
+  /**
+   * Calcite's errors have no codes, and it raises few of them with this package's rules in place.
+   */
+  private static QueryException translateError(CalciteException error) {
+    String message =
+        String.valueOf(Objects.requireNonNullElse(error.getCause(), error).getMessage());
+    SqlState state =
+        message.contains("being grouped")
+            ? SqlState.GROUPING_ERROR
+            : message.contains("Duplicate relation name")
+                ? SqlState.DUPLICATE_ALIAS
+                : SqlState.SYNTAX_ERROR;
+    return new QueryException(state, message.replace('\0', ' '), error);
+  }
+}

@@ -1,0 +1,159 @@
+package io.crossdock.sql.validation;
+
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.vector.QueryException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.validate.AggregatingSelectScope;
+import org.apache.calcite.sql.validate.SelectNamespace;
+import org.apache.calcite.sql.validate.SelectScope;
+import org.apache.calcite.sql.validate.SqlValidatorImpl;
+import org.apache.calcite.sql.validate.SqlValidatorNamespace;
+import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calcite's validator with PostgreSQL's name rules. Once the FROM clause of a select is valid,
+ * {@link SelectResolver} rewrites its other clauses so that each name is fully qualified. Calcite's
+ * own expansion and type inference are therefore turned off.
+ */
+final class QueryValidator extends SqlValidatorImpl {
+  private static final Config CONFIG =
+      Config.DEFAULT
+          .withTypeCoercionEnabled(false)
+          .withCallRewrite(false)
+          .withColumnReferenceExpansion(false);
+
+  private final FromColumns fromColumns = new FromColumns(this);
+
+  QueryValidator(CatalogReader catalog) {
+    super(SqlStdOperatorTable.instance(), catalog, RowTypes.TYPE_FACTORY, CONFIG);
+  }
+
+  /** Returns the namespace of a FROM item other than a join. */
+  SqlValidatorNamespace getItemNamespace(SqlNode item) {
+    SqlNode node = SqlUtil.stripAs(item);
+    return Objects.requireNonNull(
+        getNamespace(node.getKind() == SqlKind.LATERAL ? ((SqlCall) node).operand(0) : node));
+  }
+
+  @Override
+  protected void validateJoin(SqlJoin join, SqlValidatorScope scope) {
+    SqlValidatorScope joinScope = getJoinScope(join);
+    validateFrom(join.getLeft(), unknownType, joinScope);
+    validateFrom(join.getRight(), unknownType, joinScope);
+    SqlNode condition = join.getCondition();
+    if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
+      condition = fromColumns.mergeColumns(join);
+    } else if (condition != null) {
+      condition =
+          new NameResolver(this, fromColumns, joinScope, Map.of()).resolveExpression(condition);
+      SelectResolver.refuseAggregates(condition, "JOIN conditions");
+    }
+    if (condition != null) {
+      join.setOperand(1, SqlLiteral.createBoolean(false, SqlParserPos.ZERO));
+      join.setOperand(4, JoinConditionType.ON.symbol(SqlParserPos.ZERO));
+      join.setOperand(5, condition);
+    }
+  }
+
+  /** This is the first step after the FROM clause. */
+  @Override
+  protected void validateWhereClause(SqlSelect select) {
+    new SelectResolver(this, fromColumns, select).resolveClauses();
+  }
+
+  @Override
+  protected RelDataType validateSelectList(
+      SqlNodeList items, SqlSelect select, RelDataType targetRowType) {
+    SelectScope rawScope = Objects.requireNonNull(getRawSelectScope(select));
+    rawScope.setExpandedSelectList(select.getSelectList());
+    List<String> columnNames = new ArrayList<>();
+    for (SqlNode item : select.getSelectList()) {
+      validateGrouping(select, SqlUtil.stripAs(item));
+      columnNames.add(((SqlCall) item).<SqlIdentifier>operand(1).getSimple());
+    }
+    return RowTypes.createRowType(columnNames);
+  }
+
+  @Override
+  protected void validateHavingClause(SqlSelect select) {
+    validateGrouping(select, select.getHaving());
+    validateGrouping(select, select.getQualify());
+  }
+
+  @Override
+  protected void validateOrderList(SqlSelect select) {
+    for (SqlNode item : Objects.requireNonNullElse(select.getOrderList(), SqlNodeList.EMPTY)) {
+      validateGrouping(select, SyntaxNodes.getSortKey(item));
+    }
+  }
+
+  private void validateGrouping(SqlSelect select, @Nullable SqlNode expression) {
+    if (expression == null) {
+      return;
+    }
+    if (getSelectScope(select) instanceof AggregatingSelectScope scope) {
+      scope.checkAggregateExpr(expression, true);
+    } else if (SyntaxNodes.containsConstruct(expression, Construct.Aggregate.class::isInstance)) {
+      throw QueryException.createUnsupported("aggregates that occur only in ORDER BY or WINDOW");
+    }
+  }
+
+  @Override
+  public RelDataType deriveType(SqlValidatorScope scope, SqlNode node) {
+    boolean isValue =
+        node instanceof ConstructCall || (node instanceof SqlIdentifier name && !name.isSimple());
+    return isValue ? RowTypes.VALUE_TYPE : super.deriveType(scope, node);
+  }
+
+  @Override
+  public SqlNode expand(SqlNode expression, SqlValidatorScope scope) {
+    return expression;
+  }
+
+  @Override
+  public SqlNode expandOrderExpr(SqlSelect select, SqlNode expression) {
+    return expression;
+  }
+
+  @Override
+  public SqlNodeList expandStar(
+      SqlNodeList items, SqlSelect select, boolean includesSystemVariables) {
+    return items;
+  }
+
+  @Override
+  public @Nullable SqlCall makeNullaryCall(SqlIdentifier name) {
+    return null;
+  }
+
+  @Override
+  protected void validateGroupClause(SqlSelect select) {}
+
+  @Override
+  protected void validateWindowClause(SqlSelect select) {}
+
+  @Override
+  protected void validateQualifyClause(SqlSelect select) {}
+
+  @Override
+  protected void validateMustFilterRequirements(SqlSelect select, SelectNamespace namespace) {}
+}

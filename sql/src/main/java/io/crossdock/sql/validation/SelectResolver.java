@@ -1,0 +1,283 @@
+package io.crossdock.sql.validation;
+
+import com.google.common.primitives.Ints;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.sql.syntax.Queries;
+import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.sql.validation.FromColumns.VisibleColumn;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.util.Litmus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites the clauses of one select, so that each item has an alias and no star, output name,
+ * ordinal or window name remains.
+ */
+final class SelectResolver {
+  private static final int MAX_COLUMN_COUNT = 1664;
+  private static final int MAX_GROUPING_SET_COUNT = 4096;
+
+  private final QueryValidator validator;
+  private final FromColumns fromColumns;
+  private final SqlSelect select;
+  private final Map<String, ConstructCall> windows = new HashMap<>();
+  private final NameResolver nameResolver;
+  private final List<VisibleColumn> outputs = new ArrayList<>();
+
+  SelectResolver(QueryValidator validator, FromColumns fromColumns, SqlSelect select) {
+    this.validator = validator;
+    this.fromColumns = fromColumns;
+    this.select = select;
+    nameResolver =
+        new NameResolver(validator, fromColumns, validator.getWhereScope(select), windows);
+  }
+
+  void resolveClauses() {
+    for (SqlNode definition : select.getWindowList()) {
+      String name = ((SqlCall) definition).<SqlIdentifier>operand(1).getSimple();
+      if (windows.put(
+              name, (ConstructCall) nameResolver.resolveExpression(SqlUtil.stripAs(definition)))
+          != null) {
+        throw new QueryException(
+            SqlState.WINDOWING_ERROR, "window \"" + name + "\" is already defined");
+      }
+    }
+    select.getWindowList().clear();
+    select.getSelectList().forEach(this::addOutputs);
+    select.setSelectList(
+        Queries.createList(
+            outputs.stream()
+                .map(output -> SyntaxNodes.addAlias(output.expression(), output.name()))
+                .toList()));
+    if (select.getWhere() != null) {
+      select.setWhere(refuseAggregates(nameResolver.resolveExpression(select.getWhere()), "WHERE"));
+    }
+    if (select.getGroup() != null) {
+      if (countGroupingSets(select.getGroup()) > MAX_GROUPING_SET_COUNT) {
+        throw new QueryException(
+            SqlState.STATEMENT_TOO_COMPLEX,
+            "query has more than " + MAX_GROUPING_SET_COUNT + " grouping sets");
+      }
+      select.setGroupBy(Queries.createList(resolveGroupingElements(select.getGroup())));
+    }
+    if (select.getHaving() != null) {
+      select.setHaving(
+          refuseWindowFunctions(nameResolver.resolveExpression(select.getHaving()), "HAVING"));
+    }
+    List<SqlNode> sortItems =
+        Objects.requireNonNullElse(select.getOrderList(), SqlNodeList.EMPTY).stream()
+            .map(this::resolveSortItem)
+            .toList();
+    select.setOrderBy(Queries.createList(sortItems));
+    if (select.getQualify() instanceof SqlCall distinctKeys) {
+      select.setQualify(createDistinctOnCondition(distinctKeys.getOperandList(), sortItems));
+    }
+    validateRowCount(select.getOffset());
+    validateRowCount(select.getFetch());
+  }
+
+  /** Returns {@code expression} if it has neither an aggregate nor a window function. */
+  static SqlNode refuseAggregates(SqlNode expression, String clauseName) {
+    if (SyntaxNodes.containsConstruct(expression, Construct.Aggregate.class::isInstance)) {
+      throw new QueryException(
+          SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + clauseName);
+    }
+    return refuseWindowFunctions(expression, clauseName);
+  }
+
+  static SqlNode refuseWindowFunctions(SqlNode expression, String clauseName) {
+    if (SyntaxNodes.containsConstruct(expression, Construct.WindowFunction.class::isInstance)) {
+      throw new QueryException(
+          SqlState.WINDOWING_ERROR, "window functions are not allowed in " + clauseName);
+    }
+    return expression;
+  }
+
+  private void addOutputs(SqlNode item) {
+    if (item instanceof SqlIdentifier star && star.isStar()) {
+      outputs.addAll(
+          star.names.size() > 1
+              ? nameResolver.getColumns(star.names.get(star.names.size() - 2))
+              : getAllColumns());
+    } else if (SyntaxNodes.findConstruct(item)
+        instanceof Construct.RenamedStar(String relationName, List<String> names)) {
+      List<VisibleColumn> columns = getAllColumns();
+      if (names.size() > columns.size()) {
+        throw new QueryException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "table \"%s\" has %d columns available but %d columns specified"
+                .formatted(relationName, columns.size(), names.size()));
+      }
+      for (int i = 0; i < columns.size(); i++) {
+        addOutput(
+            i < names.size() ? names.get(i) : columns.get(i).name(), columns.get(i).expression());
+      }
+    } else {
+      SqlNode expression = nameResolver.resolveExpression(SqlUtil.stripAs(item));
+      if (SyntaxNodes.findConstruct(expression) instanceof Construct.ValueList) {
+        refuseAggregates(expression, "VALUES");
+      }
+      addOutput(ColumnNames.getName(item, validator), expression);
+    }
+    if (outputs.size() > MAX_COLUMN_COUNT) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "select lists can have at most " + MAX_COLUMN_COUNT + " entries");
+    }
+  }
+
+  private void addOutput(String name, SqlNode expression) {
+    outputs.add(new VisibleColumn(name, expression, Set.of()));
+  }
+
+  private List<VisibleColumn> getAllColumns() {
+    if (select.getFrom() == null) {
+      throw new QueryException(
+          SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+    }
+    return fromColumns.getColumns(select.getFrom());
+  }
+
+  private List<SqlNode> resolveGroupingElements(List<SqlNode> elements) {
+    return elements.stream().map(this::resolveGroupingElement).toList();
+  }
+
+  /** In GROUP BY, a simple name is an input column if there is one, and else an output column. */
+  private SqlNode resolveGroupingElement(SqlNode element) {
+    if (element instanceof SqlNodeList) {
+      return element;
+    } else if (element instanceof SqlCall call && !(call instanceof ConstructCall)) {
+      return call.getOperator()
+          .createCall(SqlParserPos.ZERO, resolveGroupingElements(call.getOperandList()));
+    } else if (element instanceof ConstructCall call
+        && call.getConstruct() instanceof Construct.Row) {
+      return SqlStdOperatorTable.ROW.createCall(
+          SqlParserPos.ZERO, resolveGroupingElements(call.getOperandList()));
+    }
+    boolean isInputColumn =
+        element instanceof SqlIdentifier name
+            && name.isSimple()
+            && nameResolver.isLocalColumn(name.getSimple());
+    return refuseAggregates(
+        isInputColumn
+            ? nameResolver.resolveExpression(element)
+            : resolveOutputOrExpression(element, "GROUP BY"),
+        "GROUP BY");
+  }
+
+  private static double countGroupingSets(SqlNode element) {
+    if (element instanceof SqlNodeList elements) {
+      return elements.stream()
+          .mapToDouble(SelectResolver::countGroupingSets)
+          .reduce(1, (product, count) -> product * count);
+    }
+    List<SqlNode> operands = element instanceof SqlCall call ? call.getOperandList() : List.of();
+    return switch (element.getKind()) {
+      case CUBE -> Math.pow(2, operands.size());
+      case ROLLUP -> operands.size() + 1;
+      case GROUPING_SETS -> operands.stream().mapToDouble(SelectResolver::countGroupingSets).sum();
+      case GROUP_BY_DISTINCT -> countGroupingSets(Queries.createList(operands));
+      default -> 1;
+    };
+  }
+
+  private SqlNode resolveSortItem(SqlNode item) {
+    SqlNode key = resolveOutputOrExpression(SyntaxNodes.getSortKey(item), "ORDER BY");
+    if (select.isDistinct()
+        && outputs.stream().noneMatch(output -> isEqual(output.expression(), key))) {
+      throw new QueryException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+    }
+    return SyntaxNodes.createSortItem(key, SyntaxNodes.getSortOrder(item));
+  }
+
+  /** Only a whole key can be an output name or an ordinal: {@code a + 1} reads the input column. */
+  private SqlNode resolveOutputOrExpression(SqlNode key, String clauseName) {
+    if (SyntaxNodes.findConstruct(key) instanceof Construct.Constant constant
+        && constant.type() == null) {
+      Integer ordinal =
+          constant.kind() == Construct.ConstantKind.NUMBER ? Ints.tryParse(constant.text()) : null;
+      if (ordinal == null) {
+        throw new QueryException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clauseName);
+      } else if (ordinal < 1 || ordinal > outputs.size()) {
+        throw new QueryException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            clauseName + " position " + ordinal + " is not in select list");
+      }
+      return outputs.get(ordinal - 1).expression();
+    }
+    SqlNode match = null;
+    if (key instanceof SqlIdentifier name && name.isSimple()) {
+      for (VisibleColumn output : outputs) {
+        if (output.name().equals(name.getSimple())) {
+          if (match != null && !isEqual(match, output.expression())) {
+            throw RowTypes.createAmbiguityError(output.name());
+          }
+          match = output.expression();
+        }
+      }
+    }
+    return match == null ? nameResolver.resolveExpression(key) : match;
+  }
+
+  /** Returns {@code row_number() OVER (PARTITION BY keys ORDER BY sortItems) = 1}. */
+  private SqlNode createDistinctOnCondition(List<SqlNode> writtenKeys, List<SqlNode> sortItems) {
+    List<SqlNode> keys =
+        writtenKeys.stream().map(key -> resolveOutputOrExpression(key, "DISTINCT ON")).toList();
+    List<SqlNode> unsortedKeys = new ArrayList<>(keys);
+    List<SqlNode> operands = new ArrayList<>(keys);
+    List<Construct.SortOrder> sortOrders = new ArrayList<>();
+    for (SqlNode item : sortItems) {
+      SqlNode sortKey = SyntaxNodes.getSortKey(item);
+      unsortedKeys.removeIf(key -> isEqual(key, sortKey));
+      if (keys.stream().noneMatch(key -> isEqual(key, sortKey))) {
+        if (!unsortedKeys.isEmpty()) {
+          throw new QueryException(
+              SqlState.INVALID_COLUMN_REFERENCE,
+              "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+        }
+        operands.add(sortKey);
+        sortOrders.add(SyntaxNodes.getSortOrder(item));
+      }
+    }
+    SqlNode window =
+        SyntaxNodes.createCall(
+            new Construct.WindowSpecification(null, keys.size(), sortOrders, null), operands);
+    SqlNode rowNumber =
+        SyntaxNodes.createCall(new Construct.WindowFunction("row_number", 0, false, false), window);
+    return SyntaxNodes.createCall(
+        new Construct.Operator("="),
+        rowNumber,
+        SyntaxNodes.createConstant(Construct.ConstantKind.NUMBER, "1"));
+  }
+
+  private static void validateRowCount(@Nullable SqlNode rowCount) {
+    if (rowCount instanceof SqlIdentifier) {
+      throw QueryException.createUnsupported("columns in LIMIT or OFFSET");
+    } else if (rowCount instanceof SqlCall call) {
+      refuseAggregates(call, "LIMIT or OFFSET");
+      call.getOperandList().forEach(SelectResolver::validateRowCount);
+    }
+  }
+
+  private static boolean isEqual(SqlNode left, SqlNode right) {
+    return left.equalsDeep(right, Litmus.IGNORE);
+  }
+}
