@@ -62,5 +62,11 @@
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>
     </dependency>
+  <dependency>
+      <groupId>io.crossdock</groupId>
+      <artifactId>crossdock-worker</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

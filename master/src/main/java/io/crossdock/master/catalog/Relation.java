@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param metadataLocation the current Iceberg metadata file; null for a view or a source
  * @param definitionSql the statement that defines a view or a source
  * @param jobId the stream job that maintains the relation; while set, statements cannot write it
+ * @param searchPath the setting under which a view was created, which resolves its names
  */
 public record Relation(
     String id,
@@ -23,7 +24,32 @@ public record Relation(
     @Nullable String directory,
     @Nullable String metadataLocation,
     @Nullable String definitionSql,
-    @Nullable String jobId) {
+    @Nullable String jobId,
+    @Nullable String searchPath) {
+
+  /** Creates a relation that has no names of its own to resolve. */
+  public Relation(
+      String id,
+      String schemaName,
+      String name,
+      Kind kind,
+      String ownerName,
+      @Nullable String directory,
+      @Nullable String metadataLocation,
+      @Nullable String definitionSql,
+      @Nullable String jobId) {
+    this(
+        id,
+        schemaName,
+        name,
+        kind,
+        ownerName,
+        directory,
+        metadataLocation,
+        definitionSql,
+        jobId,
+        null);
+  }
 
   /** What the relation is. An error table of a stream is a TABLE with a job id. */
   public enum Kind {
@@ -35,7 +61,16 @@ public record Relation(
 
   public Relation withMetadataLocation(String location) {
     return new Relation(
-        id, schemaName, name, kind, ownerName, directory, location, definitionSql, jobId);
+        id,
+        schemaName,
+        name,
+        kind,
+        ownerName,
+        directory,
+        location,
+        definitionSql,
+        jobId,
+        searchPath);
   }
 
   /** Throws 42809 unless the relation is of {@code expectedKind}. */

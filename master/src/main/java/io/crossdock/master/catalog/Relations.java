@@ -79,7 +79,8 @@ public final class Relations {
             relation.directory(),
             relation.metadataLocation(),
             relation.definitionSql(),
-            relation.jobId()));
+            relation.jobId(),
+            relation.searchPath()));
     transaction.remove(KEYSPACE, buildKey(relation.schemaName(), relation.name()));
   }
 

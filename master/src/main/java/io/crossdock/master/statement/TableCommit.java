@@ -8,7 +8,9 @@ import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.metadata.MetadataTransaction;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +18,15 @@ import org.jspecify.annotations.Nullable;
  * metadata files again only if the table has changed since the previous attempt.
  */
 final class TableCommit {
-  private record Prepared(String baseLocation, String location, List<String> unreferencedFiles) {}
+  private record Prepared(
+      String baseLocation,
+      String location,
+      List<String> addedFiles,
+      List<String> unreferencedFiles) {}
 
   private final TableStore tableStore;
   private final TableChange change;
+  private final List<String> filesOfLostAttempts = new ArrayList<>();
   private @Nullable Prepared prepared;
 
   TableCommit(TableStore tableStore, TableChange change) {
@@ -31,12 +38,23 @@ final class TableCommit {
   void applyTo(MetadataTransaction transaction, Relation table) {
     String baseLocation = requireNonNull(table.metadataLocation());
     if (prepared == null || !prepared.baseLocation().equals(baseLocation)) {
-      var expiry = tableStore.expireSnapshots(tableStore.prepareCommit(baseLocation, change), 1);
+      if (prepared != null) {
+        filesOfLostAttempts.addAll(prepared.addedFiles());
+      }
+      TableStore.Expiry expiry =
+          tableStore.expireSnapshots(tableStore.prepareCommit(baseLocation, change), 1);
+      String location = expiry.metadataLocation();
       prepared =
           new Prepared(
-              baseLocation, expiry.metadataLocation(), List.copyOf(expiry.unreferencedFiles()));
+              baseLocation,
+              location,
+              tableStore.listCommitFiles(baseLocation, location),
+              expiry.unreferencedFiles());
     }
     Relations.putRelation(transaction, table.withMetadataLocation(prepared.location()));
-    Garbage.addFiles(transaction, prepared.unreferencedFiles());
+    Garbage.addFiles(
+        transaction,
+        Stream.concat(prepared.unreferencedFiles().stream(), filesOfLostAttempts.stream())
+            .toList());
   }
 }

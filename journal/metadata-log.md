@@ -1,0 +1,40 @@
+# The metadata log and the guard against lost disks
+
+## Problem
+
+The catalog, jobs, leases and checkpoints must change atomically with each other, be read linearizably before every
+statement, and survive a master that returns with an empty or rolled-back disk. In a trial of plain Ratis 3.3.0, a member
+with a rolled-back disk lost 100 of 110 acknowledged writes without an error.
+
+## Commands
+
+Options: one command type per feature, each with logic in the state machine; or one generic command. We chose the
+generic one: conditions on key versions plus writes, as in etcd. Logic then runs on the caller, where it may do I/O
+(preparing Iceberg metadata), and a new master version cannot make replicas diverge. The cost is a retry after a
+conflict, and whole-record writes. A command id is remembered for 20,000 entries; an older command is refused, so a
+retransmission never applies twice.
+
+## Transport
+
+The plan was Ratis over gRPC (trial: 11.5 ms median commit, against 7.5 ms on its Netty transport, which has no
+authentication). We instead implement Ratis's four server calls on the node transport. That removes a port and a second
+authentication scheme, and gives one place to filter votes. Followers forward commands themselves, so no Ratis client is
+used. Reads use the leader lease.
+
+## Guard
+
+The first design had a lagging master rejoin under a new identity by reconfiguration. The trial showed two traps there:
+`setConfiguration` returns before the member can vote, and a promoted listener never can. With votes passing through our
+transport, the recovery protocol of Viewstamped Replication is simpler. A starting master asks both peers for their term
+and last entry. The maximum bounds whatever it may have forgotten. It then rejects leaders below that term, and votes
+(also for itself) only in a later term and for a log at least that long. No identity changes.
+
+The first design also let a master vote once it had caught up with a live leader. That is unsafe alone: the leader may be
+a deposed one, which only the forgotten term would reveal. So both peers are always required.
+
+## What failed
+
+A follower that lost its disk while the leader stayed up never caught up: the test timed out after 30 s. Ratis never
+lowers a follower's match index, and an idle leader sends only heartbeats, which the follower rejects forever. The
+transport now notices that a follower's next index fell below one that it acknowledged in this term, and makes Ratis
+restart that appender. `RaftMetadataLogTest` holds both cases.

@@ -1,0 +1,89 @@
+package io.crossdock.master.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.cluster.MasterRegistration;
+import io.crossdock.master.metadata.InMemoryMetadataLog;
+import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.storage.BlobStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GarbageCollectorTest {
+  @TempDir Path directory;
+  private final MetadataLog log = new InMemoryMetadataLog();
+  private final SnapshotPins pins = new SnapshotPins(log);
+  private final GarbageCollector collector =
+      new GarbageCollector(log, BlobStores.create(null), _ -> pins.getOldestIndex());
+
+  @BeforeEach
+  void registerMaster() {
+    log.update(transaction ->
+        transaction.put(
+            MasterRegistration.KEYSPACE, "master", new MasterRegistration("master", 2, true)));
+  }
+
+  @Test
+  void keepsFilesWhileALocalOrDurablePinPrecedesTheirRemoval() throws IOException {
+    Path file = createFile("table/a");
+    try (SnapshotPins.Pin pin = pins.acquirePin()) {
+      log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
+      collector.runRound();
+      log.update(transaction -> pin.makeDurable(transaction, "run"));
+    }
+    collector.runRound();
+    assertThat(file).exists();
+
+    log.update(transaction -> transaction.remove(SnapshotPins.DURABLE_PINS, "run"));
+    collector.runRound();
+    assertThat(file).doesNotExist();
+    assertThat(log.readSnapshot().list(Garbage.KEYSPACE)).isEmpty();
+  }
+
+  @Test
+  void abortsOnlyTheWritesOfEndedIncarnationsAndDeletesTheirLateFiles() throws IOException {
+    Path orphaned = createFile("orphaned/a");
+    Path active = createFile("active/a");
+    log.update(transaction -> {
+      transaction.put(
+          WriteIntent.KEYSPACE,
+          "orphaned",
+          new WriteIntent(orphaned.getParent().toString(), "master", 1, null));
+      transaction.put(
+          WriteIntent.KEYSPACE,
+          "active",
+          new WriteIntent(active.getParent().toString(), "master", 2, null));
+    });
+    collector.runRound();
+    assertThat(orphaned).doesNotExist();
+
+    Path late = createFile("orphaned/b");
+    IntStream.range(0, GarbageCollector.SECOND_DELETION_ROUNDS).forEach(_ -> collector.runRound());
+    assertThat(late).doesNotExist();
+    assertThat(active).exists();
+    assertThat(log.readSnapshot().list(WriteIntent.KEYSPACE)).containsOnlyKeys("active");
+  }
+
+  @Test
+  void deletesOnlyTheStrayFilesOfACommittedWrite() throws IOException {
+    Path committed = createFile("write/a");
+    Path stray = createFile("write/b");
+    log.update(transaction ->
+        new Garbage(List.of(), List.of(stray.getParent().toString()), List.of(committed.toString()))
+            .addTo(transaction));
+    collector.runRound();
+    assertThat(committed).exists();
+    assertThat(stray).doesNotExist();
+  }
+
+  private Path createFile(String name) throws IOException {
+    Files.createDirectories(directory.resolve(name).getParent());
+    return Files.createFile(directory.resolve(name));
+  }
+}

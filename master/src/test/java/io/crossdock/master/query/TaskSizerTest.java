@@ -1,0 +1,67 @@
+package io.crossdock.master.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.cluster.LiveWorker;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.table.FileSplit;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class TaskSizerTest {
+  @Test
+  void cutsRunsOfSimilarWeightAndIsolatesAHotPartition() {
+    assertThat(TaskSizer.cutEvenly(new long[] {1, 1, 1, 1, 1, 1}, 3)).containsExactly(2, 4, 6);
+    assertThat(TaskSizer.cutEvenly(new long[] {1, 1, 100, 1, 1, 0}, 3)).containsExactly(2, 3, 6);
+    assertThat(TaskSizer.cutEvenly(new long[0], 0)).containsExactly(0);
+  }
+
+  @Test
+  void sizesPartitionRangesForCoresAndMemory() {
+    TaskSizer sizer = new TaskSizer(createWorkers(4));
+    assertThat(sizer.dividePartitions(fillPartitions(100), "worker-2").tasks())
+        .singleElement()
+        .isEqualTo(new StageLayout.TaskInput(List.of(), 0, 256, "worker-2"));
+    assertThat(sizer.dividePartitions(fillPartitions(1 << 20), null).tasks()).hasSize(16);
+    assertThat(sizer.dividePartitions(fillPartitions(8 << 20), null).tasks()).hasSize(64);
+  }
+
+  @Test
+  void lossOfAWorkerMovesOnlyItsSplits() {
+    Map<Integer, String> before = placeSplits(createWorkers(4));
+    Map<Integer, String> after = placeSplits(createWorkers(3));
+    assertThat(Collections.frequency(before.values(), "worker-4")).isBetween(200, 300);
+    before.values().removeIf("worker-4"::equals);
+    assertThat(after).containsAllEntriesOf(before);
+  }
+
+  private static Map<Integer, String> placeSplits(List<LiveWorker> workers) {
+    List<Split> splits =
+        IntStream.range(0, 1000)
+            .<Split>mapToObj(i -> new Split.File(FileSplit.ofFile("file-" + i, 1, 100_000, null)))
+            .toList();
+    Map<Integer, String> placement = new HashMap<>();
+    new TaskSizer(workers)
+        .divideSplits(new JobPlan(null, Map.of(0, splits)), List.of(0), false)
+        .tasks()
+        .forEach(task ->
+            task.splits()
+                .forEach(split -> placement.put(split.splitIndex(), task.preferredWorker())));
+    return placement;
+  }
+
+  private static long[] fillPartitions(long bytes) {
+    return LongStream.generate(() -> bytes).limit(256).toArray();
+  }
+
+  private static List<LiveWorker> createWorkers(int count) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(number -> new SimulatedWorker(null, number, 4).identity)
+        .toList();
+  }
+}
