@@ -120,7 +120,7 @@ public final class SqlTransaction {
     if (writeIds.isEmpty()) {
       return;
     }
-    // If this fails, this master has no quorum; the leader then fences it and aborts its writes.
+    // If this fails for lack of a quorum, the leader aborts the writes when this incarnation ends.
     Thread.startVirtualThread(() -> {
       try {
         log.update(transaction ->

@@ -1,0 +1,264 @@
+package io.crossdock.master;
+
+import io.crossdock.catalog.TableStore;
+import io.crossdock.exchange.SegmentClient;
+import io.crossdock.master.catalog.GarbageCollector;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.Role;
+import io.crossdock.master.catalog.SnapshotPins;
+import io.crossdock.master.catalog.WriteIntent;
+import io.crossdock.master.cluster.LiveWorker;
+import io.crossdock.master.cluster.MasterGroup;
+import io.crossdock.master.cluster.MasterRegistration;
+import io.crossdock.master.cluster.Membership;
+import io.crossdock.master.cluster.PeriodicTask;
+import io.crossdock.master.cluster.WorkerRegistry;
+import io.crossdock.master.job.AdmissionController;
+import io.crossdock.master.job.DurableJobManager;
+import io.crossdock.master.job.JobLease;
+import io.crossdock.master.job.JobRegistry;
+import io.crossdock.master.job.JobSummary;
+import io.crossdock.master.job.LeaseManager;
+import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.master.query.QueryScheduler;
+import io.crossdock.master.raft.RaftMetadataLog;
+import io.crossdock.master.session.MasterSessionFactory;
+import io.crossdock.master.session.ScramVerifier;
+import io.crossdock.master.session.SessionFactory;
+import io.crossdock.master.statement.StatementServices;
+import io.crossdock.master.statement.StreamService;
+import io.crossdock.master.system.ClusterTables;
+import io.crossdock.master.system.SystemCatalog;
+import io.crossdock.master.system.SystemTable;
+import io.crossdock.protocol.WorkerMessage;
+import io.crossdock.protocol.WorkerMessage.FindLiveJobs;
+import io.crossdock.rpc.MessageContext;
+import io.crossdock.rpc.NettyTransport;
+import io.crossdock.rpc.TransportConfig;
+import io.crossdock.sql.SqlPlanner;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.BlobStores;
+import io.crossdock.storage.IoScheduler;
+import io.crossdock.vector.QueryException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One master process: builds its parts, and routes the workers' messages to them. */
+public final class MasterServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MasterServer.class);
+  private static final int EVENT_LOOP_COUNT = 4;
+  private static final int SNAPSHOT_INTERVAL = 10_000;
+
+  private final MasterConfig config;
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private final RaftMetadataLog log;
+  private final WorkerRegistry workers = new WorkerRegistry();
+  private final QueryScheduler scheduler = new QueryScheduler();
+  private final SessionFactory sessionFactory;
+  private final CompletableFuture<Boolean> initialization = new CompletableFuture<>();
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+  /** Starts a master, which joins the others in the background. */
+  public static MasterServer start(MasterConfig config) throws IOException {
+    NettyTransport transport =
+        NettyTransport.bind(
+            new TransportConfig(config.getLocalAddress(), config.nodeSecret(), EVENT_LOOP_COUNT));
+    try {
+      return new MasterServer(config, transport);
+    } catch (IOException | RuntimeException e) {
+      transport.close();
+      throw e;
+    }
+  }
+
+  private MasterServer(MasterConfig config, NettyTransport transport) throws IOException {
+    this.config = config;
+    Thread.ofPlatform().daemon().name("planner-warm-up").start(SqlPlanner::warmUp);
+    log = new RaftMetadataLog(config, transport, SNAPSHOT_INTERVAL);
+    BlobStore blobStore = BlobStores.create(config.s3());
+    SnapshotPins pins = new SnapshotPins(log);
+    MasterGroup masters = new MasterGroup(config, transport, log, pins);
+    LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);
+    MasterContext context =
+        new MasterContext(
+            config, transport, blobStore, new TableStore(blobStore), log, pins, workers, leases);
+    GarbageCollector collector =
+        new GarbageCollector(
+            log,
+            blobStore,
+            name ->
+                masters
+                    .findStatus(name)
+                    .map(MasterGroup.MasterStatus::oldestPinnedIndex)
+                    .orElse(0L));
+
+    AdmissionController admission =
+        new AdmissionController(
+            config.admissionLimits(),
+            () -> MasterRegistration.listLive(log.getLocalSnapshot()).size(),
+            () -> !workers.getLiveWorkers().isEmpty());
+    workers.addListener(scheduler);
+    workers.addListener(admission);
+    StreamService streams = new DisabledStreams();
+    SystemCatalog systemCatalog = new SystemCatalog(transport, masters::getPeerConnections);
+    IoScheduler ioScheduler = new IoScheduler(2);
+    SegmentClient segments = new SegmentClient(transport, blobStore, ioScheduler);
+    workers.addListener(
+        new Membership.Listener() {
+          @Override
+          public void onWorkerJoined(LiveWorker worker) {
+            segments.markAvailable(worker.address());
+          }
+
+          @Override
+          public void onWorkerLost(LiveWorker worker) {
+            segments.markUnavailable(worker.address());
+          }
+        });
+    StatementServices services =
+        new StatementServices(
+            context,
+            masters,
+            new JobRegistry(admission, scheduler),
+            systemCatalog,
+            streams,
+            segments);
+    DurableJobManager durableJobs = new DurableJobManager(services, scheduler, admission);
+    sessionFactory = new MasterSessionFactory(services, this::isReady);
+
+    new ClusterTables(config, log, masters, workers).addTo(systemCatalog);
+    systemCatalog.addTable(
+        new SystemTable<>("jobs", JobSummary.class, true, services.jobs()::listJobs));
+    systemCatalog.addTable(
+        new SystemTable<>("jobs", JobSummary.class, false, durableJobs::listJobs));
+    systemCatalog.addTable(
+        new SystemTable<>(
+            "job_runs", DurableJobManager.RunRow.class, false, durableJobs::listRuns));
+    streams.getSystemTables().forEach(systemCatalog::addTable);
+
+    PeriodicTask supervisor = new PeriodicTask();
+    resources.addAll(
+        List.of(
+            supervisor,
+            durableJobs,
+            streams,
+            collector,
+            leases,
+            workers,
+            masters,
+            log,
+            transport,
+            ioScheduler,
+            blobStore));
+    transport.registerHandler(WorkerMessage.class, this::handleWorkerMessage);
+    transport.startAccepting();
+    masters.start();
+    workers.start();
+    leases.start();
+    collector.start();
+    durableJobs.start();
+    supervisor.start(
+        "master-supervisor",
+        Duration.ofMillis(500),
+        () -> {
+          if (!log.isRunning()) {
+            failure.complete(
+                new IOException(
+                    "the metadata log in %s has stopped".formatted(config.dataDirectory())));
+          } else if (!initialization.isDone() && masters.getFirstRegistration().isDone()) {
+            initializeCatalog();
+          }
+        });
+    masters.getFirstRegistration().thenRun(supervisor::requestRun);
+  }
+
+  /** Creates the admin role and the default schema, once in a cluster's lifetime. */
+  private void initializeCatalog() {
+    log.update(transaction -> {
+      if (transaction.list(Role.KEYSPACE).isEmpty()) {
+        transaction.put(
+            Role.KEYSPACE,
+            config.adminUser(),
+            new Role(config.adminUser(), true, ScramVerifier.fromPassword(config.adminPassword())));
+        transaction.put(
+            Relations.SCHEMAS,
+            Relations.DEFAULT_SCHEMA,
+            new Relations.Schema(Relations.DEFAULT_SCHEMA, config.adminUser()));
+      }
+    });
+    LOGGER.info("Master {} is ready", config.name());
+    initialization.complete(true);
+  }
+
+  private void handleWorkerMessage(WorkerMessage message, MessageContext context) {
+    switch (message) {
+      case WorkerMessage.Register register ->
+          workers.handleRegister(register, context.getConnection());
+      case WorkerMessage.Heartbeat heartbeat ->
+          workers.handleHeartbeat(heartbeat, context.getConnection());
+      case FindLiveJobs request ->
+          Thread.startVirtualThread(() -> replyWithLiveJobs(request, context));
+      default ->
+          workers
+              .findWorker(context.getConnection())
+              .ifPresent(worker -> scheduler.handleReport(worker, message));
+    }
+  }
+
+  private void replyWithLiveJobs(FindLiveJobs request, MessageContext context) {
+    try {
+      MetadataSnapshot snapshot = log.readSnapshot();
+      context.reply(
+          new WorkerMessage.LiveJobs(
+              request.jobIds().stream()
+                  .filter(jobId ->
+                      scheduler.hasJob(jobId)
+                          || snapshot.get(JobLease.KEYSPACE, jobId).isPresent()
+                          || snapshot.get(WriteIntent.KEYSPACE, jobId).isPresent())
+                  .toList()));
+    } catch (QueryException e) {
+      context.replyFailure(e);
+    }
+  }
+
+  public SessionFactory getSessionFactory() {
+    return sessionFactory;
+  }
+
+  /** Returns whether this master has joined the others and knows a leader. */
+  public boolean isReady() {
+    return initialization.isDone() && log.findLeaderName().isPresent();
+  }
+
+  /** Blocks until this master has joined the others for the first time. */
+  public void waitUntilReady() {
+    initialization.join();
+  }
+
+  /** Returns the number of workers that this master can schedule on. */
+  public int getLiveWorkerCount() {
+    return workers.getLiveWorkers().size();
+  }
+
+  /** Completes with the cause if the master cannot continue, and the process should exit. */
+  public CompletableFuture<Throwable> getFailureFuture() {
+    return failure;
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!resources.isEmpty()) {
+      try {
+        resources.remove().close();
+      } catch (Exception e) {
+        LOGGER.warn("A part of master {} failed to close", config.name(), e);
+      }
+    }
+  }
+}

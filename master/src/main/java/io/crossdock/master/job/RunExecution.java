@@ -1,0 +1,338 @@
+package io.crossdock.master.job;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.crossdock.master.catalog.SnapshotPins;
+import io.crossdock.master.catalog.WriteIntent;
+import io.crossdock.master.cluster.LiveWorker;
+import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.metadata.MetadataView;
+import io.crossdock.master.query.JobSpec;
+import io.crossdock.master.query.QueryScheduler;
+import io.crossdock.master.query.RunningJob;
+import io.crossdock.master.query.StageLayout;
+import io.crossdock.master.session.StatementResult;
+import io.crossdock.master.statement.SqlTransaction;
+import io.crossdock.master.statement.StatementExecutor;
+import io.crossdock.master.statement.StatementScope;
+import io.crossdock.master.statement.StatementServices;
+import io.crossdock.master.statement.WritePlan;
+import io.crossdock.plan.Stage;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.protocol.MasterMessage.JobInventory;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.rpc.RecordCodec;
+import io.crossdock.rpc.Response;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.SqlParser;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.WorkloadClass;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Executes one run of a durable job in one epoch. Every log entry that it writes is conditional on
+ * the lease and on the run being unfinished, and the statement's effect shares one entry with the
+ * run's success. So a run takes effect once, however often it is adopted.
+ */
+final class RunExecution {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RunExecution.class);
+  private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Errors of this master and not of the run, which another epoch continues. */
+  private static final Set<SqlState> INTERRUPTIONS =
+      EnumSet.of(
+          SqlState.CANNOT_CONNECT_NOW,
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          SqlState.ADMIN_SHUTDOWN);
+
+  private final StatementServices services;
+  private final MetadataLog log;
+  private final QueryScheduler scheduler;
+  private final AdmissionController.Ticket ticket;
+  private final JobLease lease;
+  private final DurableJob job;
+  private final JobRun run;
+  private final String runId;
+  private final WorkloadClass workloadClass;
+  private final Cancellation cancellation = new Cancellation();
+  private volatile @Nullable RunningJob running;
+
+  RunExecution(
+      StatementServices services,
+      QueryScheduler scheduler,
+      AdmissionController admission,
+      JobLease lease,
+      DurableJob job,
+      JobRun run) {
+    this.services = services;
+    this.scheduler = scheduler;
+    this.lease = lease;
+    this.job = job;
+    this.run = run;
+    log = services.context().log();
+    runId = job.getRunId(run);
+    workloadClass = job.settings().getWorkloadClass(WorkloadClass.BATCH);
+    ticket = admission.requestAdmission(workloadClass, false);
+  }
+
+  JobCounters getCounters() {
+    RunningJob current = running;
+    return current == null ? JobCounters.ZERO : current.getCounters();
+  }
+
+  @Nullable String getQueueReason() {
+    return ticket.getQueueReason();
+  }
+
+  /** Stops the execution if {@code snapshot} shows that its lease or its run has ended. */
+  void stopIfObsolete(MetadataSnapshot snapshot) {
+    if (!isUnfinished(snapshot)
+        || !snapshot.get(JobLease.KEYSPACE, job.jobId()).equals(Optional.of(lease))) {
+      interrupt();
+    }
+  }
+
+  void interrupt() {
+    cancellation.cancel(
+        new QueryException(
+            SqlState.ADMIN_SHUTDOWN,
+            "epoch %d of run %s has ended".formatted(lease.epoch(), runId)));
+  }
+
+  /** Blocks until the run has ended, or this epoch cannot continue it. */
+  void execute() {
+    SqlTransaction transaction = new SqlTransaction(services.context(), Instant.now());
+    try {
+      cancellation.waitFor(ticket.getAdmission());
+      executeStatement(transaction);
+    } catch (RuntimeException e) {
+      QueryException error = QueryException.from(e);
+      transaction.rollBack(error);
+      if (INTERRUPTIONS.contains(error.getSqlState())) {
+        LOGGER.info("Run {} is interrupted: {}", runId, error.getMessage());
+      } else {
+        LOGGER.warn("Run {} of job {} failed", runId, job.name(), error);
+        recordFailure(error);
+      }
+    } finally {
+      ticket.close();
+      RunningJob current = running;
+      if (current != null && isUnfinished(log.getLocalSnapshot())) {
+        current.abandon();
+      } else if (current != null) {
+        current.release();
+      }
+    }
+  }
+
+  private void executeStatement(SqlTransaction transaction) {
+    try (SnapshotPins.Pin pin = services.context().pins().acquirePin()) {
+      StatementScope scope =
+          new StatementScope(
+              services,
+              transaction.refreshView(),
+              job.userName(),
+              job.settings(),
+              transaction.getStartTime(),
+              run.scheduledTime(),
+              _ -> {});
+      ParsedStatement parsed = SqlParser.parseStatements(job.sql()).getFirst();
+      if (!WritePlan.isTableWrite(parsed.statement())) {
+        log.update(view -> recordStart(view, null));
+        try (StatementResult result =
+            new StatementExecutor(services, transaction)
+                .execute(parsed, List.of(), scope, cancellation)) {
+          result.skipRows();
+        }
+        transaction.refreshView();
+      } else {
+        Optional<WritePlan> plan =
+            run.planLocation() == null
+                ? createPlan(parsed, scope, pin)
+                : Optional.of(loadPlan(run.planLocation()));
+        if (plan.isPresent()) {
+          runTasks(plan.get(), transaction);
+        }
+      }
+      JobCounters counters = getCounters();
+      transaction.stageChange(view -> finishRun(view, null, counters));
+      transaction.commit();
+    }
+  }
+
+  /** Plans the write, and makes the plan and its input files durable before any task runs. */
+  private Optional<WritePlan> createPlan(
+      ParsedStatement parsed, StatementScope scope, SnapshotPins.Pin pin) {
+    Optional<WritePlan> planned = WritePlan.planWrite(runId, parsed.statement(), List.of(), scope);
+    planned.ifPresent(plan -> {
+      String location =
+          services.context().getRelationDirectory("_plans") + "/" + runId + "-e" + lease.epoch();
+      try {
+        services.context().blobStore().writeAll(location, RecordCodec.encode(plan));
+      } catch (IOException e) {
+        throw new QueryException(
+            SqlState.IO_ERROR, "could not write %s: %s".formatted(location, e.getMessage()), e);
+      }
+      log.update(view -> {
+        recordStart(view, location);
+        view.put(
+            WriteIntent.KEYSPACE,
+            runId,
+            new WriteIntent(
+                plan.getAbortDirectory(),
+                lease.masterName(),
+                lease.masterIncarnation(),
+                job.jobId()));
+        pin.makeDurable(view, runId);
+      });
+    });
+    return planned;
+  }
+
+  private WritePlan loadPlan(String location) {
+    log.update(view -> recordStart(view, location));
+    WritePlan plan;
+    try {
+      plan = RecordCodec.decode(services.context().blobStore().readAll(location), WritePlan.class);
+    } catch (IOException e) {
+      throw new QueryException(
+          SqlState.IO_ERROR, "could not read %s: %s".formatted(location, e.getMessage()), e);
+    }
+    checkState(
+        plan.formatVersion() == WritePlan.FORMAT_VERSION,
+        "%s has format version %s, not %s",
+        location,
+        plan.formatVersion(),
+        WritePlan.FORMAT_VERSION);
+    return plan;
+  }
+
+  private void runTasks(WritePlan plan, SqlTransaction transaction) {
+    boolean isAdopted = run.planLocation() != null;
+    Map<Integer, StageLayout> layouts = new HashMap<>();
+    for (Stage stage : plan.job().plan().stages()) {
+      log.getLocalSnapshot()
+          .get(DurableJob.LAYOUTS, DurableJob.buildLayoutKey(runId, stage.id()))
+          .ifPresent(layout -> layouts.put(stage.id(), layout));
+    }
+    RunningJob started =
+        scheduler.submitJob(
+            new JobSpec(
+                runId,
+                workloadClass,
+                plan.job(),
+                new JobSpec.Durability(
+                    lease.epoch(),
+                    this::saveLayout,
+                    layouts,
+                    isAdopted ? collectInventories() : Map.of())));
+    running = started;
+    List<WrittenFile> files = cancellation.waitFor(started.getCompletion());
+    transaction.refreshView();
+    transaction.stageChange(this::verifyOwnership);
+    transaction.stageChange(
+        plan.buildCommit(
+            services.context().tableStore(),
+            files,
+            isAdopted || started.getCounters().retriedTaskCount() > 0));
+  }
+
+  private CompletableFuture<?> saveLayout(int stageId, StageLayout layout) {
+    return CompletableFuture.runAsync(
+        () ->
+            log.update(view -> {
+              verifyOwnership(view);
+              view.put(DurableJob.LAYOUTS, DurableJob.buildLayoutKey(runId, stageId), layout);
+            }),
+        Thread::startVirtualThread);
+  }
+
+  /** Fences the earlier epochs on every live worker, and returns what they left there. */
+  private Map<NodeAddress, JobInventory> collectInventories() {
+    Map<NodeAddress, CompletableFuture<Response<JobInventory>>> replies = new LinkedHashMap<>();
+    for (LiveWorker worker : services.context().membership().getLiveWorkers()) {
+      replies.put(
+          worker.address(),
+          worker
+              .connection()
+              .request(
+                  Lane.CONTROL,
+                  new MasterMessage.AdoptJob(runId, lease.epoch()),
+                  JobInventory.class,
+                  INVENTORY_TIMEOUT));
+    }
+    Map<NodeAddress, JobInventory> inventories = new LinkedHashMap<>();
+    replies.forEach((address, reply) -> {
+      try {
+        inventories.put(address, reply.join().message());
+      } catch (CompletionException e) {
+        LOGGER.warn("Run {} reuses nothing from worker {}: {}", runId, address, e.getMessage());
+      }
+    });
+    return inventories;
+  }
+
+  private void recordStart(MetadataTransaction view, @Nullable String planLocation) {
+    DurableJob current = verifyOwnership(view);
+    view.put(
+        DurableJob.KEYSPACE,
+        job.name(),
+        current.withRun(
+            current
+                .findRun(run.runNumber())
+                .orElseThrow()
+                .withStart(lease.epoch(), planLocation, Instant.now())));
+  }
+
+  private void recordFailure(QueryException error) {
+    try {
+      log.update(view -> finishRun(view, error, getCounters()));
+    } catch (QueryException e) {
+      LOGGER.info("The failure of run {} was not recorded: {}", runId, e.getMessage());
+    }
+  }
+
+  private void finishRun(
+      MetadataTransaction view, @Nullable QueryException failure, JobCounters counters) {
+    DurableJob current = verifyOwnership(view);
+    current.finishRun(
+        view, current.findRun(run.runNumber()).orElseThrow(), failure, counters, Instant.now());
+  }
+
+  /** Makes {@code view} conditional on the lease and the unfinished run, and returns the job. */
+  private DurableJob verifyOwnership(MetadataTransaction view) {
+    if (!view.get(JobLease.KEYSPACE, job.jobId()).equals(Optional.of(lease))
+        || !isUnfinished(view)) {
+      interrupt();
+      cancellation.throwIfCancelled();
+    }
+    return view.get(DurableJob.KEYSPACE, job.name()).orElseThrow();
+  }
+
+  private boolean isUnfinished(MetadataView view) {
+    return view.get(DurableJob.KEYSPACE, job.name())
+        .filter(current -> current.jobId().equals(job.jobId()))
+        .flatMap(current -> current.findRun(run.runNumber()))
+        .filter(current -> !current.state().isTerminal())
+        .isPresent();
+  }
+}

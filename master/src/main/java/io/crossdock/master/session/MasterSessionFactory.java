@@ -1,0 +1,44 @@
+package io.crossdock.master.session;
+
+import io.crossdock.master.catalog.Role;
+import io.crossdock.master.statement.StatementServices;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/** Opens sessions on this master. */
+public final class MasterSessionFactory implements SessionFactory {
+  private final StatementServices services;
+  private final BooleanSupplier isReady;
+
+  public MasterSessionFactory(StatementServices services, BooleanSupplier isReady) {
+    this.services = services;
+    this.isReady = isReady;
+  }
+
+  @Override
+  public Optional<ScramVerifier> findScramVerifier(String userName) {
+    if (!isReady.getAsBoolean()) {
+      // A quick refusal lets a client with several hosts try the next one.
+      throw new QueryException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "master %s has not joined a quorum".formatted(services.masters().getLocalName()));
+    }
+    return services.context().log().readSnapshot().get(Role.KEYSPACE, userName).map(Role::verifier);
+  }
+
+  @Override
+  public Session openSession(String userName, Map<String, String> startupParameters) {
+    String database = startupParameters.getOrDefault("database", DATABASE_NAME);
+    if (!database.equals(DATABASE_NAME)) {
+      throw new QueryException(
+          SqlState.INVALID_CATALOG_NAME,
+          "database \"%s\" does not exist; the only database is \"%s\""
+              .formatted(database, DATABASE_NAME));
+    }
+    return new MasterSession(
+        services, userName, SessionSettings.fromStartupParameters(startupParameters));
+  }
+}

@@ -1,0 +1,232 @@
+package io.crossdock.master.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.catalog.TableChange;
+import io.crossdock.master.MasterContext;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.WriteIntent;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.session.ResultColumn;
+import io.crossdock.master.system.SystemCatalog;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.Statement.ObjectKind;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+
+/** Stages the statements that create, drop and rename schemas, tables and views. */
+final class CatalogStatements {
+  private CatalogStatements() {}
+
+  static void createTable(
+      Statement.CreateTable create, StatementScope scope, SqlTransaction transaction) {
+    if (!checkCreatable(create.name(), create.ifNotExists(), scope)) {
+      return;
+    }
+    List<TableColumn> columns =
+        create.columns().stream()
+            .map(column -> TableColumn.of(column.name(), column.type(), !column.isNotNull()))
+            .toList();
+    Relation table = createEmptyTable(create.name(), columns, create.options(), scope);
+    transaction.beginWrite(
+        table.id(), scope.services().createIntent(requireNonNull(table.directory())));
+    transaction.refreshView();
+    transaction.stageChange(view -> {
+      if (view.get(WriteIntent.KEYSPACE, table.id()).isEmpty()) {
+        throw new QueryException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not create table \"%s\": its master lost contact with the others"
+                .formatted(table.name()));
+      }
+      if (checkCreatable(create.name(), create.ifNotExists(), scope.withTransaction(view))) {
+        Relations.createRelation(view, table);
+        view.remove(WriteIntent.KEYSPACE, table.id());
+      } else {
+        WriteIntent.abortWrite(view, table.id());
+      }
+    });
+  }
+
+  /** Returns false if IF NOT EXISTS finds the name in use. Throws if it cannot be created. */
+  static boolean checkCreatable(QualifiedName name, boolean ifNotExists, StatementScope scope) {
+    String schemaName = scope.resolveCreationSchema(name);
+    if (ifNotExists
+        && Relations.findRelation(scope.transaction(), schemaName, name.name()).isPresent()) {
+      scope.addNotice("relation \"%s\" already exists, skipping".formatted(name.name()));
+      return false;
+    }
+    Relations.checkNameAvailable(scope.transaction(), schemaName, name.name());
+    return true;
+  }
+
+  /** Writes the first metadata file of a table, and returns its entry without storing it. */
+  static Relation createEmptyTable(
+      QualifiedName name,
+      List<TableColumn> columns,
+      Map<String, String> options,
+      StatementScope scope) {
+    checkDistinctNames(columns.stream().map(TableColumn::name).toList());
+    String schemaName = scope.resolveCreationSchema(name);
+    MasterContext context = scope.services().context();
+    String id = UUID.randomUUID().toString();
+    String directory = context.getRelationDirectory(id);
+    return new Relation(
+        id,
+        schemaName,
+        name.name(),
+        Relation.Kind.TABLE,
+        scope.userName(),
+        directory,
+        context.tableStore().createTable(directory, columns, options),
+        null,
+        null);
+  }
+
+  private static void checkDistinctNames(List<String> columnNames) {
+    Set<String> seen = new HashSet<>();
+    for (String name : columnNames) {
+      if (!seen.add(name)) {
+        throw new QueryException(
+            SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once".formatted(name));
+      }
+    }
+  }
+
+  static void truncateTable(QualifiedName name, StatementScope scope, SqlTransaction transaction) {
+    TableCommit commit =
+        new TableCommit(
+            scope.services().context().tableStore(), TableChange.ofOverwrite(List.of()));
+    transaction.stageChange(
+        view -> commit.applyTo(view, scope.withTransaction(view).getWritableTable(name)));
+  }
+
+  static void createView(Statement.CreateView create, StatementScope scope) {
+    checkDistinctNames(
+        PlannedQuery.planQuery(create.query(), List.of(), scope).getColumns().stream()
+            .map(ResultColumn::name)
+            .toList());
+    String schemaName = scope.resolveCreationSchema(create.name());
+    Relation view =
+        new Relation(
+            UUID.randomUUID().toString(),
+            schemaName,
+            create.name().name(),
+            Relation.Kind.VIEW,
+            scope.userName(),
+            null,
+            null,
+            create.query().sql(),
+            null,
+            scope.settings().getValue("search_path"));
+    Relations.findRelation(scope.transaction(), schemaName, view.name())
+        .filter(_ -> create.orReplace())
+        .ifPresent(existing -> {
+          existing.checkKind(Relation.Kind.VIEW);
+          Relations.dropRelation(scope.transaction(), existing);
+        });
+    Relations.createRelation(scope.transaction(), view);
+  }
+
+  static void createSchema(Statement.CreateSchema create, StatementScope scope) {
+    if (!create.name().equals(SystemCatalog.SCHEMA_NAME)
+        && scope.transaction().get(Relations.SCHEMAS, create.name()).isEmpty()) {
+      scope
+          .transaction()
+          .put(
+              Relations.SCHEMAS,
+              create.name(),
+              new Relations.Schema(create.name(), scope.userName()));
+    } else {
+      reportProblem(
+          create.ifNotExists(),
+          SqlState.DUPLICATE_SCHEMA,
+          "schema \"%s\" already exists".formatted(create.name()),
+          scope);
+    }
+  }
+
+  /** Drops tables or views. */
+  static void dropRelations(Statement.Drop drop, StatementScope scope) {
+    for (QualifiedName name : drop.names()) {
+      Relations.findRelation(scope.transaction(), scope.resolveSchema(name), name.name())
+          .ifPresentOrElse(
+              relation -> {
+                relation.checkKind(toRelationKind(drop.kind()));
+                relation.checkNotMaintained();
+                Relations.dropRelation(scope.transaction(), relation);
+              },
+              () ->
+                  reportProblem(
+                      drop.ifExists(),
+                      SqlState.UNDEFINED_TABLE,
+                      "%s \"%s\" does not exist"
+                          .formatted(drop.kind().name().toLowerCase(Locale.ROOT), name),
+                      scope));
+    }
+  }
+
+  static void dropSchemas(Statement.Drop drop, StatementScope scope) {
+    MetadataTransaction transaction = scope.transaction();
+    for (QualifiedName name : drop.names()) {
+      if (transaction.get(Relations.SCHEMAS, name.name()).isEmpty()) {
+        reportProblem(
+            drop.ifExists(),
+            SqlState.INVALID_SCHEMA_NAME,
+            "schema \"%s\" does not exist".formatted(name),
+            scope);
+        continue;
+      }
+      for (Relation relation : transaction.list(Relations.KEYSPACE).values()) {
+        if (!relation.schemaName().equals(name.name())) {
+          continue;
+        }
+        boolean isStreaming = relation.jobId() != null || relation.kind() == Relation.Kind.SOURCE;
+        if (!drop.isCascade() || isStreaming) {
+          throw new QueryException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "cannot drop schema \"%s\" because it contains \"%s\"; %s"
+                  .formatted(
+                      name,
+                      relation.name(),
+                      isStreaming
+                          ? "drop its sinks, materialized views and sources first"
+                          : "use CASCADE"));
+        }
+        Relations.dropRelation(transaction, relation);
+      }
+      transaction.remove(Relations.SCHEMAS, name.name());
+    }
+  }
+
+  /** Renames a table or a view. */
+  static void renameRelation(Statement.Rename rename, StatementScope scope) {
+    Relation relation =
+        Relations.getRelation(
+            scope.transaction(), scope.resolveSchema(rename.name()), rename.name().name());
+    relation.checkKind(toRelationKind(rename.kind()));
+    relation.checkNotMaintained();
+    Relations.renameRelation(scope.transaction(), relation, rename.newName());
+  }
+
+  /** Gives a notice if the statement has IF EXISTS or IF NOT EXISTS, and otherwise throws. */
+  static void reportProblem(
+      boolean isTolerated, SqlState sqlState, String message, StatementScope scope) {
+    if (!isTolerated) {
+      throw new QueryException(sqlState, message);
+    }
+    scope.addNotice(message + ", skipping");
+  }
+
+  private static Relation.Kind toRelationKind(ObjectKind kind) {
+    return kind == ObjectKind.VIEW ? Relation.Kind.VIEW : Relation.Kind.TABLE;
+  }
+}

@@ -1,0 +1,169 @@
+package io.crossdock.master.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.master.job.Cancellation;
+import io.crossdock.master.job.CronSchedule;
+import io.crossdock.master.job.DurableJob;
+import io.crossdock.master.job.JobKind;
+import io.crossdock.master.job.JobLease;
+import io.crossdock.master.job.JobOwnership;
+import io.crossdock.master.job.JobRun;
+import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.metadata.MetadataView;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.TimeZones;
+import io.crossdock.vector.text.ValueText;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * CREATE, EXECUTE, CANCEL, DROP and WAIT FOR JOB. They change only the log; the owner follows it.
+ */
+final class JobStatements {
+  private static final int MAX_UNFINISHED_RUNS = 1000;
+
+  private JobStatements() {}
+
+  static void createJob(Statement.CreateJob create, StatementScope scope) {
+    if (!isAllowedInJob(create.statement())) {
+      throw QueryException.createUnsupported(
+          "a job of a statement other than a query, INSERT, CREATE TABLE, TRUNCATE or DROP TABLE");
+    }
+    MetadataTransaction transaction = scope.transaction();
+    if (transaction.get(DurableJob.KEYSPACE, create.name()).isPresent()) {
+      throw new QueryException(
+          SqlState.DUPLICATE_OBJECT, "job \"%s\" already exists".formatted(create.name()));
+    }
+    Instant now = Instant.now();
+    CronSchedule schedule = null;
+    if (create.schedule() != null) {
+      schedule =
+          new CronSchedule(create.schedule(), Objects.requireNonNullElse(create.timeZone(), "UTC"));
+      // An error in the query is reported now, and not at the first due time.
+      PlannedQuery.planStatement(create.statement(), List.of(), scope);
+    }
+    JobOwnership ownership = scope.services().context().ownership();
+    DurableJob job =
+        new DurableJob(
+            ownership.generateJobId(),
+            create.name(),
+            scope.userName(),
+            create.sql(),
+            scope.settings(),
+            now,
+            schedule,
+            schedule == null ? null : schedule.getNextDueTime(now),
+            List.of());
+    transaction.put(
+        DurableJob.KEYSPACE, job.name(), schedule == null ? job.withNewRun(now, now) : job);
+    ownership.createLease(transaction, job.jobId(), JobKind.BATCH);
+  }
+
+  private static boolean isAllowedInJob(Statement statement) {
+    return WritePlan.isTableWrite(statement)
+        || statement instanceof Statement.Query
+        || statement instanceof Statement.CreateTable
+        || statement instanceof Statement.Truncate
+        || (statement instanceof Statement.Drop drop && drop.kind() == Statement.ObjectKind.TABLE);
+  }
+
+  static void executeJob(Statement.ExecuteJob execute, StatementScope scope) {
+    DurableJob job = getJob(scope.transaction(), execute.name());
+    if (job.getUnfinishedRuns().size() >= MAX_UNFINISHED_RUNS) {
+      throw new QueryException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "job \"%s\" already has %d unfinished runs".formatted(job.name(), MAX_UNFINISHED_RUNS));
+    }
+    Instant scheduledTime = scope.startTime();
+    if (execute.scheduledTime() != null) {
+      ZoneId zone =
+          job.schedule() == null
+              ? scope.settings().getTimeZone()
+              : TimeZones.parseZone(job.schedule().timeZone());
+      long micros =
+          ((ScalarValue.LongValue)
+                  ValueText.parse(DataType.TIMESTAMPTZ, execute.scheduledTime(), zone))
+              .value();
+      scheduledTime = Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+    }
+    scope
+        .transaction()
+        .put(DurableJob.KEYSPACE, job.name(), job.withNewRun(scheduledTime, Instant.now()));
+  }
+
+  /** Cancels the running run and the queued ones. The schedule continues. */
+  static void cancelJob(String name, StatementScope scope) {
+    DurableJob job = getJob(scope.transaction(), name);
+    QueryException reason =
+        new QueryException(SqlState.QUERY_CANCELED, "job \"%s\" was cancelled".formatted(name));
+    for (JobRun run : job.getUnfinishedRuns()) {
+      job = job.finishRun(scope.transaction(), run, reason, run.counters(), Instant.now());
+    }
+  }
+
+  static void dropJobs(Statement.Drop drop, StatementScope scope) {
+    for (QualifiedName name : drop.names()) {
+      Optional<DurableJob> job = scope.transaction().get(DurableJob.KEYSPACE, name.name());
+      if (job.isEmpty()) {
+        CatalogStatements.reportProblem(
+            drop.ifExists(), SqlState.UNDEFINED_OBJECT, describeMissingJob(name.name()), scope);
+        continue;
+      }
+      cancelJob(name.name(), scope);
+      scope.transaction().remove(DurableJob.KEYSPACE, name.name());
+      scope.transaction().remove(JobLease.KEYSPACE, job.get().jobId());
+    }
+  }
+
+  /** Blocks until the run that is now the latest has ended, and throws its error. */
+  static void waitForJob(String name, StatementScope scope, Cancellation cancellation) {
+    DurableJob job = getJob(scope.transaction(), name);
+    if (job.runs().isEmpty()) {
+      scope.addNotice(
+          "job \"%s\" has no run yet; it is first due at %s".formatted(name, job.nextDueTime()));
+      return;
+    }
+    long runNumber = job.runs().getLast().runNumber();
+    MetadataLog log = scope.services().context().log();
+    while (true) {
+      long index = log.getLocalSnapshot().getIndex();
+      JobRun run =
+          log.readSnapshot()
+              .get(DurableJob.KEYSPACE, name)
+              .filter(current -> current.jobId().equals(job.jobId()))
+              .flatMap(current -> current.findRun(runNumber))
+              .orElseThrow(() ->
+                  new QueryException(
+                      SqlState.QUERY_CANCELED, "job \"%s\" was dropped".formatted(name)));
+      if (run.errorState() != null) {
+        throw new QueryException(run.errorState(), requireNonNull(run.error()));
+      }
+      if (run.state().isTerminal()) {
+        return;
+      }
+      // The timeout lets the next read report a lost quorum.
+      cancellation.waitFor(log.watchChange(index).completeOnTimeout(false, 5, TimeUnit.SECONDS));
+    }
+  }
+
+  private static DurableJob getJob(MetadataView view, String name) {
+    return view.get(DurableJob.KEYSPACE, name)
+        .orElseThrow(() -> new QueryException(SqlState.UNDEFINED_OBJECT, describeMissingJob(name)));
+  }
+
+  private static String describeMissingJob(String name) {
+    return "batch job \"%s\" does not exist".formatted(name);
+  }
+}

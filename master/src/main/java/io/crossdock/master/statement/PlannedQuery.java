@@ -1,0 +1,82 @@
+package io.crossdock.master.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.master.cluster.LiveWorker;
+import io.crossdock.master.session.ResultColumn;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.LogicalPlan;
+import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.SqlPlanner;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.optimizer.Optimizer;
+import io.crossdock.sql.optimizer.OptimizerSettings;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The logical plan of the query within a statement. It can be distributed once.
+ *
+ * @param isReusable whether planning again on the same metadata would give the same plan
+ */
+record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
+  /**
+   * Plans the query of a SELECT, CREATE TABLE AS, INSERT or EXPLAIN; empty for other statements.
+   */
+  static Optional<PlannedQuery> planStatement(
+      Statement statement, List<Expression.Literal> parameters, StatementScope scope) {
+    return switch (statement) {
+      case Statement.Query query -> Optional.of(planQuery(query.query(), parameters, scope));
+      case Statement.CreateTableAs create ->
+          Optional.of(planQuery(create.query(), parameters, scope));
+      case Statement.Explain explain -> planStatement(explain.statement(), parameters, scope);
+      case Statement.Insert insert -> {
+        String location = requireNonNull(scope.getWritableTable(insert.table()).metadataLocation());
+        List<TableColumn> columns =
+            scope.services().context().tableStore().loadTable(location).getColumns();
+        yield Optional.of(
+            runPlanner(
+                scope,
+                planner ->
+                    planner.planInsert(insert.query(), columns, insert.columnNames(), parameters)));
+      }
+      default -> Optional.empty();
+    };
+  }
+
+  static PlannedQuery planQuery(
+      ParsedQuery query, List<Expression.Literal> parameters, StatementScope scope) {
+    return runPlanner(scope, planner -> planner.planQuery(query, parameters));
+  }
+
+  private static PlannedQuery runPlanner(
+      StatementScope scope, Function<SqlPlanner, LogicalPlan> action) {
+    CatalogResolver resolver = new CatalogResolver(scope);
+    IdAllocator ids = new IdAllocator();
+    LogicalPlan plan = action.apply(new SqlPlanner(resolver, scope.getEvaluationContext(), ids));
+    return new PlannedQuery(plan, ids, !resolver.hasUnversionedInput());
+  }
+
+  List<ResultColumn> getColumns() {
+    return logical.fields().stream()
+        .map(field -> new ResultColumn(field.name(), field.type()))
+        .toList();
+  }
+
+  /** Optimizes {@code root}, which is or contains this plan's root, for the live workers. */
+  DistributedPlan distribute(PlanNode root, StatementScope scope) {
+    List<LiveWorker> workers = scope.services().context().membership().getLiveWorkers();
+    OptimizerSettings settings =
+        new OptimizerSettings(
+            Math.max(1, workers.size()),
+            Math.max(1, workers.stream().mapToInt(LiveWorker::coreCount).sum()),
+            workers.stream().mapToLong(LiveWorker::memoryBytes).min().orElse(1L << 30));
+    return new Optimizer(scope.getScanPlanner(), ids, scope.getEvaluationContext(), settings)
+        .optimize(root);
+  }
+}

@@ -1,0 +1,317 @@
+package io.crossdock.master.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.job.Cancellation;
+import io.crossdock.master.job.JobRegistry.TrackedJob;
+import io.crossdock.master.query.JobPlan;
+import io.crossdock.master.query.RunningJob;
+import io.crossdock.master.query.StageMetrics;
+import io.crossdock.master.session.PreparedStatement;
+import io.crossdock.master.session.ResultColumn;
+import io.crossdock.master.session.SessionSettings;
+import io.crossdock.master.session.StatementResult;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.Statement.ObjectKind;
+import io.crossdock.sql.optimizer.PlanPrinter;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.WorkloadClass;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Executes the statements of one transaction, except for SET, SHOW and transaction control. */
+public final class StatementExecutor {
+  private static final List<ResultColumn> EXPLAIN_COLUMNS =
+      List.of(new ResultColumn("QUERY PLAN", DataType.TEXT));
+
+  /** The plan of the last description, which the execution that usually follows it can reuse. */
+  private record DescribedQuery(
+      Statement statement, long relationsVersion, SessionSettings settings, PlannedQuery query) {}
+
+  private final StatementServices services;
+  private final SqlTransaction transaction;
+  private @Nullable DescribedQuery described;
+
+  public StatementExecutor(StatementServices services, SqlTransaction transaction) {
+    this.services = services;
+    this.transaction = transaction;
+  }
+
+  /** Returns whether a read-only transaction allows {@code statement}. */
+  public static boolean isReadOnly(Statement statement) {
+    return statement instanceof Statement.Query
+        || statement instanceof Statement.WaitForJob
+        || (statement instanceof Statement.Explain explain
+            && (!explain.isAnalyze() || isReadOnly(explain.statement())));
+  }
+
+  /** Resolves the parameter and result types. */
+  public PreparedStatement describe(
+      ParsedStatement parsed, List<DataType> declaredTypes, StatementScope scope) {
+    Statement statement = parsed.statement();
+    Optional<PlannedQuery> query =
+        PlannedQuery.planStatement(
+            statement, declaredTypes.stream().map(Expression.Literal::ofNull).toList(), scope);
+    if (query.isPresent()
+        && declaredTypes.isEmpty()
+        && query.get().isReusable()
+        && !transaction.hasChanges()) {
+      described =
+          new DescribedQuery(statement, getRelationsVersion(scope), scope.settings(), query.get());
+    }
+    return new PreparedStatement(
+        parsed,
+        query.map(planned -> planned.logical().parameterTypes()).orElse(declaredTypes),
+        switch (statement) {
+          case Statement.Query _ -> query.orElseThrow().getColumns();
+          case Statement.Explain _ -> EXPLAIN_COLUMNS;
+          default -> null;
+        });
+  }
+
+  /** Starts a statement. The caller holds a snapshot pin until it has closed the result. */
+  public StatementResult execute(
+      ParsedStatement parsed,
+      List<Expression.Literal> parameters,
+      StatementScope scope,
+      Cancellation cancellation) {
+    return switch (parsed.statement()) {
+      case Statement.Query query ->
+          executeQuery(parsed.sql(), query, parameters, scope, cancellation);
+      case Statement.Explain explain ->
+          executeExplain(parsed.sql(), explain, parameters, scope, cancellation);
+      case Statement.CreateTableAs _, Statement.Insert _ ->
+          MaterializedResult.ofCommand(
+              planWrite(parsed.statement(), parameters, scope)
+                  .map(plan ->
+                      plan.formatCommandTag(
+                          runWrite(parsed.sql(), plan, scope, cancellation).getCompletion().join()))
+                  .orElse("CREATE TABLE AS"));
+      case Statement.WaitForJob wait -> {
+        JobStatements.waitForJob(wait.name(), scope, cancellation);
+        yield MaterializedResult.ofCommand("WAIT FOR JOB");
+      }
+      default -> MaterializedResult.ofCommand(stageCommand(parsed, scope));
+    };
+  }
+
+  private StatementResult executeQuery(
+      String sql,
+      Statement.Query statement,
+      List<Expression.Literal> parameters,
+      StatementScope scope,
+      Cancellation cancellation) {
+    DescribedQuery last = described;
+    described = null;
+    PlannedQuery query =
+        last != null
+                && last.statement() == statement
+                && last.settings() == scope.settings()
+                && last.relationsVersion() == getRelationsVersion(scope)
+                && !transaction.hasChanges()
+            ? last.query()
+            : PlannedQuery.planQuery(statement.query(), parameters, scope);
+    DistributedPlan plan = query.distribute(query.logical().root(), scope);
+    if (plan.getRootStage().root() instanceof PlanNode.Values values) {
+      return MaterializedResult.ofRows(
+          query.getColumns(), values.rows(), "SELECT " + values.rows().size());
+    }
+    return startQuery(sql, query.getColumns(), plan, scope, cancellation);
+  }
+
+  private QueryResult startQuery(
+      String sql,
+      List<ResultColumn> columns,
+      DistributedPlan plan,
+      StatementScope scope,
+      Cancellation cancellation) {
+    JobPlan jobPlan = JobPlan.resolveSplits(plan, scope.getScanPlanner());
+    TrackedJob tracked =
+        services
+            .jobs()
+            .enqueueJob(
+                services.context().ownership().generateJobId(),
+                scope.settings().getWorkloadClass(WorkloadClass.INTERACTIVE),
+                scope.userName(),
+                sql);
+    try {
+      return new QueryResult(
+          columns,
+          plan.getRootStage().root().getOutputTypes(),
+          tracked,
+          tracked.start(jobPlan, cancellation),
+          services.segments(),
+          cancellation);
+    } catch (RuntimeException e) {
+      tracked.finish(QueryException.from(e));
+      throw e;
+    }
+  }
+
+  private Optional<WritePlan> planWrite(
+      Statement statement, List<Expression.Literal> parameters, StatementScope scope) {
+    return WritePlan.planWrite(
+        services.context().ownership().generateJobId(), statement, parameters, scope);
+  }
+
+  /** Writes the files and stages their commit. */
+  private RunningJob runWrite(
+      String sql, WritePlan plan, StatementScope scope, Cancellation cancellation) {
+    transaction.beginWrite(plan.writeId(), services.createIntent(plan.getAbortDirectory()));
+    TrackedJob tracked =
+        services
+            .jobs()
+            .enqueueJob(
+                plan.writeId(),
+                scope.settings().getWorkloadClass(WorkloadClass.BATCH),
+                scope.userName(),
+                sql);
+    transaction.addEndListener(error -> tracked.finish(error.orElse(null)));
+    RunningJob job = tracked.start(plan.job(), cancellation);
+    List<WrittenFile> files = cancellation.waitFor(job.getCompletion());
+    job.release();
+    transaction.refreshView();
+    transaction.stageChange(
+        plan.buildCommit(
+            services.context().tableStore(), files, job.getCounters().retriedTaskCount() > 0));
+    return job;
+  }
+
+  private StatementResult executeExplain(
+      String sql,
+      Statement.Explain explain,
+      List<Expression.Literal> parameters,
+      StatementScope scope,
+      Cancellation cancellation) {
+    long startNanos = System.nanoTime();
+    DistributedPlan plan;
+    Supplier<RunningJob> execution;
+    if (explain.isAnalyze() && WritePlan.isTableWrite(explain.statement())) {
+      Optional<WritePlan> write = planWrite(explain.statement(), parameters, scope);
+      if (write.isEmpty()) {
+        return MaterializedResult.ofRows(EXPLAIN_COLUMNS, List.of(), "EXPLAIN");
+      }
+      plan = write.get().job().plan();
+      execution = () -> runWrite(sql, write.get(), scope, cancellation);
+    } else {
+      PlannedQuery query =
+          PlannedQuery.planStatement(explain.statement(), parameters, scope)
+              .orElseThrow(() ->
+                  QueryException.createUnsupported(
+                      "EXPLAIN of a statement other than a query, INSERT or CREATE TABLE AS"));
+      plan = query.distribute(query.logical().root(), scope);
+      execution =
+          () -> {
+            try (QueryResult result =
+                startQuery(sql, query.getColumns(), plan, scope, cancellation)) {
+              result.skipRows();
+              return result.getJob();
+            }
+          };
+    }
+    long plannedNanos = System.nanoTime();
+    List<String> lines = new ArrayList<>(PlanPrinter.formatPlan(plan));
+    if (explain.isAnalyze()) {
+      List<StageMetrics> metrics = execution.get().getStageMetrics();
+      for (int id = metrics.size() - 1; id >= 0; id--) {
+        lines.add("Stage %d: %s".formatted(id, metrics.get(id)));
+      }
+      lines.add(
+          String.format(Locale.ROOT, "Planning Time: %.3f ms", (plannedNanos - startNanos) / 1e6));
+      lines.add(
+          String.format(
+              Locale.ROOT, "Execution Time: %.3f ms", (System.nanoTime() - plannedNanos) / 1e6));
+    }
+    return MaterializedResult.ofRows(
+        EXPLAIN_COLUMNS,
+        lines.stream().map(line -> List.of(ScalarValue.ofText(line))).toList(),
+        "EXPLAIN");
+  }
+
+  /** Stages a statement that changes only metadata, and returns its command tag. */
+  private String stageCommand(ParsedStatement parsed, StatementScope scope) {
+    return switch (parsed.statement()) {
+      case Statement.CreateTable create -> {
+        CatalogStatements.createTable(create, scope, transaction);
+        yield "CREATE TABLE";
+      }
+      case Statement.Truncate truncate -> {
+        CatalogStatements.truncateTable(truncate.table(), scope, transaction);
+        yield "TRUNCATE TABLE";
+      }
+      case Statement.CreateView create ->
+          stageChange("CREATE VIEW", scope, view -> CatalogStatements.createView(create, view));
+      case Statement.CreateSchema create ->
+          stageChange("CREATE SCHEMA", scope, view -> CatalogStatements.createSchema(create, view));
+      case Statement.Drop drop when isTableOrView(drop.kind()) ->
+          stageChange(
+              "DROP " + drop.kind(), scope, view -> CatalogStatements.dropRelations(drop, view));
+      case Statement.Drop drop when drop.kind() == ObjectKind.SCHEMA ->
+          stageChange("DROP SCHEMA", scope, view -> CatalogStatements.dropSchemas(drop, view));
+      case Statement.Drop drop when drop.kind() == ObjectKind.JOB ->
+          stageChange("DROP JOB", scope, view -> JobStatements.dropJobs(drop, view));
+      case Statement.Rename rename when isTableOrView(rename.kind()) ->
+          stageChange(
+              "ALTER " + rename.kind(),
+              scope,
+              view -> CatalogStatements.renameRelation(rename, view));
+      case Statement.Rename rename
+          when rename.kind() == ObjectKind.SCHEMA || rename.kind() == ObjectKind.JOB ->
+          throw QueryException.createUnsupported("ALTER " + rename.kind() + " ... RENAME");
+      case Statement.AddColumn add when isTableOrView(add.kind()) ->
+          throw QueryException.createUnsupported("ALTER " + add.kind() + " ... ADD COLUMN");
+      case Statement.CreateJob create ->
+          stageChange("CREATE JOB", scope, view -> JobStatements.createJob(create, view));
+      case Statement.ExecuteJob execute ->
+          stageChange("EXECUTE JOB", scope, view -> JobStatements.executeJob(execute, view));
+      case Statement.CancelJob cancel ->
+          stageChange("CANCEL JOB", scope, view -> JobStatements.cancelJob(cancel.name(), view));
+      case Statement.CreateSource _,
+          Statement.CreateMaterializedView _,
+          Statement.CreateSink _,
+          Statement.Drop _,
+          Statement.Rename _,
+          Statement.AddColumn _,
+          Statement.SwapViews _,
+          Statement.PauseJob _,
+          Statement.ResumeJob _ -> {
+        AtomicReference<String> commandTag = new AtomicReference<>();
+        transaction.stageChange(view ->
+            commandTag.set(services.streams().stageStatement(parsed, scope.withTransaction(view))));
+        yield requireNonNull(commandTag.get());
+      }
+      case Statement.Call call ->
+          throw QueryException.createUnsupported("procedure " + call.name());
+      default ->
+          throw new IllegalArgumentException("the session must execute " + parsed.statement());
+    };
+  }
+
+  private String stageChange(
+      String commandTag, StatementScope scope, Consumer<StatementScope> change) {
+    transaction.stageChange(view -> change.accept(scope.withTransaction(view)));
+    return commandTag;
+  }
+
+  private static boolean isTableOrView(ObjectKind kind) {
+    return kind == ObjectKind.TABLE || kind == ObjectKind.VIEW;
+  }
+
+  private static long getRelationsVersion(StatementScope scope) {
+    return scope.transaction().getSnapshot().getVersion(Relations.KEYSPACE.name(), null);
+  }
+}

@@ -1,0 +1,126 @@
+package io.crossdock.master.statement;
+
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.session.SessionSettings;
+import io.crossdock.master.system.SystemCatalog;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.ScanPlanner;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.RelationResolver;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * What one statement sees: its user, settings and times, and one view of the metadata.
+ *
+ * @param scheduledTime the result of {@code scheduled_time()}
+ */
+public record StatementScope(
+    StatementServices services,
+    MetadataTransaction transaction,
+    String userName,
+    SessionSettings settings,
+    Instant startTime,
+    Instant scheduledTime,
+    Consumer<String> noticeSink)
+    implements StatementContext {
+
+  /** Returns the scope for applying this statement again to {@code view}, without notices. */
+  StatementScope withTransaction(MetadataTransaction view) {
+    return view == transaction
+        ? this
+        : new StatementScope(services, view, userName, settings, startTime, scheduledTime, _ -> {});
+  }
+
+  StatementScope withSearchPath(String searchPath) {
+    return new StatementScope(
+        services,
+        transaction,
+        userName,
+        settings.withValue("search_path", searchPath),
+        startTime,
+        scheduledTime,
+        noticeSink);
+  }
+
+  @Override
+  public MetadataTransaction getTransaction() {
+    return transaction;
+  }
+
+  @Override
+  public EvaluationContext getEvaluationContext() {
+    return new EvaluationContext(
+        ChronoUnit.MICROS.between(Instant.EPOCH, startTime),
+        ChronoUnit.MICROS.between(Instant.EPOCH, scheduledTime),
+        settings.getValue("timezone"),
+        userName);
+  }
+
+  @Override
+  public String resolveSchema(QualifiedName name) {
+    if (name.schema() != null) {
+      return name.schema();
+    }
+    return settings.getSearchPath(userName).stream()
+        .filter(schemaName -> hasRelation(schemaName, name.name()))
+        .findFirst()
+        .or(this::findCurrentSchema)
+        .orElse(Relations.DEFAULT_SCHEMA);
+  }
+
+  /** Returns the schema in which a relation called {@code name} is created. */
+  String resolveCreationSchema(QualifiedName name) {
+    String schemaName =
+        Optional.ofNullable(name.schema())
+            .or(this::findCurrentSchema)
+            .orElseThrow(() ->
+                new QueryException(
+                    SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));
+    if (schemaName.equals(SystemCatalog.SCHEMA_NAME)) {
+      throw new QueryException(SqlState.INSUFFICIENT_PRIVILEGE, "schema \"system\" is read-only");
+    }
+    return schemaName;
+  }
+
+  Optional<String> findCurrentSchema() {
+    return settings.getSearchPath(userName).stream()
+        .filter(schemaName -> transaction.get(Relations.SCHEMAS, schemaName).isPresent())
+        .findFirst();
+  }
+
+  private boolean hasRelation(String schemaName, String name) {
+    return schemaName.equals(SystemCatalog.SCHEMA_NAME)
+        ? services.systemCatalog().findColumns(name).isPresent()
+        : Relations.findRelation(transaction, schemaName, name).isPresent();
+  }
+
+  /** Returns a table that statements may write, or throws. */
+  Relation getWritableTable(QualifiedName name) {
+    Relation relation = Relations.getRelation(transaction, resolveSchema(name), name.name());
+    relation.checkKind(Relation.Kind.TABLE);
+    relation.checkNotMaintained();
+    return relation;
+  }
+
+  @Override
+  public RelationResolver getRelationResolver() {
+    return new CatalogResolver(this);
+  }
+
+  @Override
+  public ScanPlanner getScanPlanner() {
+    return new SourceScanPlanner(services.context().tableStore(), services.streams());
+  }
+
+  @Override
+  public void addNotice(String message) {
+    noticeSink.accept(message);
+  }
+}

@@ -1,0 +1,203 @@
+package io.crossdock.master.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.catalog.TableChange;
+import io.crossdock.catalog.TableStore;
+import io.crossdock.master.catalog.Garbage;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.WriteIntent;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.query.JobPlan;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.sql.Statement;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * A planned CREATE TABLE AS or INSERT. A durable job stores it, so that every owner runs the same
+ * plan on the same snapshots.
+ *
+ * @param table the target as it was at planning time; for CREATE, an empty table that has no name
+ *     in the catalog yet
+ * @param fileDirectory holds the data files of this write only
+ * @param readsTable whether the query reads the target
+ */
+public record WritePlan(
+    int formatVersion,
+    String writeId,
+    Mode mode,
+    Relation table,
+    String fileDirectory,
+    boolean readsTable,
+    JobPlan job) {
+  public static final int FORMAT_VERSION = 1;
+
+  /** What the commit does with the target. */
+  public enum Mode {
+    CREATE,
+    CREATE_IF_NOT_EXISTS,
+    CREATE_OR_REPLACE,
+    APPEND,
+    OVERWRITE
+  }
+
+  /** Returns whether {@code statement} writes a table with tasks. */
+  public static boolean isTableWrite(Statement statement) {
+    return statement instanceof Statement.CreateTableAs || statement instanceof Statement.Insert;
+  }
+
+  /** Plans a table write; empty if IF NOT EXISTS finds the table. */
+  public static Optional<WritePlan> planWrite(
+      String writeId,
+      Statement statement,
+      List<Expression.Literal> parameters,
+      StatementScope scope) {
+    if (statement instanceof Statement.Insert insert) {
+      if (insert.replaceCondition() != null) {
+        throw QueryException.createUnsupported("INSERT ... REPLACE WHERE");
+      }
+      return Optional.of(
+          buildPlan(
+              writeId,
+              insert.isOverwrite() ? Mode.OVERWRITE : Mode.APPEND,
+              scope.getWritableTable(insert.table()),
+              PlannedQuery.planStatement(insert, parameters, scope).orElseThrow(),
+              scope));
+    }
+    Statement.CreateTableAs create = (Statement.CreateTableAs) statement;
+    if (!create.orReplace()
+        && !CatalogStatements.checkCreatable(create.name(), create.ifNotExists(), scope)) {
+      return Optional.empty();
+    }
+    PlannedQuery query = PlannedQuery.planQuery(create.query(), parameters, scope);
+    List<TableColumn> columns =
+        query.logical().fields().stream()
+            .map(field -> TableColumn.of(field.name(), field.type()))
+            .toList();
+    Relation table =
+        CatalogStatements.createEmptyTable(create.name(), columns, create.options(), scope);
+    Mode mode =
+        create.orReplace()
+            ? Mode.CREATE_OR_REPLACE
+            : create.ifNotExists() ? Mode.CREATE_IF_NOT_EXISTS : Mode.CREATE;
+    try {
+      return Optional.of(buildPlan(writeId, mode, table, query, scope));
+    } catch (RuntimeException e) {
+      scope
+          .services()
+          .context()
+          .log()
+          .update(
+              transaction -> Garbage.addDirectory(transaction, requireNonNull(table.directory())));
+      throw e;
+    }
+  }
+
+  private static WritePlan buildPlan(
+      String writeId, Mode mode, Relation table, PlannedQuery query, StatementScope scope) {
+    String location = requireNonNull(table.metadataLocation());
+    WriteTarget target =
+        scope.services().context().tableStore().loadTable(location).createWriteTarget(writeId);
+    PlanNode input = query.logical().root();
+    boolean readsTable =
+        input.findNodes(PlanNode.TableScan.class).stream()
+            .anyMatch(scan ->
+                scan.source() instanceof ScanSource.IcebergTable source
+                    && source.metadataLocation().equals(location));
+    DistributedPlan plan =
+        query.distribute(new PlanNode.TableWrite(input, target, input.getOutputColumns()), scope);
+    return new WritePlan(
+        FORMAT_VERSION,
+        writeId,
+        mode,
+        table,
+        target.directory(),
+        readsTable,
+        JobPlan.resolveSplits(plan, scope.getScanPlanner()));
+  }
+
+  boolean createsTable() {
+    return mode != Mode.APPEND && mode != Mode.OVERWRITE;
+  }
+
+  /** Returns the directory that an abort deletes. */
+  public String getAbortDirectory() {
+    return createsTable() ? requireNonNull(table.directory()) : fileDirectory;
+  }
+
+  public String formatCommandTag(List<WrittenFile> files) {
+    return (createsTable() ? "SELECT " : "INSERT 0 ")
+        + files.stream().mapToLong(WrittenFile::rowCount).sum();
+  }
+
+  /**
+   * Returns the change that publishes {@code files} and ends the write's intent.
+   *
+   * @param mayHaveStrayFiles whether attempts that did not commit may have written files too
+   */
+  public Consumer<MetadataTransaction> buildCommit(
+      TableStore tableStore, List<WrittenFile> files, boolean mayHaveStrayFiles) {
+    TableCommit commit =
+        new TableCommit(
+            tableStore,
+            mode == Mode.OVERWRITE ? TableChange.ofOverwrite(files) : TableChange.ofAppend(files));
+    return transaction -> {
+      if (transaction.get(WriteIntent.KEYSPACE, writeId).isEmpty()) {
+        throw createConflict("its master lost contact with the others, which aborted the write");
+      }
+      Optional<Relation> current =
+          Relations.findRelation(transaction, table.schemaName(), table.name());
+      if (mode == Mode.CREATE_IF_NOT_EXISTS && current.isPresent()) {
+        WriteIntent.abortWrite(transaction, writeId);
+        return;
+      }
+      if (mode == Mode.CREATE_OR_REPLACE && current.isPresent()) {
+        current.get().checkKind(Relation.Kind.TABLE);
+        current.get().checkNotMaintained();
+        Relations.dropRelation(transaction, current.get());
+      }
+      if (createsTable()) {
+        Relations.checkNameAvailable(transaction, table.schemaName(), table.name());
+      }
+      commit.applyTo(transaction, createsTable() ? table : checkTarget(current));
+      transaction.remove(WriteIntent.KEYSPACE, writeId);
+      if (mayHaveStrayFiles) {
+        new Garbage(
+                List.of(), List.of(fileDirectory), files.stream().map(WrittenFile::path).toList())
+            .addTo(transaction);
+      }
+    };
+  }
+
+  private Relation checkTarget(Optional<Relation> current) {
+    Relation target =
+        current
+            .filter(relation -> relation.id().equals(table.id()))
+            .orElseThrow(() -> createConflict("it was dropped or renamed"));
+    target.checkNotMaintained();
+    if (mode == Mode.OVERWRITE
+        && readsTable
+        && !Objects.equals(target.metadataLocation(), table.metadataLocation())) {
+      throw createConflict("another write changed the rows that this overwrite read");
+    }
+    return target;
+  }
+
+  private QueryException createConflict(String reason) {
+    return new QueryException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not commit to table \"%s\": %s".formatted(table.name(), reason));
+  }
+}

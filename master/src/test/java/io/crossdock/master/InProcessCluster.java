@@ -1,0 +1,160 @@
+package io.crossdock.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.master.MasterConfig.StartupMode;
+import io.crossdock.master.session.Session;
+import io.crossdock.master.session.StatementResult;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.text.ValueText;
+import io.crossdock.worker.WorkerConfig;
+import io.crossdock.worker.WorkerServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Real masters and workers on loopback sockets, inside the test's process. */
+public final class InProcessCluster implements AutoCloseable {
+  private final Path directory;
+  private final Map<String, NodeAddress> masterAddresses;
+  private final int workerCount;
+  private final Map<String, MasterServer> masters = new TreeMap<>();
+  private final Map<String, WorkerServer> workers = new TreeMap<>();
+
+  public InProcessCluster(Path directory, int masterCount, int workerCount) throws IOException {
+    this.directory = directory;
+    this.workerCount = workerCount;
+    masterAddresses =
+        TestConfigs.allocateAddresses(
+            IntStream.rangeClosed(1, masterCount).mapToObj(i -> "master-" + i).toList());
+    startNodes(StartupMode.CREATE_CLUSTER);
+  }
+
+  private void startNodes(StartupMode mode) throws IOException {
+    for (String name : masterAddresses.keySet()) {
+      masters.put(
+          name,
+          MasterServer.start(TestConfigs.buildConfig(name, masterAddresses, directory, mode)));
+    }
+    for (int i = 1; i <= workerCount; i++) {
+      String name = "worker-" + i;
+      WorkerConfig config =
+          new WorkerConfig(
+              name,
+              new NodeAddress("127.0.0.1", 0),
+              List.copyOf(masterAddresses.values()),
+              directory.resolve(name),
+              "test-secret",
+              2,
+              256 << 20,
+              4L << 30,
+              name,
+              null,
+              true);
+      workers.put(name, WorkerServer.start(config, Duration.ZERO));
+    }
+    waitUntil(() ->
+        masters.values().stream()
+            .allMatch(master -> master.isReady() && master.getLiveWorkerCount() == workerCount));
+  }
+
+  public void restartNodes() throws IOException {
+    close();
+    startNodes(StartupMode.JOIN);
+  }
+
+  public void stopMaster(String name) {
+    masters.remove(name).close();
+  }
+
+  public void stopWorker(String name) {
+    workers.remove(name).close();
+  }
+
+  public Session openSession(String masterName) {
+    return masters.get(masterName).getSessionFactory().openSession("admin", Map.of());
+  }
+
+  /** Returns the number of Parquet files in the warehouse. */
+  public long countDataFiles() {
+    try (Stream<Path> paths = Files.walk(directory.resolve("warehouse"))) {
+      return paths.filter(path -> path.toString().endsWith(".parquet")).count();
+    } catch (IOException | UncheckedIOException _) {
+      // A directory was deleted during the walk.
+      return -1;
+    }
+  }
+
+  /**
+   * Runs {@code sql} as a simple query. Returns its rows with values joined by "|", or its tags.
+   */
+  public static List<String> runSql(Session session, String sql) {
+    List<String> lines = new ArrayList<>();
+    for (ParsedStatement statement : session.parse(sql)) {
+      try (StatementResult result = session.execute(statement)) {
+        lines.addAll(
+            result.getColumns() == null ? List.of(result.getCommandTag()) : readRows(result));
+      }
+    }
+    session.sync();
+    return lines;
+  }
+
+  public static List<String> readRows(StatementResult result) {
+    List<String> lines = new ArrayList<>();
+    for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
+      for (int i = 0; i < batch.rowCount(); i++) {
+        int row = i;
+        lines.add(
+            batch.columns().stream()
+                .map(column ->
+                    ScalarValue.readRow(column, row).isNull()
+                        ? "NULL"
+                        : ValueText.format(column, row, ZoneOffset.UTC))
+                .collect(Collectors.joining("|")));
+      }
+    }
+    return lines;
+  }
+
+  public static void assertSqlState(Session session, String sql, String expectedCode) {
+    assertThatThrownBy(() -> runSql(session, sql))
+        .as(sql)
+        .isInstanceOfSatisfying(
+            QueryException.class,
+            e -> assertThat(e.getSqlState().getCode()).as(e.getMessage()).isEqualTo(expectedCode));
+  }
+
+  /** Polls {@code condition}; the test's timeout bounds the wait. */
+  public static void waitUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      try {
+        Thread.sleep(20);
+      } catch (InterruptedException e) {
+        throw new AssertionError("the condition never held", e);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(masters.keySet()).forEach(this::stopMaster);
+    List.copyOf(workers.keySet()).forEach(this::stopWorker);
+  }
+}
