@@ -4,67 +4,64 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.VectorHasher;
 import java.util.Arrays;
 
-/** Groups row indexes by the hash partition of their keys, with a stable counting sort. */
+/** Groups the rows of a batch by the hash partition of their keys, with a stable counting sort. */
 final class RowPartitioner {
   private final int[] keyIndexes;
   private final int partitionCount;
   private final VectorHasher hasher = new VectorHasher();
-  private final int[] partitionStarts;
+  private int[] bucketStarts = new int[0];
   private long[] hashes = new long[0];
-  private int[] partitions = new int[0];
+  private int[] buckets = new int[0];
   private int[] rows = new int[0];
-  private int rowCount;
 
   RowPartitioner(int[] keyIndexes, int partitionCount) {
     this.keyIndexes = keyIndexes;
     this.partitionCount = partitionCount;
-    partitionStarts = new int[partitionCount + 2];
   }
 
-  /** Assigns partitions to the rows of {@code batch}, which are numbered after the earlier rows. */
-  void addRows(RowBatch batch) {
-    int count = batch.rowCount();
-    if (hashes.length < count) {
-      hashes = new long[Math.max(count, 2 * hashes.length)];
-    }
-    if (partitions.length < rowCount + count) {
-      partitions = Arrays.copyOf(partitions, Math.max(rowCount + count, 2 * partitions.length));
-    }
-    hasher.hashRows(batch.selectColumns(keyIndexes).columns(), count, hashes);
-    for (int row = 0; row < count; row++) {
-      partitions[rowCount + row] = VectorHasher.getPartition(hashes[row], partitionCount);
-    }
-    rowCount += count;
-  }
-
-  /** Returns the added rows in partition order, and starts the numbering again. */
-  int[] sortRows() {
+  /**
+   * Returns the row indexes of {@code batch} ordered by bucket, valid until the next call. A row's
+   * bucket is {@code (partition - firstPartition) >> shift}, which must be below {@code
+   * bucketCount}.
+   */
+  int[] sortRows(RowBatch batch, int firstPartition, int shift, int bucketCount) {
+    int rowCount = batch.rowCount();
     if (rows.length < rowCount) {
-      rows = new int[partitions.length];
+      int capacity = Math.max(rowCount, rows.length + rows.length / 2);
+      hashes = new long[capacity];
+      buckets = new int[capacity];
+      rows = new int[capacity];
     }
-    // Counts are shifted by two, so that the scatter pass leaves each partition's start in its own
+    if (bucketStarts.length < bucketCount + 2) {
+      bucketStarts = new int[bucketCount + 2];
+    }
+    hasher.hashRows(batch.selectColumns(keyIndexes).columns(), rowCount, hashes);
+    for (int row = 0; row < rowCount; row++) {
+      buckets[row] =
+          (VectorHasher.getPartition(hashes[row], partitionCount) - firstPartition) >> shift;
+    }
+    // Counts are shifted by two, so that the scatter pass leaves each bucket's start in its own
     // slot.
-    int[] starts = partitionStarts;
+    int[] starts = bucketStarts;
     Arrays.fill(starts, 0);
     for (int row = 0; row < rowCount; row++) {
-      starts[partitions[row] + 2]++;
+      starts[buckets[row] + 2]++;
     }
     for (int slot = 2; slot < starts.length; slot++) {
       starts[slot] += starts[slot - 1];
     }
     for (int row = 0; row < rowCount; row++) {
-      rows[starts[partitions[row] + 1]++] = row;
+      rows[starts[buckets[row] + 1]++] = row;
     }
-    rowCount = 0;
     return rows;
   }
 
-  /** Returns the offset of a partition in the last result of {@link #sortRows}. */
-  int getStart(int partition) {
-    return partitionStarts[partition];
+  /** Returns the offset of a bucket in the last result of {@link #sortRows}. */
+  int getStart(int bucket) {
+    return bucketStarts[bucket];
   }
 
-  int getRowCount(int partition) {
-    return partitionStarts[partition + 1] - partitionStarts[partition];
+  int getRowCount(int bucket) {
+    return bucketStarts[bucket + 1] - bucketStarts[bucket];
   }
 }

@@ -13,37 +13,141 @@ import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.RowVector;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Collects rows until each partition has enough of them for an efficient block. */
-sealed interface ShuffleBuffer {
-  /** With more partitions, a batch has too few rows of each to be worth scattering on its own. */
-  int MAX_SCATTERED_PARTITIONS = 128;
+/**
+ * Collects rows until each partition has enough of them for an efficient block.
+ *
+ * <p>Each input batch is scattered, while it is in the CPU cache, to a few groups of adjacent
+ * partitions. With few partitions, a group is one partition. Otherwise a full group is sorted by
+ * partition, so that both passes work on data that fits the cache.
+ */
+final class ShuffleBuffer {
+  private static final int MAX_GROUP_COUNT = 64;
 
-  static ShuffleBuffer create(
-      List<DataType> types, int[] keyIndexes, int partitionCount, SegmentWriter writer) {
-    RowPartitioner partitioner = new RowPartitioner(keyIndexes, partitionCount);
-    return partitionCount <= MAX_SCATTERED_PARTITIONS
-        ? new Scattered(types, partitioner, partitionCount, writer)
-        : new Sorted(types, partitioner, partitionCount, writer);
+  /** Small blocks are encoded and read more slowly, and large buffers leave the CPU cache. */
+  private static final int TARGET_BLOCK_ROWS = RowBatch.MAX_ROW_COUNT / 2;
+
+  private final List<DataType> types;
+  private final int partitionCount;
+  private final long limitBytes;
+  private final SegmentWriter writer;
+  private final RowPartitioner partitioner;
+
+  /** A group has {@code 1 << groupShift} partitions. */
+  private final int groupShift;
+
+  private final @Nullable RowBuffer[] groups;
+  private final BitSet fullGroups = new BitSet();
+  private long addedRowCount;
+  private long addedBytes;
+
+  ShuffleBuffer(
+      List<DataType> types,
+      int[] keyIndexes,
+      int partitionCount,
+      long limitBytes,
+      SegmentWriter writer) {
+    this.types = types;
+    this.partitionCount = partitionCount;
+    this.limitBytes = limitBytes;
+    this.writer = writer;
+    partitioner = new RowPartitioner(keyIndexes, partitionCount);
+    int partitionsPerGroup =
+        partitionCount <= MAX_GROUP_COUNT ? 1 : Math.ceilDiv(partitionCount, MAX_GROUP_COUNT / 2);
+    groupShift = Integer.SIZE - Integer.numberOfLeadingZeros(partitionsPerGroup - 1);
+    groups = new RowBuffer[Math.ceilDiv(partitionCount, 1 << groupShift)];
   }
 
-  void addRows(RowBatch batch);
+  /** Copies {@code batch}. Requires that no group is full. */
+  void addRows(RowBatch batch) {
+    if (partitionCount == 1 && batch.rowCount() >= TARGET_BLOCK_ROWS / 2) {
+      writeGroup(0);
+      writer.appendBatch(0, batch);
+      return;
+    }
+    addedRowCount += batch.rowCount();
+    addedBytes += estimateBytes(batch);
+    long rowLimit = getGroupRowLimit();
+    int[] rows = partitioner.sortRows(batch, 0, groupShift, groups.length);
+    for (int index = 0; index < groups.length; index++) {
+      int count = partitioner.getRowCount(index);
+      if (count == 0) {
+        continue;
+      }
+      RowBuffer group = groups[index];
+      if (group == null) {
+        group = new RowBuffer(types);
+        groups[index] = group;
+      }
+      group.appendRows(batch, rows, partitioner.getStart(index), count);
+      if (group.getRowCount() >= rowLimit) {
+        fullGroups.set(index);
+      }
+    }
+  }
 
-  /**
-   * Writes the buffered rows of one partition. A flush calls it for each partition in ascending
-   * order.
-   */
-  void flushPartition(int partition);
+  private long getRowBytes() {
+    return Math.max(1, addedBytes / Math.max(1, addedRowCount));
+  }
 
-  /** Returns the size of the vectors, which grow and are kept for reuse. */
-  long getRetainedBytes();
+  private long getGroupRowLimit() {
+    return Math.min(
+        (long) TARGET_BLOCK_ROWS << groupShift, limitBytes / groups.length / getRowBytes());
+  }
 
-  /** Estimates the bytes that the buffered rows occupy. */
-  long getBufferedBytes();
+  /** Estimates the size of the vectors, which grow by half and are kept for reuse. */
+  long estimateRetainedBytes() {
+    return Math.min(addedRowCount, getGroupRowLimit() * groups.length + RowBatch.MAX_ROW_COUNT)
+        * getRowBytes()
+        * 3
+        / 2;
+  }
+
+  boolean hasFullGroup() {
+    return !fullGroups.isEmpty();
+  }
+
+  void markAllGroupsFull() {
+    fullGroups.set(0, groups.length);
+  }
+
+  /** Writes one full group. */
+  void writeFullGroup() {
+    int index = fullGroups.nextSetBit(0);
+    fullGroups.clear(index);
+    writeGroup(index);
+  }
+
+  private void writeGroup(int index) {
+    RowBuffer group = groups[index];
+    if (group == null) {
+      return;
+    }
+    RowBatch batch = group.getBatch();
+    int firstPartition = index << groupShift;
+    if (groupShift == 0) {
+      writer.appendBatch(index, batch);
+    } else {
+      int bucketCount = Math.min(1 << groupShift, partitionCount - firstPartition);
+      int[] rows = partitioner.sortRows(batch, firstPartition, 0, bucketCount);
+      for (int bucket = 0; bucket < bucketCount; bucket++) {
+        writer.appendRows(
+            firstPartition + bucket,
+            batch,
+            rows,
+            partitioner.getStart(bucket),
+            partitioner.getRowCount(bucket));
+      }
+    }
+    group.clear();
+    if (group.getRetainedBytes() > 3 * limitBytes / groups.length) {
+      // With a moving hot key, each group in turn would keep the vectors of a whole batch.
+      groups[index] = null;
+    }
+  }
 
   /** Estimates the flat size of a batch from a sample of its variable-width values. */
   private static long estimateBytes(RowBatch batch) {
@@ -72,149 +176,5 @@ sealed interface ShuffleBuffer {
       total += strings.getLengths()[column.getBaseIndex(row)];
     }
     return total / Math.max(1, sampleCount);
-  }
-
-  /** One buffer per partition, filled while the input batch is in the CPU cache. */
-  final class Scattered implements ShuffleBuffer {
-    private final RowPartitioner partitioner;
-    private final SegmentWriter writer;
-    private final List<DataType> types;
-    private final @Nullable RowBuffer[] buffers;
-    private long bufferedRowCount;
-    private long addedRowCount;
-    private long addedBytes;
-
-    private Scattered(
-        List<DataType> types,
-        RowPartitioner partitioner,
-        int partitionCount,
-        SegmentWriter writer) {
-      this.types = types;
-      this.partitioner = partitioner;
-      this.writer = writer;
-      buffers = new RowBuffer[partitionCount];
-    }
-
-    @Override
-    public void addRows(RowBatch batch) {
-      addedRowCount += batch.rowCount();
-      addedBytes += estimateBytes(batch);
-      if (buffers.length == 1) {
-        addUnpartitioned(batch);
-        return;
-      }
-      partitioner.addRows(batch);
-      int[] rows = partitioner.sortRows();
-      for (int partition = 0; partition < buffers.length; partition++) {
-        int count = partitioner.getRowCount(partition);
-        if (count > 0) {
-          reserveRows(partition, count)
-              .appendRows(batch, rows, partitioner.getStart(partition), count);
-        }
-      }
-    }
-
-    private void addUnpartitioned(RowBatch batch) {
-      if (batch.rowCount() < RowBatch.MAX_ROW_COUNT / 4) {
-        reserveRows(0, batch.rowCount()).appendBatch(batch);
-      } else {
-        flushPartition(0);
-        writer.appendBatch(0, batch);
-      }
-    }
-
-    /**
-     * Returns the partition's buffer, after writing its rows if {@code count} more would exceed a
-     * block.
-     */
-    private RowBuffer reserveRows(int partition, int count) {
-      RowBuffer buffer = buffers[partition];
-      if (buffer == null) {
-        buffer = new RowBuffer(types);
-        buffers[partition] = buffer;
-      } else if (buffer.getRowCount() + count > RowBatch.MAX_ROW_COUNT) {
-        flushPartition(partition);
-      }
-      bufferedRowCount += count;
-      return buffer;
-    }
-
-    @Override
-    public void flushPartition(int partition) {
-      RowBuffer buffer = buffers[partition];
-      if (buffer != null) {
-        writer.appendBatch(partition, buffer.getBatch());
-        bufferedRowCount -= buffer.getRowCount();
-        buffer.clear();
-      }
-    }
-
-    @Override
-    public long getRetainedBytes() {
-      return Arrays.stream(buffers)
-          .filter(Objects::nonNull)
-          .mapToLong(RowBuffer::getRetainedBytes)
-          .sum();
-    }
-
-    @Override
-    public long getBufferedBytes() {
-      return addedRowCount == 0 ? 0 : addedBytes / addedRowCount * bufferedRowCount;
-    }
-  }
-
-  /** One buffer for all partitions, whose rows are gathered by partition when it is flushed. */
-  final class Sorted implements ShuffleBuffer {
-    private final RowPartitioner partitioner;
-    private final int partitionCount;
-    private final SegmentWriter writer;
-    private final RowBuffer buffer;
-    private int[] sortedRows = new int[0];
-    private long bufferedBytes;
-
-    private Sorted(
-        List<DataType> types,
-        RowPartitioner partitioner,
-        int partitionCount,
-        SegmentWriter writer) {
-      this.partitioner = partitioner;
-      this.partitionCount = partitionCount;
-      this.writer = writer;
-      buffer = new RowBuffer(types);
-    }
-
-    @Override
-    public void addRows(RowBatch batch) {
-      partitioner.addRows(batch);
-      buffer.appendBatch(batch);
-      bufferedBytes += estimateBytes(batch) + 2L * Integer.BYTES * batch.rowCount();
-    }
-
-    @Override
-    public void flushPartition(int partition) {
-      if (partition == 0) {
-        sortedRows = partitioner.sortRows();
-      }
-      writer.appendRows(
-          partition,
-          buffer.getBatch(),
-          sortedRows,
-          partitioner.getStart(partition),
-          partitioner.getRowCount(partition));
-      if (partition == partitionCount - 1) {
-        buffer.clear();
-        bufferedBytes = 0;
-      }
-    }
-
-    @Override
-    public long getRetainedBytes() {
-      return buffer.getRetainedBytes() + 2L * Integer.BYTES * sortedRows.length;
-    }
-
-    @Override
-    public long getBufferedBytes() {
-      return bufferedBytes;
-    }
   }
 }

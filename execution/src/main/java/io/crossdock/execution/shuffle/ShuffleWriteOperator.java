@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,26 +17,16 @@ import org.jspecify.annotations.Nullable;
  * rows of a partition keep their order. It finishes when the segment meets its durability policy.
  */
 public final class ShuffleWriteOperator implements Operator {
-  private static final int PARTITIONS_PER_CALL = 16;
-  private static final int RESERVATION_STEP_BYTES = 1 << 20;
-
   private final SegmentWriter writer;
   private final MemoryReservation reservation;
-  private final int partitionCount;
-  private final long bufferLimitBytes;
-  private final Supplier<ShuffleBuffer> bufferFactory;
-  private ShuffleBuffer buffer;
-
-  /** The next partition of the current flush, or {@code partitionCount} if none is under way. */
-  private int flushCursor;
-
+  private final ShuffleBuffer buffer;
   private boolean isInputFinished;
   private @Nullable SealedSegment output;
 
   /**
    * Takes ownership of {@code writer} and {@code reservation}.
    *
-   * @param bufferLimitBytes the unencoded bytes at which all partitions are flushed
+   * @param bufferLimitBytes the bound on the unencoded rows that wait for a block
    */
   public ShuffleWriteOperator(
       SegmentWriter writer,
@@ -48,11 +37,7 @@ public final class ShuffleWriteOperator implements Operator {
       MemoryReservation reservation) {
     this.writer = writer;
     this.reservation = reservation;
-    this.partitionCount = partitionCount;
-    this.bufferLimitBytes = bufferLimitBytes;
-    bufferFactory = () -> ShuffleBuffer.create(types, keyIndexes, partitionCount, writer);
-    buffer = bufferFactory.get();
-    flushCursor = partitionCount;
+    buffer = new ShuffleBuffer(types, keyIndexes, partitionCount, bufferLimitBytes, writer);
   }
 
   /** Returns the segment. Requires that the operator is finished. */
@@ -62,47 +47,31 @@ public final class ShuffleWriteOperator implements Operator {
 
   @Override
   public boolean needsInput() {
-    return !isInputFinished && flushCursor == partitionCount && writer.getBlockingFuture() == null;
+    return !isInputFinished && !buffer.hasFullGroup() && writer.getBlockingFuture() == null;
   }
 
   @Override
   public void addInput(RowBatch batch) {
     buffer.addRows(batch);
-    long bufferedBytes = buffer.getBufferedBytes();
-    if (bufferedBytes > reservation.getSizeBytes()) {
-      reservation.forceResize(
-          Math.max(bufferedBytes, buffer.getRetainedBytes()) + RESERVATION_STEP_BYTES);
-    }
-    if (bufferedBytes >= bufferLimitBytes) {
-      flushCursor = 0;
+    long bufferBytes = buffer.estimateRetainedBytes();
+    if (bufferBytes > reservation.getSizeBytes()) {
+      reservation.forceResize(bufferBytes + bufferBytes / 4);
     }
   }
 
   @Override
   public void finishInput() {
     isInputFinished = true;
-    flushCursor = 0;
+    buffer.markAllGroupsFull();
   }
 
   @Override
   public @Nullable RowBatch pollOutput() {
-    if (flushCursor == partitionCount) {
-      return null;
-    }
-    for (int end = Math.min(partitionCount, flushCursor + PARTITIONS_PER_CALL);
-        flushCursor < end; ) {
-      buffer.flushPartition(flushCursor++);
-    }
-    if (flushCursor < partitionCount) {
-      return null;
-    }
-    if (isInputFinished) {
+    if (buffer.hasFullGroup()) {
+      buffer.writeFullGroup();
+    } else if (isInputFinished && output == null) {
       output = writer.seal();
       reservation.close();
-    } else if (buffer.getRetainedBytes() > 2 * bufferLimitBytes) {
-      // With a moving hot key, every partition's vectors would grow to a full block.
-      buffer = bufferFactory.get();
-      reservation.forceResize(0);
     }
     return null;
   }
