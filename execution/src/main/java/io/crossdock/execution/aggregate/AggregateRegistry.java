@@ -272,6 +272,16 @@ public final class AggregateRegistry {
     return !resolve(call).isMergeable() && call.sortKeys().isEmpty() && !call.isDistinct();
   }
 
+  /**
+   * Returns the state columns of {@code call}, or none if it cannot be merged. The state of a
+   * {@code DISTINCT} call grows with its input.
+   */
+  public static List<DataType> getStateTypes(AggregateCall call) {
+    return call.isDistinct()
+        ? getInputs(call).stream().map(input -> DataType.ofArray(input.type())).toList()
+        : resolve(call).stateTypes();
+  }
+
   public static Set<String> getNames() {
     return RESOLVERS.keySet();
   }

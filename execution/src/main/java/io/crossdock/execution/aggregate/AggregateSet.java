@@ -34,7 +34,7 @@ public final class AggregateSet {
   public AggregateSet(List<AggregateCall> aggregateCalls, List<Column> inputColumns) {
     for (AggregateCall call : aggregateCalls) {
       int stateOffset = stateTypes.size();
-      stateTypes.addAll(AggregateRegistry.resolve(call).stateTypes());
+      stateTypes.addAll(AggregateRegistry.getStateTypes(call));
       calls.add(new BoundCall(call, inputColumns, stateOffset, stateTypes.size()));
     }
     stateVectors = stateTypes.stream().map(FlatVector::create).toList();

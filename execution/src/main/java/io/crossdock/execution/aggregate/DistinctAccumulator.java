@@ -1,6 +1,7 @@
 package io.crossdock.execution.aggregate;
 
 import io.crossdock.execution.hash.GroupTable;
+import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
@@ -10,8 +11,11 @@ import io.crossdock.vector.RowSelector;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Passes each distinct argument row of a group to another accumulator once. Not mergeable. */
-final class DistinctAccumulator implements Accumulator {
+/**
+ * Passes each distinct argument row of a group to another accumulator once. The state is the
+ * distinct rows, as one array per argument.
+ */
+final class DistinctAccumulator extends ListAccumulator {
   private final Accumulator delegate;
   private final GroupTable seenRows;
   private final RowSelector selector;
@@ -48,7 +52,9 @@ final class DistinctAccumulator implements Accumulator {
     int[] newGroupIds = entryIds;
     for (int i = 0; i < newCount; i++) {
       newGroupIds[i] = groupIds[newRows[i]];
+      linkEntry(newGroupIds[i]);
     }
+    delegate.ensureGroupCount(getGroupCount());
     delegate.addRows(
         newGroupIds,
         selector.selectRows(new RowBatch(arguments, rowCount), newRows, newCount).columns(),
@@ -56,23 +62,53 @@ final class DistinctAccumulator implements Accumulator {
   }
 
   @Override
-  public void ensureGroupCount(int groupCount) {
-    delegate.ensureGroupCount(groupCount);
+  public void mergeStates(int[] groupIds, List<? extends ColumnVector> states, int rowCount) {
+    NonNullRows rows = stateRows.load(groupIds, states, rowCount);
+    IntVector elementGroupIds = new IntVector(DataType.INTEGER);
+    List<FlatVector> arguments =
+        states.stream().map(state -> FlatVector.create(state.getType().getElementType())).toList();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      for (int i = 0; i < arguments.size(); i++) {
+        ArrayVector arrays = (ArrayVector) rows.getColumn(i);
+        arguments
+            .get(i)
+            .appendRange(arrays.getElements(), arrays.getStarts()[row], arrays.getLengths()[row]);
+      }
+      while (elementGroupIds.getSize() < arguments.getFirst().getSize()) {
+        elementGroupIds.appendInt(rows.getGroupIds()[row]);
+      }
+    }
+    addRows(elementGroupIds.getValues(), arguments, elementGroupIds.getSize());
+  }
+
+  @Override
+  public void readStates(int[] groupIds, int count, List<FlatVector> states) {
+    states.forEach(FlatVector::clear);
+    for (int row = 0; row < count; row++) {
+      int[] entries = listEntries(groupIds[row]);
+      for (int i = 0; i < states.size(); i++) {
+        ArrayVector arrays = (ArrayVector) states.get(i);
+        arrays.appendView(arrays.getElements().getSize(), entries.length);
+        arrays.getElements().appendRows(seenRows.getKeyColumn(i), entries, 0, entries.length);
+      }
+    }
   }
 
   @Override
   public void readResults(int[] groupIds, int count, FlatVector results) {
+    delegate.ensureGroupCount(getGroupCount());
     delegate.readResults(groupIds, count, results);
   }
 
   @Override
   public void clear() {
+    super.clear();
     seenRows.clear();
     delegate.clear();
   }
 
   @Override
   public long getRetainedBytes() {
-    return seenRows.getRetainedBytes() + delegate.getRetainedBytes();
+    return super.getRetainedBytes() + seenRows.getRetainedBytes() + delegate.getRetainedBytes();
   }
 }

@@ -72,7 +72,10 @@ public final class HashAggregationOperator implements Operator {
       if (missingCount > 0) {
         overflow.addRows(batch, missingRows, missingCount);
       }
-      memory.requireBytes(states.getRetainedBytes());
+      if (!memory.tryReserve(states.getRetainedBytes())) {
+        overflow.startSpilling();
+        memory.requireBytes(states.getRetainedBytes());
+      }
       return;
     }
     states.addBatch(batch);
@@ -176,7 +179,7 @@ public final class HashAggregationOperator implements Operator {
   }
 
   private @Nullable CompletableFuture<?> getWriteFuture() {
-    CompletableFuture<?> future = memory.getBlockingFuture();
+    CompletableFuture<?> future = hasPendingSpill() ? null : memory.getBlockingFuture();
     return future != null || overflow == null ? future : overflow.getBlockingFuture();
   }
 }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * lock.
  */
 public final class OperatorMemory implements AutoCloseable {
+  private static final int OVERDRAFT_FACTOR = 8;
+
   private final MemoryReservation reservation;
   private final long guaranteedBytes;
   private @Nullable CompletableFuture<Void> pendingRequest;
@@ -57,7 +59,13 @@ public final class OperatorMemory implements AutoCloseable {
    * which can fail with SQLSTATE 53200.
    */
   public void requireBytes(long byteCount) {
-    if (getBlockingFuture() == null && !tryReserve(byteCount)) {
+    if (getBlockingFuture() != null || tryReserve(byteCount)) {
+      return;
+    }
+    // Waiting for a modest amount could deadlock on memory that the same task holds.
+    if (byteCount <= OVERDRAFT_FACTOR * guaranteedBytes) {
+      reservation.forceResize(byteCount);
+    } else {
       pendingRequest = reservation.resizeAsync(byteCount);
     }
   }

@@ -1,0 +1,149 @@
+package io.crossdock.execution.aggregate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.execution.testing.PlanRunner;
+import io.crossdock.execution.testing.RandomColumn;
+import io.crossdock.execution.testing.TestContext;
+import io.crossdock.execution.testing.TestRows;
+import io.crossdock.plan.AggregateCall;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class HashAggregationTest {
+  @Test
+  void agreesWithReferenceInMemory() {
+    for (int seed = 0; seed < 40; seed++) {
+      checkAggregation(seed, seed % 8 == 0 ? 0 : 5000, new TestContext());
+    }
+  }
+
+  @Test
+  void agreesWithReferenceWhenItSpillsAndBypasses() {
+    long spilledRowCount = 0;
+    long bypassedRowCount = 0;
+    for (int seed = 100; seed < 116; seed++) {
+      TestContext context = new TestContext(1 << 20, 400_000);
+      checkAggregation(seed, 30_000, context);
+      spilledRowCount += context.getMetric("spilled_rows");
+      bypassedRowCount += context.getMetric("aggregation_bypassed_rows");
+    }
+    assertThat(spilledRowCount).isPositive();
+    assertThat(bypassedRowCount).isPositive();
+  }
+
+  @Test
+  void stateThatExceedsThePoolFailsWithOutOfMemory() {
+    TestContext context = new TestContext(100_000, 10_000);
+    PlanRunner runner = new PlanRunner(context, 1);
+    PlanNode.TableScan table =
+        runner.createTable(
+            List.of(DataType.BIGINT),
+            LongStream.range(0, 50_000).mapToObj(i -> TestRows.createRow(i)).toList());
+    PlanNode plan =
+        AggregationPlans.createSingle(
+            table,
+            List.of(),
+            List.of(AggregationPlans.createCall(runner, "array_agg", table.outputs().getFirst())));
+    assertThatThrownBy(() -> runner.runPlan(plan))
+        .satisfies(e ->
+            assertThat(QueryException.from(e).getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY));
+    context.assertReleased();
+  }
+
+  private static void checkAggregation(int seed, int rowCount, TestContext context) {
+    Random random = new Random(seed);
+    int keyCount = random.nextInt(4);
+    List<RandomColumn> columns =
+        new ArrayList<>(
+            Stream.generate(() -> RandomColumn.create(random, 1 << random.nextInt(18)))
+                .limit(keyCount)
+                .toList());
+    columns.add(new RandomColumn(DataType.BIGINT, 40, 0x9E3779B97F4A7C15L, 0.2));
+    columns.add(new RandomColumn(DataType.TEXT, 5000, 1_000_003, 0.2));
+    columns.add(new RandomColumn(DataType.BOOLEAN, 2, 1, 0.2));
+    List<List<Object>> rows =
+        Stream.generate(() -> columns.stream().map(column -> column.generateValue(random)).toList())
+            .limit(rowCount)
+            .toList();
+    PlanRunner runner = new PlanRunner(context, seed);
+    PlanNode.TableScan table =
+        runner.createTable(columns.stream().map(RandomColumn::type).toList(), rows);
+    List<Column> keys = table.outputs().subList(0, keyCount);
+    Column number = table.outputs().get(keyCount);
+    List<AggregateCall> calls =
+        new ArrayList<>(
+            List.of(
+                AggregationPlans.createCall(runner, "count"),
+                AggregationPlans.createCall(runner, "sum", number),
+                AggregationPlans.createCall(runner, "min", number),
+                AggregationPlans.createCall(runner, "max", table.outputs().get(keyCount + 1)),
+                AggregationPlans.modifyCall(
+                    AggregationPlans.createCall(runner, "count", number),
+                    false,
+                    table.outputs().getLast())));
+    boolean isSingle = seed % 2 == 0;
+    if (seed % 4 != 1) {
+      calls.add(
+          AggregationPlans.modifyCall(
+              AggregationPlans.createCall(runner, "count", number), true, null));
+    }
+    PlanNode plan =
+        isSingle
+            ? AggregationPlans.createSingle(table, keys, calls)
+            : AggregationPlans.createPartialAndFinal(runner, table, keys, calls);
+    List<List<Object>> expected =
+        aggregateRows(rows, keyCount).stream()
+            .map(row -> row.subList(0, keyCount + calls.size()))
+            .toList();
+    assertThat(TestRows.countRows(runner.runPlan(plan)).equals(TestRows.countRows(expected)))
+        .as("seed %d", seed)
+        .isTrue();
+  }
+
+  private static List<List<Object>> aggregateRows(List<List<Object>> rows, int keyCount) {
+    Map<List<Object>, List<List<Object>>> groups =
+        new HashMap<>(
+            rows.stream().collect(Collectors.groupingBy(row -> row.subList(0, keyCount))));
+    if (keyCount == 0) {
+      groups.putIfAbsent(List.of(), List.of());
+    }
+    List<List<Object>> output = new ArrayList<>();
+    groups.forEach((key, members) -> {
+      List<Long> numbers =
+          members.stream().map(row -> (Long) row.get(keyCount)).filter(Objects::nonNull).toList();
+      List<Object> result = new ArrayList<>(key);
+      result.add((long) members.size());
+      result.add(numbers.stream().map(BigDecimal::valueOf).reduce(BigDecimal::add).orElse(null));
+      result.add(numbers.stream().min(Long::compare).orElse(null));
+      result.add(
+          members.stream()
+              .map(row -> (String) row.get(keyCount + 1))
+              .filter(Objects::nonNull)
+              .max(String::compareTo)
+              .orElse(null));
+      result.add(
+          members.stream()
+              .filter(row -> row.get(keyCount) != null && Objects.equals(row.getLast(), true))
+              .count());
+      result.add(numbers.stream().distinct().count());
+      output.add(result);
+    });
+    return output;
+  }
+}
