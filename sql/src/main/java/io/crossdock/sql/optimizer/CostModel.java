@@ -8,6 +8,7 @@ final class CostModel {
   private static final double BUILD_ROW_COST = 3;
   private static final double SHUFFLE_ROW_COST = 1;
   private static final double COPY_BYTE_COST = 1.0 / 32;
+  private static final double CACHED_BUILD_ROW_COUNT = 2e6;
   private static final double HASH_ENTRY_BYTES = 24;
   private static final long MAX_BROADCAST_BYTES = 512L << 20;
   private static final long CACHE_PARTITION_BYTES = 4L << 20;
@@ -69,7 +70,11 @@ final class CostModel {
       return Double.POSITIVE_INFINITY;
     }
     // Every worker builds the table on one core, while its other cores wait or run other jobs.
-    return getBuildCost(build) * Math.max(settings.workerCount(), settings.coreCount() / 4.0);
+    // A large table also misses the CPU cache, which the partitions of a shuffle do not.
+    double cacheFactor = build.rowCount() > CACHED_BUILD_ROW_COUNT ? 2 : 1;
+    return getBuildCost(build)
+        * cacheFactor
+        * Math.max(settings.workerCount(), settings.coreCount() / 4.0);
   }
 
   private static double getPartitionedCost(double probeShuffleCost, InputSize build) {

@@ -1,0 +1,166 @@
+package io.crossdock.sql.optimizer;
+
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.TableStatistics;
+import io.crossdock.plan.TableStatistics.ColumnStatistics;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Relation;
+import io.crossdock.sql.RelationResolver;
+import io.crossdock.sql.SqlParser;
+import io.crossdock.sql.SqlPlanner;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.Intervals;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.ScalarValue.LongValue;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** The freight tables with their statistics at scale 5, for planning on 4 workers of 4 cores. */
+final class FreightSchema implements RelationResolver, ScanPlanner {
+  private static final long FIRST_MICROS = 20_454 * Intervals.MICROS_PER_DAY;
+  private static final DataType MONEY = DataType.ofNumeric(12, 2);
+
+  private record TestColumn(String name, DataType type, ColumnStatistics statistics) {}
+
+  private record TestTable(long rowCount, List<TestColumn> columns) {}
+
+  private static final Map<String, TestTable> TABLES =
+      Map.of(
+          "shipment_events",
+              new TestTable(
+                  50_000_000,
+                  List.of(
+                      createRange("event_id", DataType.BIGINT, 50_000_000),
+                      createRange("shipment_id", DataType.BIGINT, 6_500_000),
+                      createTime("event_time"),
+                      createText("event_type", 6),
+                      createRange("hub_id", DataType.INTEGER, 2000),
+                      createRange("route_id", DataType.INTEGER, 100_000),
+                      createRange("carrier_id", DataType.INTEGER, 200),
+                      createRange("customer_id", DataType.INTEGER, 1_000_000),
+                      createRange("weight_kg", MONEY, 200_000),
+                      createRange("charge", MONEY, 30_000),
+                      createRange("delay_seconds", DataType.INTEGER, 86_400),
+                      createRange("temperature_c", DataType.DOUBLE, 140),
+                      createText("tracking_code", 6_500_000),
+                      createText("note", 700_000))),
+          "route_plans",
+              new TestTable(
+                  6_500_000,
+                  List.of(
+                      createRange("shipment_id", DataType.BIGINT, 6_500_000),
+                      createRange("route_id", DataType.INTEGER, 100_000),
+                      createText("service_level", 4),
+                      createTime("promised_time"),
+                      createRange("quoted_charge", MONEY, 200_000),
+                      createText("consignee", 4_000_000))),
+          "routes",
+              new TestTable(
+                  100_000,
+                  List.of(
+                      createRange("route_id", DataType.INTEGER, 100_000),
+                      createRange("origin_hub_id", DataType.INTEGER, 2000),
+                      createRange("destination_hub_id", DataType.INTEGER, 2000),
+                      createText("transport_mode", 4),
+                      createRange("distance_km", DataType.INTEGER, 3000))),
+          "hubs",
+              new TestTable(
+                  2000,
+                  List.of(
+                      createRange("hub_id", DataType.INTEGER, 2000),
+                      createText("name", 2000),
+                      createText("region", 8),
+                      createText("country", 16))),
+          "carriers",
+              new TestTable(
+                  200,
+                  List.of(
+                      createRange("carrier_id", DataType.INTEGER, 200),
+                      createText("name", 200),
+                      createText("country", 16))),
+          "customers",
+              new TestTable(
+                  1_000_000,
+                  List.of(
+                      createRange("customer_id", DataType.INTEGER, 1_000_000),
+                      createText("name", 1_000_000),
+                      createText("segment", 6),
+                      createText("country", 16))));
+
+  /** Returns the {@code EXPLAIN} text of a query. */
+  static String explainQuery(String sql) {
+    FreightSchema schema = new FreightSchema();
+    IdAllocator idAllocator = new IdAllocator();
+    EvaluationContext context = new EvaluationContext(0, 0, "UTC", "analyst");
+    PlanNode plan =
+        new SqlPlanner(schema, context, idAllocator)
+            .planQuery(SqlParser.parseQuery(sql), List.of())
+            .root();
+    DistributedPlan stages =
+        new Optimizer(schema, idAllocator, context, new OptimizerSettings(4, 16, 8L << 30))
+            .optimize(plan);
+    return String.join("\n", PlanPrinter.formatPlan(stages)) + "\n";
+  }
+
+  @Override
+  public Optional<Relation> findRelation(QualifiedName name) {
+    return Optional.ofNullable(TABLES.get(name.name()))
+        .map(table ->
+            new Relation.Scan(
+                new ScanSource.IcebergTable(name.name(), name.name()),
+                table.columns().stream()
+                    .map(column -> TableColumn.of(column.name(), column.type()))
+                    .toList()));
+  }
+
+  @Override
+  public Relation resolveFiles(String functionName, String pattern) {
+    throw new UnsupportedOperationException(functionName);
+  }
+
+  @Override
+  public TableStatistics getStatistics(ScanSource source) {
+    TestTable table = TABLES.get(((ScanSource.IcebergTable) source).name());
+    return new TableStatistics(
+        table.rowCount(),
+        table.columns().stream()
+            .collect(Collectors.toMap(TestColumn::name, TestColumn::statistics)));
+  }
+
+  @Override
+  public List<Split> planSplits(PlanNode.TableScan scan) {
+    throw new UnsupportedOperationException("the optimizer plans no splits");
+  }
+
+  private static TestColumn createRange(String name, DataType type, long count) {
+    return new TestColumn(
+        name, type, new ColumnStatistics(count, 0, new LongValue(1), new LongValue(count)));
+  }
+
+  private static TestColumn createTime(String name) {
+    return new TestColumn(
+        name,
+        DataType.TIMESTAMP,
+        new ColumnStatistics(
+            6_000_000,
+            0,
+            new LongValue(FIRST_MICROS),
+            new LongValue(FIRST_MICROS + 90 * Intervals.MICROS_PER_DAY)));
+  }
+
+  private static TestColumn createText(String name, long distinctCount) {
+    return new TestColumn(
+        name,
+        DataType.TEXT,
+        new ColumnStatistics(distinctCount, 0, ScalarValue.ofNull(), ScalarValue.ofNull()));
+  }
+}

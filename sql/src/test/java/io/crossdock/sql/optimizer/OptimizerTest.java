@@ -1,0 +1,122 @@
+package io.crossdock.sql.optimizer;
+
+import static io.crossdock.sql.optimizer.FreightSchema.explainQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class OptimizerTest {
+  @Test
+  void copiesAConstantEqualityToBothJoinInputs() {
+    assertThat(
+            explainQuery(
+                "SELECT consignee FROM shipment_events e JOIN route_plans p USING (shipment_id) WHERE e.shipment_id = 7"))
+        .containsPattern("Scan shipment_events .* where \\(shipment_id = 7\\)")
+        .containsPattern("Scan route_plans .* where \\(shipment_id = 7\\)");
+  }
+
+  @Test
+  void turnsADateCastIntoARange() {
+    assertThat(
+            explainQuery(
+                "SELECT event_id FROM shipment_events WHERE event_time::date = DATE '2026-03-01'"))
+        .contains(
+            "where ((event_time >= '2026-03-01 00:00:00') AND (event_time < '2026-03-02 00:00:00'))");
+  }
+
+  @Test
+  void keepsACastWhoseConstantDoesNotFitTheColumn() {
+    assertThat(explainQuery("SELECT event_id FROM shipment_events WHERE hub_id < 2.5"))
+        .contains("hub_id::numeric");
+  }
+
+  @Test
+  void makesAnOuterJoinInnerOnlyIfNullsAreRejected() {
+    String join = "SELECT e.event_id FROM shipment_events e LEFT JOIN hubs h USING (hub_id) WHERE ";
+    assertThat(explainQuery(join + "h.region = 'north'")).contains("HashJoin inner");
+    assertThat(explainQuery(join + "coalesce(h.region, 'north') = 'north'"))
+        .contains("HashJoin left")
+        .doesNotContainPattern("Scan hubs .* where");
+  }
+
+  @Test
+  void findsAJoinKeyThatEveryDisjunctRepeats() {
+    assertThat(
+            explainQuery(
+                """
+                SELECT count(*) FROM shipment_events e, hubs h
+                WHERE (e.hub_id = h.hub_id AND h.region = 'north' AND e.carrier_id = 1) OR (e.hub_id = h.hub_id AND h.region = 'south' AND e.carrier_id = 2)
+                """))
+        .doesNotContain("NestedLoopJoin")
+        .contains("where ((region = 'north') OR (region = 'south'))");
+  }
+
+  @Test
+  void broadcastsSmallInputsAndPartitionsLargeOnes() {
+    assertThat(
+            explainQuery(
+                "SELECT h.name, p.consignee FROM hubs h, route_plans p, shipment_events e WHERE h.hub_id = e.hub_id AND p.shipment_id = e.shipment_id"))
+        .contains("HashJoin inner broadcast on (hub_id = hub_id)")
+        .contains("HashJoin inner on (shipment_id = shipment_id)")
+        .doesNotContain("NestedLoopJoin");
+  }
+
+  @Test
+  void reusesThePartitioningOfAnAggregationForAJoin() {
+    assertThat(
+            explainQuery(
+                "SELECT total, consignee FROM (SELECT shipment_id, sum(charge) AS total FROM shipment_events GROUP BY 1) s JOIN route_plans USING (shipment_id)"))
+        .startsWith("Stage 2\n");
+  }
+
+  @Test
+  void runsAQueryOnSmallTablesAsOneStage() {
+    assertThat(
+            explainQuery(
+                "SELECT region, count(*) FROM hubs JOIN carriers USING (country) GROUP BY 1 ORDER BY 2 LIMIT 3"))
+        .startsWith("Stage 0\n")
+        .contains("TopN 3");
+  }
+
+  @Test
+  void broadcastsTheSubqueryOfNotInBecauseOfNulls() {
+    assertThat(
+            explainQuery(
+                "SELECT event_id FROM shipment_events WHERE shipment_id NOT IN (SELECT shipment_id FROM route_plans)"))
+        .contains("HashJoin mark broadcast");
+    assertThat(
+            explainQuery(
+                "SELECT event_id FROM shipment_events WHERE shipment_id IN (SELECT shipment_id FROM route_plans)"))
+        .contains("HashJoin semi");
+  }
+
+  @Test
+  void keepsAConstantFilterAboveAGlobalAggregation() {
+    assertThat(explainQuery("SELECT count(*) FROM hubs HAVING false"))
+        .containsPattern("(?s)Filter 'f'.*Aggregate");
+  }
+
+  @Test
+  void marksStagesThatARerunCouldChange() {
+    assertThat(explainQuery("SELECT event_id FROM shipment_events LIMIT 5"))
+        .contains("(indeterminate)");
+    assertThat(explainQuery("SELECT event_id FROM shipment_events WHERE random() < 0.5"))
+        .contains("(indeterminate)");
+    assertThat(explainQuery("SELECT event_id FROM shipment_events ORDER BY hub_id LIMIT 5"))
+        .doesNotContain("(indeterminate)");
+  }
+
+  @Test
+  void ordersATwentyWayJoinWithoutCrossProducts() {
+    String tables =
+        IntStream.range(0, 20).mapToObj(i -> "hubs h" + i).collect(Collectors.joining(", "));
+    String conditions =
+        IntStream.range(1, 20)
+            .mapToObj(i -> "h%d.hub_id = h%d.hub_id + 1".formatted(i * 7 % 20, (i - 1) * 7 % 20))
+            .collect(Collectors.joining(" AND "));
+    assertThat(explainQuery("SELECT count(*) FROM " + tables + " WHERE " + conditions))
+        .doesNotContain("NestedLoopJoin");
+  }
+}
