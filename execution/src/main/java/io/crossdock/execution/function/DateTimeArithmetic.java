@@ -103,6 +103,13 @@ public final class DateTimeArithmetic {
         .appendTo(output);
   }
 
+  /** Adds or subtracts an interval that is given by its two words. */
+  public static long shiftTimestamp(
+      long timestamp, long high, long micros, boolean subtracts, ZoneId zone) {
+    Interval interval = new Interval(Intervals.getMonths(high), Intervals.getDays(high), micros);
+    return addInterval(timestamp, subtracts ? interval.negate() : interval, zone);
+  }
+
   /** Adds an interval to an instant. Months and days keep the local time of {@code zone}. */
   static long addInterval(long timestamp, Interval interval, ZoneId zone) {
     long result = timestamp;

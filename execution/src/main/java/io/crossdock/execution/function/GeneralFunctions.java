@@ -7,7 +7,9 @@ import static io.crossdock.execution.function.Trait.VOLATILE;
 
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
 import io.crossdock.vector.ValueOrder;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -17,6 +19,14 @@ final class GeneralFunctions {
   private GeneralFunctions() {}
 
   static void defineFunctions(FunctionTable table) {
+    table
+        .define(
+            "check_single_row",
+            "The value of a scalar subquery, or error 21000 if its row count, the second argument, exceeds 1.")
+        .add(
+            "anyelement, bigint -> anyelement",
+            _ -> GeneralFunctions::checkSingleRow,
+            ACCEPTS_NULL);
     table
         .define("nullif", "NULL if the arguments are equal, otherwise the first.")
         .add(
@@ -66,6 +76,17 @@ final class GeneralFunctions {
             },
             VOLATILE,
             INFALLIBLE);
+  }
+
+  private static void checkSingleRow(FlatVector[] arguments, int rowCount, FlatVector result) {
+    for (int i = 0; i < rowCount; i++) {
+      if (!arguments[1].isNull(i) && arguments[1].getLong(i) > 1) {
+        throw new QueryException(
+            SqlState.CARDINALITY_VIOLATION,
+            "more than one row returned by a subquery used as an expression");
+      }
+    }
+    result.appendRange(arguments[0], 0, rowCount);
   }
 
   private static String formatTypeName(DataType type) {

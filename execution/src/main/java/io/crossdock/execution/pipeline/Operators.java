@@ -1,5 +1,8 @@
 package io.crossdock.execution.pipeline;
 
+import io.crossdock.execution.sort.SortOperator;
+import io.crossdock.execution.sort.TopNOperator;
+import io.crossdock.execution.window.WindowOperator;
 import io.crossdock.execution.aggregate.HashAggregationOperator;
 import io.crossdock.execution.aggregate.PartialAggregationOperator;
 import io.crossdock.execution.operator.ExpandOperator;
@@ -38,8 +41,9 @@ public final class Operators {
       case PlanNode.Limit limit -> new LimitOperator(limit);
       case PlanNode.Unnest unnest -> new UnnestOperator(unnest, evaluation);
       case PlanNode.TimeWindow window -> new TimeWindowOperator(window);
-      case PlanNode.Sort _, PlanNode.TopN _, PlanNode.Window _ ->
-          throw QueryException.createUnsupported("sorting");
+      case PlanNode.Sort sort -> new SortOperator(sort, context);
+      case PlanNode.TopN topN -> new TopNOperator(topN, context);
+      case PlanNode.Window window -> new WindowOperator(window, context);
       case PlanNode.TableScan _,
           PlanNode.ExchangeRead _,
           PlanNode.Values _,

@@ -1,0 +1,56 @@
+package io.crossdock.execution.sort;
+
+import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.SortKey;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * A total order of rows: the sort keys, then all other columns. The sorted sequence therefore does
+ * not depend on the input order, and a rerun returns the same rows.
+ */
+record RowOrder(SortTerm[] terms) {
+  static RowOrder of(List<Column> columns, List<SortKey> keys) {
+    Map<Integer, SortTerm> terms = new LinkedHashMap<>();
+    for (SortKey key : keys) {
+      int index = ColumnLayout.getIndex(columns, key.column());
+      terms.putIfAbsent(index, new SortTerm(index, key.isAscending(), key.nullsFirst(), false));
+    }
+    List<SortTerm> bitwiseTerms = new ArrayList<>();
+    for (int i = 0; i < columns.size(); i++) {
+      terms.putIfAbsent(i, new SortTerm(i, true, false, false));
+      if (columns.get(i).type().isFloatingPoint()
+          || columns.get(i).type().equals(DataType.INTERVAL)) {
+        bitwiseTerms.add(new SortTerm(i, true, false, true));
+      }
+    }
+    return new RowOrder(
+        Stream.concat(terms.values().stream(), bitwiseTerms.stream()).toArray(SortTerm[]::new));
+  }
+
+  /** Compares two rows that are known to be equal in the terms before {@code firstTerm}. */
+  int compareRows(RowBatch left, int leftRow, RowBatch right, int rightRow, int firstTerm) {
+    for (int i = firstTerm; i < terms.length; i++) {
+      int column = terms[i].columnIndex();
+      int order =
+          terms[i].compareRows(left.getColumn(column), leftRow, right.getColumn(column), rightRow);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns a word that orders two rows unless their words are equal. */
+  long computePrefix(RowBatch batch, int row) {
+    return terms.length == 0
+        ? 0
+        : terms[0].computePrefix(batch.getColumn(terms[0].columnIndex()), row);
+  }
+}

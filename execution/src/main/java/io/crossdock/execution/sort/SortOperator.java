@@ -1,0 +1,174 @@
+package io.crossdock.execution.sort;
+
+import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.OperatorMemory;
+import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.operator.SpillFile;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.SortKey;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An external merge sort. Input is sorted in runs of bounded size. When memory runs out, the runs
+ * in memory are merged into one spilled run; at the end, all runs are merged. Ties are ordered by
+ * the remaining columns.
+ */
+public sealed class SortOperator implements Operator permits TopNOperator {
+  // One run is sorted in one call, so its size bounds the time for which the CPU is held.
+  private static final int MAX_RUN_ROWS = 1 << 17;
+  static final long MAX_RUN_BYTES = 16 << 20;
+  private static final int MAX_SPILLED_FAN_IN = 32;
+
+  final RowOrder order;
+  final List<DataType> types;
+  final BatchSorter sorter;
+  final OperatorMemory memory;
+  private final OperatorContext context;
+  private final long limit;
+  private final List<SortedRun> memoryRuns = new ArrayList<>();
+  private final List<SortedRun> spilledRuns = new ArrayList<>();
+  private RowBuffer buffer;
+  private long memoryRunBytes;
+  private long bytesPerBatch;
+  private boolean isInputFinished;
+  // Writes to spillTarget if that is set, and otherwise produces the output.
+  private @Nullable RunMerger merger;
+  private @Nullable SpillFile spillTarget;
+
+  public SortOperator(PlanNode.Sort node, OperatorContext context) {
+    this(node.getOutputColumns(), node.keys(), Long.MAX_VALUE, context);
+  }
+
+  /** Returns the first {@code limit} rows of an input that has {@code columns}. */
+  public SortOperator(
+      List<Column> columns, List<SortKey> keys, long limit, OperatorContext context) {
+    this.context = context;
+    this.limit = limit;
+    order = RowOrder.of(columns, keys);
+    types = ColumnLayout.getTypes(columns);
+    sorter = new BatchSorter(order);
+    buffer = new RowBuffer(types);
+    memory = new OperatorMemory(context);
+    memory.setRevocable(true);
+  }
+
+  @Override
+  public boolean needsInput() {
+    return !isInputFinished && merger == null;
+  }
+
+  @Override
+  public void addInput(RowBatch batch) {
+    buffer.appendBatch(batch);
+    long bufferBytes = buffer.getRetainedBytes();
+    boolean fits = memory.tryReserve(memoryRunBytes + bufferBytes + buffer.getRowCount() * 12L);
+    if (!fits || buffer.getRowCount() >= MAX_RUN_ROWS || bufferBytes >= MAX_RUN_BYTES) {
+      sortBuffer();
+    }
+    if (!fits) {
+      startSpill(memoryRuns);
+    }
+  }
+
+  @Override
+  public void finishInput() {
+    isInputFinished = true;
+  }
+
+  @Override
+  public @Nullable RowBatch pollOutput() {
+    if (merger == null && isInputFinished) {
+      startFinalMerge();
+    }
+    if (merger == null || spillTarget == null) {
+      return merger == null ? null : merger.pollOutput();
+    }
+    RowBatch batch = spillTarget.getBlockingFuture() == null ? merger.pollOutput() : null;
+    if (batch != null) {
+      spillTarget.append(0, batch);
+    }
+    if (merger.isFinished()) {
+      spillTarget.seal();
+      spilledRuns.add(new SortedRun(spillTarget));
+      spillTarget = null;
+      merger.close();
+      merger = null;
+      memoryRunBytes = 0;
+      memory.forceReserve(sorter.getRetainedBytes());
+    }
+    return null;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return merger != null && spillTarget == null && merger.isFinished();
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> getBlockingFuture() {
+    CompletableFuture<?> diskFuture = spillTarget == null ? null : spillTarget.getBlockingFuture();
+    return diskFuture != null || merger == null ? diskFuture : merger.getBlockingFuture();
+  }
+
+  @Override
+  public void close() {
+    List<@Nullable AutoCloseable> resources = new ArrayList<>(spilledRuns);
+    resources.addAll(Arrays.asList(merger, spillTarget, memory));
+    Resources.closeAll(resources);
+  }
+
+  private void sortBuffer() {
+    int rowCount = buffer.getRowCount();
+    if (rowCount > 0) {
+      RowBatch batch = buffer.getBatch();
+      memoryRuns.add(
+          new SortedRun(batch, sorter.sortRows(batch, limit), (int) Math.min(rowCount, limit)));
+      memoryRunBytes += buffer.getRetainedBytes() + (long) rowCount * Integer.BYTES;
+      bytesPerBatch =
+          buffer.getRetainedBytes()
+              * RowBatch.MAX_ROW_COUNT
+              / Math.max(rowCount, RowBatch.MAX_ROW_COUNT);
+      buffer = new RowBuffer(types);
+    }
+  }
+
+  private void startFinalMerge() {
+    sortBuffer();
+    if (!spilledRuns.isEmpty() && !memoryRuns.isEmpty()) {
+      // Spilling the rest frees its memory for the read buffers and for later operators.
+      startSpill(memoryRuns);
+      return;
+    }
+    memory.setRevocable(false);
+    int fanIn = Math.min(spilledRuns.size(), MAX_SPILLED_FAN_IN);
+    while (fanIn > 0 && !memory.tryReserve(2L * fanIn * bytesPerBatch) && fanIn > 4) {
+      fanIn /= 2;
+    }
+    if (spilledRuns.size() > fanIn) {
+      startSpill(spilledRuns.subList(0, Math.min(fanIn, spilledRuns.size() - fanIn + 1)));
+    } else {
+      startMerge(spilledRuns.isEmpty() ? memoryRuns : spilledRuns);
+    }
+  }
+
+  private void startSpill(List<SortedRun> runs) {
+    spillTarget = context.createSpillFile(types, 1);
+    startMerge(runs);
+  }
+
+  /** Moves {@code runs} to a new merger. */
+  private void startMerge(List<SortedRun> runs) {
+    merger = new RunMerger(order, types, runs, limit);
+    runs.clear();
+  }
+}

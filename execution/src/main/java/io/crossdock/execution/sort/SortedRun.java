@@ -1,0 +1,67 @@
+package io.crossdock.execution.sort;
+
+import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.execution.operator.SpillFile;
+import io.crossdock.vector.RowBatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A sorted sequence of rows, in memory or spilled, and a cursor over it. It is read once. */
+final class SortedRun implements AutoCloseable {
+  private static final int[] IDENTITY = IntStream.range(0, RowBatch.MAX_ROW_COUNT).toArray();
+
+  private final @Nullable SpillFile file;
+  private @Nullable SourceOperator reader;
+
+  // The rows at hand are rows[position] to rows[end - 1] of batch.
+  RowBatch batch;
+  int[] rows;
+  int position;
+  int end;
+  long prefix;
+
+  SortedRun(RowBatch batch, int[] rows, int rowCount) {
+    file = null;
+    this.batch = batch;
+    this.rows = rows;
+    end = rowCount;
+  }
+
+  /** Takes ownership of a sealed file. */
+  SortedRun(SpillFile file) {
+    this.file = file;
+    batch = RowBatch.of(0);
+    rows = IDENTITY;
+  }
+
+  /** Tries to make a row available. Returns true if there is one or the run has ended. */
+  boolean tryRefill() {
+    if (position < end || file == null) {
+      return true;
+    }
+    if (reader == null) {
+      reader = file.openPartition(0);
+    }
+    RowBatch next = reader.isFinished() ? null : reader.pollOutput();
+    if (next == null) {
+      return reader.isFinished();
+    }
+    batch = next;
+    position = 0;
+    end = next.rowCount();
+    return true;
+  }
+
+  @Nullable CompletableFuture<?> getBlockingFuture() {
+    return reader == null || position < end || reader.isFinished()
+        ? null
+        : reader.getBlockingFuture();
+  }
+
+  @Override
+  public void close() {
+    Resources.closeAll(reader, file);
+  }
+}

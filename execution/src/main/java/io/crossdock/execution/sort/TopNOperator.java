@@ -1,0 +1,90 @@
+package io.crossdock.execution.sort;
+
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
+
+/**
+ * Returns the first rows of an order. It keeps only the rows that precede the worst of the best
+ * rows so far; if those are too many or too large, it continues as a sort that can spill.
+ */
+public final class TopNOperator extends SortOperator {
+  private static final int MAX_PRUNED_COUNT = 1 << 15;
+
+  private final long count;
+  private final int[] selectedRows = new int[RowBatch.MAX_ROW_COUNT];
+  private RowBuffer candidates;
+  private RowBuffer spare;
+  private boolean isPruning;
+  // True once the first count candidates are sorted, so that the last of them is a bound.
+  private boolean hasBound;
+
+  public TopNOperator(PlanNode.TopN node, OperatorContext context) {
+    super(node.getOutputColumns(), node.keys(), node.count(), context);
+    count = node.count();
+    candidates = new RowBuffer(types);
+    spare = new RowBuffer(types);
+    isPruning = count > 0 && count <= MAX_PRUNED_COUNT;
+  }
+
+  @Override
+  public void addInput(RowBatch batch) {
+    if (!isPruning) {
+      super.addInput(batch);
+      return;
+    }
+    if (hasBound) {
+      candidates.appendRows(batch, selectedRows, 0, selectRowsBeforeBound(batch));
+    } else {
+      candidates.appendBatch(batch);
+    }
+    if (candidates.getRowCount() >= 2 * count) {
+      keepBestCandidates();
+    }
+    long byteCount = candidates.getRetainedBytes() + spare.getRetainedBytes();
+    if (byteCount > 2 * MAX_RUN_BYTES || !memory.tryReserve(byteCount)) {
+      stopPruning();
+    }
+  }
+
+  @Override
+  public void finishInput() {
+    if (isPruning) {
+      stopPruning();
+    }
+    super.finishInput();
+  }
+
+  private int selectRowsBeforeBound(RowBatch batch) {
+    RowBatch best = candidates.getBatch();
+    int boundRow = (int) count - 1;
+    long boundPrefix = order.computePrefix(best, boundRow);
+    int selectedCount = 0;
+    for (int row = 0; row < batch.rowCount(); row++) {
+      long prefix = order.computePrefix(batch, row);
+      if (prefix < boundPrefix
+          || (prefix == boundPrefix && order.compareRows(batch, row, best, boundRow, 0) < 0)) {
+        selectedRows[selectedCount++] = row;
+      }
+    }
+    return selectedCount;
+  }
+
+  private void keepBestCandidates() {
+    RowBuffer all = candidates;
+    candidates = spare;
+    spare = all;
+    candidates.clear();
+    candidates.appendRows(all.getBatch(), sorter.sortRows(all.getBatch(), count), 0, (int) count);
+    hasBound = true;
+  }
+
+  private void stopPruning() {
+    isPruning = false;
+    RowBatch rows = candidates.getBatch();
+    candidates = new RowBuffer(types);
+    spare = candidates;
+    super.addInput(rows);
+  }
+}

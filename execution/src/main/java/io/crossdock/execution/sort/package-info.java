@@ -1,0 +1,2 @@
+/** External sort and top-N. */
+package io.crossdock.execution.sort;

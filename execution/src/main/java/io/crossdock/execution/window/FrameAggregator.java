@@ -1,0 +1,173 @@
+package io.crossdock.execution.window;
+
+import io.crossdock.execution.aggregate.Accumulator;
+import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.execution.aggregate.AggregateSignature;
+import io.crossdock.execution.expression.Evaluator;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.WindowCall;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Evaluates an aggregate over frames, with each distinct frame as one group of an accumulator.
+ * Short frames add their rows. Long ones merge the states of a segment tree, in logarithmic time
+ * and without subtraction, so that every frame has the result of a plain aggregation.
+ */
+final class FrameAggregator implements WindowEvaluator {
+  private static final int FAN_OUT_BITS = 2;
+  private static final int FAN_OUT = 1 << FAN_OUT_BITS;
+  private static final int MAX_DIRECT_ROWS_PER_ROW = 8;
+  private static final int CAPACITY = RowBatch.MAX_ROW_COUNT;
+
+  private final Partitions partitions;
+  private final List<Evaluator> arguments;
+  private final FrameFinder frames;
+  private final int filterIndex;
+  private final AggregateSignature signature;
+  private final Accumulator accumulator;
+  private final RowBuffer states;
+  private final FlatVector result;
+  // Entry k holds the state of each aligned block of FAN_OUT^(k + 1) rows.
+  private final List<RowBuffer> levels = new ArrayList<>();
+  private final int[] ranges = new int[CAPACITY * FrameFinder.FRAME_LENGTH];
+  private final int[] groupOfRow = new int[CAPACITY];
+  // Rows, or nodes of one level, that wait to be added to their groups.
+  private final int[] pendingNodes = new int[CAPACITY];
+  private final int[] pendingGroups = new int[CAPACITY];
+  private int pendingCount;
+
+  FrameAggregator(
+      WindowCall call,
+      Partitions partitions,
+      List<Evaluator> arguments,
+      FrameFinder frames,
+      int filterIndex) {
+    this.partitions = partitions;
+    this.arguments = arguments;
+    this.frames = frames;
+    this.filterIndex = filterIndex;
+    signature =
+        AggregateRegistry.resolve(
+            call.name(), call.arguments().stream().map(Expression::type).toList());
+    accumulator = AggregateRegistry.createAccumulator(call.name(), call.arguments());
+    states = new RowBuffer(signature.stateTypes());
+    result = FlatVector.create(call.output().type());
+  }
+
+  @Override
+  public ColumnVector evaluateRows(int[] rows, int count) {
+    if (rows[0] == 0) {
+      levels.clear();
+    }
+    int rangeCount = findDistinctFrames(rows, count) * FrameFinder.FRAME_LENGTH / 2;
+    long totalLength = 0;
+    int maxLength = 0;
+    for (int i = 0; i < rangeCount; i++) {
+      totalLength += ranges[2 * i + 1] - ranges[2 * i];
+      maxLength = Math.max(maxLength, ranges[2 * i + 1] - ranges[2 * i]);
+    }
+    int topLevel = 0;
+    if (signature.isMergeable() && totalLength > (long) MAX_DIRECT_ROWS_PER_ROW * count) {
+      topLevel = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(maxLength)) / FAN_OUT_BITS;
+    }
+    while (levels.size() < topLevel) {
+      buildLevel();
+    }
+    accumulator.clear();
+    accumulator.ensureGroupCount(groupOfRow[count - 1] + 1);
+    for (int level = 0; level <= topLevel; level++) {
+      for (int i = 0; i < rangeCount; i++) {
+        addRangeEnds(i, level, level == topLevel);
+      }
+      flushNodes(level);
+    }
+    accumulator.readResults(groupOfRow, count, result);
+    return result;
+  }
+
+  /** Gives consecutive rows with equal frames one group, and returns the group count. */
+  private int findDistinctFrames(int[] rows, int count) {
+    int length = FrameFinder.FRAME_LENGTH;
+    int groupCount = 0;
+    for (int i = 0; i < count; i++) {
+      int offset = groupCount * length;
+      frames.findFrame(rows[i], ranges, offset);
+      if (i == 0
+          || !Arrays.equals(ranges, offset - length, offset, ranges, offset, offset + length)) {
+        groupCount++;
+      }
+      groupOfRow[i] = groupCount - 1;
+    }
+    return groupCount;
+  }
+
+  /** Adds the nodes of a range that have no parent within it, and narrows it to the parents. */
+  private void addRangeEnds(int rangeIndex, int level, boolean isTopLevel) {
+    int start = ranges[2 * rangeIndex];
+    int end = ranges[2 * rangeIndex + 1];
+    int group = 2 * rangeIndex / FrameFinder.FRAME_LENGTH;
+    while (start < end && (isTopLevel || start % FAN_OUT != 0)) {
+      addNode(level, start++, group);
+    }
+    while (start < end && end % FAN_OUT != 0) {
+      addNode(level, --end, group);
+    }
+    ranges[2 * rangeIndex] = start >> FAN_OUT_BITS;
+    ranges[2 * rangeIndex + 1] = end >> FAN_OUT_BITS;
+  }
+
+  private void buildLevel() {
+    int childLevel = levels.size();
+    int nodeCount = partitions.getBatch().rowCount() >> ((childLevel + 1) * FAN_OUT_BITS);
+    RowBuffer level = new RowBuffer(signature.stateTypes());
+    List<FlatVector> columns = signature.stateTypes().stream().map(FlatVector::create).toList();
+    for (int first = 0; first < nodeCount; first += CAPACITY) {
+      int count = Math.min(CAPACITY, nodeCount - first);
+      accumulator.clear();
+      accumulator.ensureGroupCount(count);
+      for (int child = 0; child < count * FAN_OUT; child++) {
+        addNode(childLevel, first * FAN_OUT + child, child >> FAN_OUT_BITS);
+      }
+      flushNodes(childLevel);
+      accumulator.readStates(IntStream.range(0, count).toArray(), count, columns);
+      level.appendBatch(new RowBatch(columns, count));
+    }
+    levels.add(level);
+  }
+
+  private void addNode(int level, int node, int group) {
+    if (level == 0 && filterIndex >= 0) {
+      ColumnVector filter = partitions.getBatch().getColumn(filterIndex);
+      if (filter.isNull(node) || !filter.getBoolean(node)) {
+        return;
+      }
+    }
+    pendingNodes[pendingCount] = node;
+    pendingGroups[pendingCount++] = group;
+    if (pendingCount == CAPACITY) {
+      flushNodes(level);
+    }
+  }
+
+  private void flushNodes(int level) {
+    if (pendingCount > 0 && level == 0) {
+      List<ColumnVector> values =
+          arguments.stream()
+              .map(argument -> argument.evaluate(partitions.getBatch(), pendingNodes, pendingCount))
+              .toList();
+      accumulator.addRows(pendingGroups, values, pendingCount);
+    } else if (pendingCount > 0) {
+      states.clear();
+      states.appendRows(levels.get(level - 1).getBatch(), pendingNodes, 0, pendingCount);
+      accumulator.mergeStates(pendingGroups, states.getBatch().columns(), pendingCount);
+    }
+    pendingCount = 0;
+  }
+}

@@ -1,0 +1,119 @@
+package io.crossdock.execution.window;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.execution.expression.ConstantFolder;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.WindowCall;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.Intervals;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+
+/** Computes the frame of a row: up to three ranges, because {@code EXCLUDE} can split it. */
+final class FrameFinder {
+  /** The number of integers that describe a frame: the start and exclusive end of each range. */
+  static final int FRAME_LENGTH = 6;
+
+  @FunctionalInterface
+  private interface BoundFinder {
+    int findBound(int row);
+  }
+
+  private final Partitions partitions;
+  private final WindowCall.Exclusion exclusion;
+  private final BoundFinder startFinder;
+  private final BoundFinder endFinder;
+
+  FrameFinder(
+      WindowCall.Frame frame,
+      PlanNode.Window node,
+      Partitions partitions,
+      EvaluationContext context) {
+    this.partitions = partitions;
+    exclusion = frame.exclusion();
+    startFinder = createFinder(frame.mode(), frame.start(), false, node, context);
+    endFinder = createFinder(frame.mode(), frame.end(), true, node, context);
+  }
+
+  /** Writes the ascending ranges of {@code row} to {@code ranges} at {@code offset}. */
+  void findFrame(int row, int[] ranges, int offset) {
+    int start = startFinder.findBound(row);
+    int end = Math.max(start, endFinder.findBound(row));
+    int excludedStart = end;
+    int excludedEnd = end;
+    if (exclusion != WindowCall.Exclusion.NO_OTHERS) {
+      boolean excludesPeers = exclusion != WindowCall.Exclusion.CURRENT_ROW;
+      excludedStart = Math.clamp(excludesPeers ? partitions.getPeerStart(row) : row, start, end);
+      excludedEnd = Math.clamp(excludesPeers ? partitions.getPeerEnd(row) : row + 1, start, end);
+    }
+    boolean keepsRow = exclusion == WindowCall.Exclusion.TIES && row >= start && row < end;
+    ranges[offset] = start;
+    ranges[offset + 1] = excludedStart;
+    ranges[offset + 2] = keepsRow ? row : excludedStart;
+    ranges[offset + 3] = keepsRow ? row + 1 : excludedStart;
+    ranges[offset + 4] = excludedEnd;
+    ranges[offset + 5] = end;
+  }
+
+  private BoundFinder createFinder(
+      WindowCall.FrameMode mode,
+      WindowCall.Bound bound,
+      boolean isEnd,
+      PlanNode.Window node,
+      EvaluationContext context) {
+    int endShift = isEnd ? 1 : 0;
+    return switch (bound.kind()) {
+      case UNBOUNDED_PRECEDING -> partitions::getPartitionStart;
+      case UNBOUNDED_FOLLOWING -> partitions::getPartitionEnd;
+      case CURRENT_ROW ->
+          mode == WindowCall.FrameMode.ROWS
+              ? row -> row + endShift
+              : row -> partitions.getGroupStart(row, endShift);
+      case PRECEDING, FOLLOWING -> {
+        Expression expression = requireNonNull(bound.offset());
+        Expression.Literal offset =
+            new Expression.Literal(
+                expression.type(), ConstantFolder.evaluateConstant(expression, context));
+        checkOffset(offset, isEnd);
+        boolean isPreceding = bound.kind() == WindowCall.BoundKind.PRECEDING;
+        if (mode == WindowCall.FrameMode.RANGE) {
+          RangeBound range = new RangeBound(node, offset, isPreceding, isEnd, context);
+          yield row -> range.findBound(partitions, row);
+        }
+        long magnitude =
+            Math.min(((ScalarValue.LongValue) offset.value()).value(), Integer.MAX_VALUE);
+        long distance = (isPreceding ? -magnitude : magnitude) + endShift;
+        yield mode == WindowCall.FrameMode.GROUPS
+            ? row -> partitions.getGroupStart(row, distance)
+            : row ->
+                Math.clamp(
+                    row + distance,
+                    partitions.getPartitionStart(row),
+                    partitions.getPartitionEnd(row));
+      }
+    };
+  }
+
+  private static void checkOffset(Expression.Literal offset, boolean isEnd) {
+    String name = isEnd ? "frame ending offset" : "frame starting offset";
+    boolean isValid =
+        switch (offset.value()) {
+          case ScalarValue.LongValue(long value) -> value >= 0;
+          case ScalarValue.DoubleValue(double value) -> value >= 0;
+          case ScalarValue.Int128Value(long high, long low) ->
+              offset.type().equals(DataType.INTERVAL)
+                  ? Intervals.compare(high, low, 0, 0) >= 0
+                  : high >= 0;
+          default ->
+              throw new QueryException(SqlState.NULL_VALUE_NOT_ALLOWED, name + " must not be null");
+        };
+    if (!isValid) {
+      throw new QueryException(
+          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, name + " must not be negative");
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.crossdock.execution.window;
+
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ValueOrder;
+
+/** Complete, sorted partitions in one flat batch, divided into peer groups. Ends are exclusive. */
+final class Partitions {
+  private RowBatch batch = RowBatch.of(0);
+  private int[] groupOfRow = new int[0];
+  private int[] partitionOfGroup = new int[0];
+  // Each of these has one more entry than there are groups or partitions.
+  private int[] firstRowOfGroup = new int[1];
+  private int[] firstGroupOfPartition = new int[1];
+
+  /** The bytes per row that this class and the frame indexes need at most. */
+  static final int BYTES_PER_ROW = 32;
+
+  /** Sets {@code changes[i]} where row {@code i} differs from the row before in {@code columns}. */
+  static void markChanges(RowBatch batch, int[] columns, int from, int to, boolean[] changes) {
+    for (int columnIndex : columns) {
+      ColumnVector column = batch.getColumn(columnIndex);
+      if (column instanceof LongVector longs && !column.mayHaveNulls()) {
+        long[] values = longs.getValues();
+        for (int i = Math.max(from, 1); i < to; i++) {
+          changes[i] |= values[i] != values[i - 1];
+        }
+      } else {
+        for (int i = Math.max(from, 1); i < to; i++) {
+          changes[i] = changes[i] || ValueOrder.compareRows(column, i, column, i - 1) != 0;
+        }
+      }
+    }
+  }
+
+  /** {@code changes} marks the rows that start a partition, and is overwritten. */
+  void reset(RowBatch rows, boolean[] changes, int[] sortColumns) {
+    batch = rows;
+    int rowCount = rows.rowCount();
+    if (groupOfRow.length < rowCount) {
+      groupOfRow = new int[rowCount + rowCount / 8];
+      partitionOfGroup = new int[groupOfRow.length];
+      firstRowOfGroup = new int[groupOfRow.length + 1];
+      firstGroupOfPartition = new int[groupOfRow.length + 1];
+    }
+    changes[0] = true;
+    for (int i = 0, partition = -1; i < rowCount; i++) {
+      partition += changes[i] ? 1 : 0;
+      groupOfRow[i] = partition;
+    }
+    markChanges(rows, sortColumns, 0, rowCount, changes);
+    int groupCount = 0;
+    int partitionCount = 0;
+    for (int i = 0; i < rowCount; i++) {
+      if (groupOfRow[i] == partitionCount) {
+        firstGroupOfPartition[partitionCount++] = groupCount;
+      }
+      if (changes[i]) {
+        partitionOfGroup[groupCount] = partitionCount - 1;
+        firstRowOfGroup[groupCount++] = i;
+      }
+      groupOfRow[i] = groupCount - 1;
+    }
+    firstRowOfGroup[groupCount] = rowCount;
+    firstGroupOfPartition[partitionCount] = groupCount;
+  }
+
+  RowBatch getBatch() {
+    return batch;
+  }
+
+  int getPartitionStart(int row) {
+    return firstRowOfGroup[firstGroupOfPartition[partitionOfGroup[groupOfRow[row]]]];
+  }
+
+  int getPartitionEnd(int row) {
+    return firstRowOfGroup[firstGroupOfPartition[partitionOfGroup[groupOfRow[row]] + 1]];
+  }
+
+  int getPeerStart(int row) {
+    return firstRowOfGroup[groupOfRow[row]];
+  }
+
+  int getPeerEnd(int row) {
+    return firstRowOfGroup[groupOfRow[row] + 1];
+  }
+
+  /** Returns the number of peer groups before the row's in its partition. */
+  int countPrecedingGroups(int row) {
+    return groupOfRow[row] - firstGroupOfPartition[partitionOfGroup[groupOfRow[row]]];
+  }
+
+  /** Returns the start of the group {@code distance} after the row's, limited to its partition. */
+  int getGroupStart(int row, long distance) {
+    int partition = partitionOfGroup[groupOfRow[row]];
+    return firstRowOfGroup[
+        Math.clamp(
+            groupOfRow[row] + distance,
+            firstGroupOfPartition[partition],
+            firstGroupOfPartition[partition + 1])];
+  }
+}
