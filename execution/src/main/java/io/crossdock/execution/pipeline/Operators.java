@@ -1,8 +1,5 @@
 package io.crossdock.execution.pipeline;
 
-import io.crossdock.execution.sort.SortOperator;
-import io.crossdock.execution.sort.TopNOperator;
-import io.crossdock.execution.window.WindowOperator;
 import io.crossdock.execution.aggregate.HashAggregationOperator;
 import io.crossdock.execution.aggregate.PartialAggregationOperator;
 import io.crossdock.execution.operator.ExpandOperator;
@@ -12,10 +9,12 @@ import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.TimeWindowOperator;
 import io.crossdock.execution.operator.UnnestOperator;
+import io.crossdock.execution.sort.SortOperator;
+import io.crossdock.execution.sort.TopNOperator;
+import io.crossdock.execution.window.WindowOperator;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.vector.QueryException;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the operators of plan nodes that have one input. */

@@ -57,7 +57,7 @@ public final class IsoTimestampParser {
   }
 
   /** Returns a negative number unless both bytes are digits. */
-  private static int parseTwoDigits(byte[] data, int position) {
+  public static int parseTwoDigits(byte[] data, int position) {
     int tens = data[position] - '0';
     int ones = data[position + 1] - '0';
     return (tens | ones | (9 - tens) | (9 - ones)) < 0 ? -1 : tens * 10 + ones;

@@ -39,6 +39,11 @@ public final class JsonScanner {
     return position;
   }
 
+  /** Moves the cursor over input that the caller has validated itself. */
+  public void setPosition(int newPosition) {
+    position = newPosition;
+  }
+
   /** Skips whitespace and returns the next byte without consuming it, or -1 at the end. */
   public int peekToken() {
     for (; position < end; position++) {

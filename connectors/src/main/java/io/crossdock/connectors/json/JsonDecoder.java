@@ -1,0 +1,177 @@
+package io.crossdock.connectors.json;
+
+import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.text.JsonScanner;
+import io.crossdock.vector.text.TextBuffer;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes JSON objects straight from bytes into vectors. A missing field is NULL, an unknown field
+ * is ignored, and the last of a repeated field counts. Every declared column is validated, so the
+ * set of valid records does not depend on which columns are returned. Not thread-safe.
+ *
+ * <p>Records of one producer nearly always have the same layout. For each member position, the
+ * decoder remembers the bytes from the previous value to the start of this value, and skips them
+ * with word comparisons. It parses a field name only where those bytes differ.
+ */
+public final class JsonDecoder {
+  /** Why the record at {@code recordIndex} has no row. */
+  public record RecordError(int recordIndex, String reason) {}
+
+  private static final int MAX_PREDICTED_MEMBERS = 256;
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+  private final FieldDecoder[] fields;
+  private final FieldDecoder[] outputFields;
+  private final List<FlatVector> outputs;
+  private final @Nullable FieldDecoder requiredField;
+  private final FieldNames names;
+  private final MemberPrefix[] prefixes = new MemberPrefix[MAX_PREDICTED_MEMBERS];
+  private final JsonScanner scanner = new JsonScanner();
+  private final TextBuffer name = new TextBuffer();
+  private final List<RecordError> errors = new ArrayList<>();
+  private int[] recordIndexes = new int[0];
+  private long recordNumber;
+
+  /**
+   * Creates a decoder that returns the columns at {@code outputColumnIndexes}.
+   *
+   * @param requiredColumnIndex the event time column, in which NULL is an error, or -1
+   * @param zone the zone of a TIMESTAMPTZ that has no offset
+   */
+  public JsonDecoder(
+      List<DataType.Field> columns,
+      int[] outputColumnIndexes,
+      int requiredColumnIndex,
+      ZoneId zone) {
+    JsonValueConverter converter = new JsonValueConverter(zone);
+    fields =
+        columns.stream()
+            .map(column -> new FieldDecoder(column, converter))
+            .toArray(FieldDecoder[]::new);
+    outputFields =
+        Arrays.stream(outputColumnIndexes).mapToObj(i -> fields[i]).toArray(FieldDecoder[]::new);
+    outputs =
+        Arrays.stream(outputColumnIndexes)
+            .mapToObj(i -> FlatVector.create(columns.get(i).type()))
+            .toList();
+    requiredField = requiredColumnIndex < 0 ? null : fields[requiredColumnIndex];
+    names = new FieldNames(columns);
+    Arrays.setAll(prefixes, _ -> new MemberPrefix());
+  }
+
+  /** Returns a row for each valid record, in order. The batch is valid until the next call. */
+  public RowBatch decodeRecords(BytesVector payloads) {
+    outputs.forEach(FlatVector::clear);
+    errors.clear();
+    if (recordIndexes.length < payloads.getSize()) {
+      recordIndexes = new int[Math.max(payloads.getSize(), RowBatch.MAX_ROW_COUNT)];
+    }
+    int rowCount = 0;
+    for (int i = 0; i < payloads.getSize(); i++) {
+      String reason =
+          payloads.isNull(i)
+              ? "the record has no value"
+              : decodeRecord(payloads.getData(), payloads.getStarts()[i], payloads.getLengths()[i]);
+      if (reason != null) {
+        errors.add(new RecordError(i, reason));
+        continue;
+      }
+      for (int column = 0; column < outputFields.length; column++) {
+        outputFields[column].appendValue(recordNumber, payloads.getData(), outputs.get(column));
+      }
+      recordIndexes[rowCount++] = i;
+    }
+    return new RowBatch(outputs, rowCount);
+  }
+
+  /** Returns, for each row of the last batch, the index of its record. */
+  public int[] getRecordIndexes() {
+    return recordIndexes;
+  }
+
+  /** Returns the invalid records of the last call, in order. */
+  public List<RecordError> getErrors() {
+    return errors;
+  }
+
+  /** Leaves the record's values in the fields, or returns the reason why it is invalid. */
+  private @Nullable String decodeRecord(byte[] data, int start, int length) {
+    recordNumber++;
+    try {
+      decodeMembers(data, start, start + length);
+    } catch (QueryException e) {
+      return e.getMessage();
+    }
+    return requiredField == null || requiredField.hasValue(recordNumber)
+        ? null
+        : "the event time column \"%s\" is missing or null".formatted(requiredField.getName());
+  }
+
+  private void decodeMembers(byte[] data, int start, int end) {
+    scanner.reset(data, start, end - start);
+    int position = start;
+    for (int member = 0; ; member++) {
+      if (member > 0 && position == end - 1 && data[position] == '}') {
+        return;
+      }
+      MemberPrefix prefix = prefixes[Math.min(member, MAX_PREDICTED_MEMBERS - 1)];
+      int valueStart = prefix.matchBytes(data, position, end);
+      if (valueStart < 0) {
+        valueStart = parseMemberPrefix(prefix, member == 0, position, end);
+        if (valueStart < 0) {
+          return;
+        }
+      }
+      int fieldIndex = prefix.getFieldIndex();
+      if (fieldIndex >= 0 && fields[fieldIndex].acceptName(recordNumber, prefix.isExactName())) {
+        position = fields[fieldIndex].decodeValue(recordNumber, scanner, valueStart, end);
+      } else {
+        scanner.setPosition(valueStart);
+        scanner.skipValue();
+        position = scanner.getPosition();
+      }
+    }
+  }
+
+  /** Parses up to the next value and returns its position, or -1 at the end of the record. */
+  private int parseMemberPrefix(MemberPrefix prefix, boolean isFirst, int position, int end) {
+    byte[] data = scanner.getData();
+    int markEnd = Math.min(end, position + BYTE_ORDER_MARK.length);
+    boolean hasMark =
+        isFirst
+            && Arrays.equals(data, position, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length);
+    scanner.setPosition(hasMark ? markEnd : position);
+    if (isFirst) {
+      scanner.expectToken('{');
+    }
+    if (scanner.peekToken() == '}') {
+      scanner.expectToken('}');
+      scanner.expectEnd();
+      return -1;
+    }
+    if (!isFirst) {
+      scanner.expectToken(',');
+    }
+    scanner.readString(name);
+    scanner.expectToken(':');
+    scanner.peekToken();
+    String fieldName = name.toString();
+    int exactIndex = names.findExact(fieldName);
+    prefix.rememberBytes(
+        data,
+        position,
+        scanner.getPosition(),
+        exactIndex >= 0 ? exactIndex : names.findIgnoringCase(fieldName),
+        exactIndex >= 0);
+    return scanner.getPosition();
+  }
+}

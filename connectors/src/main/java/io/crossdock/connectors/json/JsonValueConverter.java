@@ -1,0 +1,159 @@
+package io.crossdock.connectors.json;
+
+import io.crossdock.vector.ArrayVector;
+import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowVector;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.JsonScanner;
+import io.crossdock.vector.text.NumberText;
+import io.crossdock.vector.text.TextBuffer;
+import io.crossdock.vector.text.ValueText;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Converts any JSON value to any SQL type. A string is read as the type's text input. A number with
+ * a fraction is not an integer, and no number is a date or time, because its unit is unknown. A
+ * TIMESTAMP with a zone offset is converted to UTC.
+ */
+final class JsonValueConverter {
+  private final ZoneId zone;
+  private final TextBuffer text = new TextBuffer();
+  private final LongVector instant = new LongVector(DataType.TIMESTAMPTZ);
+  private final Map<DataType, FieldNames> namesByRowType = new HashMap<>();
+
+  JsonValueConverter(ZoneId zone) {
+    this.zone = zone;
+  }
+
+  ZoneId getZone() {
+    return zone;
+  }
+
+  /** Consumes the scanner's next value and appends it. After a failure, clear {@code output}. */
+  void appendValue(JsonScanner scanner, FlatVector output) {
+    DataType type = output.getType();
+    int token = scanner.peekToken();
+    if (token == '"' && type.kind() != TypeKind.JSON && !type.isNested()) {
+      scanner.readString(text);
+      appendText(text.getData(), text.getSize(), output);
+    } else if (token == '[' && type.kind() == TypeKind.ARRAY) {
+      ArrayVector arrays = (ArrayVector) output;
+      int start = arrays.getElements().getSize();
+      for (boolean hasMember = scanner.enterContainer('[');
+          hasMember;
+          hasMember = scanner.advanceMember(']')) {
+        appendValue(scanner, arrays.getElements());
+      }
+      arrays.appendView(start, arrays.getElements().getSize() - start);
+    } else if (token == '{' && type.kind() == TypeKind.MAP) {
+      appendMap(scanner, (ArrayVector) output);
+    } else if (token == '{' && type.kind() == TypeKind.ROW) {
+      appendRow(scanner, (RowVector) output);
+    } else {
+      int start = scanner.getPosition();
+      scanner.skipValue();
+      appendVerbatim(token, scanner.getData(), start, scanner.getPosition() - start, output);
+    }
+  }
+
+  private void appendText(byte[] data, int length, FlatVector output) {
+    if (output.getType().kind() == TypeKind.TIMESTAMP) {
+      instant.clear();
+      ValueText.appendParsed(data, 0, length, ZoneOffset.UTC, instant);
+      output.appendRow(instant, 0);
+    } else {
+      ValueText.appendParsed(data, 0, length, zone, output);
+    }
+  }
+
+  private void appendVerbatim(int token, byte[] data, int start, int length, FlatVector output) {
+    DataType type = output.getType();
+    boolean isNumber = token == '-' || (token >= '0' && token <= '9');
+    boolean isBoolean = token == 't' || token == 'f';
+    if (token == 'n') {
+      output.appendNull();
+    } else if (type.kind() == TypeKind.TEXT || type.kind() == TypeKind.JSON) {
+      ((BytesVector) output).appendBytes(data, start, length);
+    } else if (isNumber && type.isInteger()) {
+      // Producers that have only floating-point numbers write 12.0 or 1.2e1.
+      BigDecimal number =
+          NumberText.parseNumeric(new String(data, start, length, StandardCharsets.US_ASCII))
+              .stripTrailingZeros();
+      byte[] digits =
+          (number.scale() <= 0 && number.scale() > -20 ? number.toPlainString() : number.toString())
+              .getBytes(StandardCharsets.US_ASCII);
+      appendText(digits, digits.length, output);
+    } else if ((isNumber && type.isNumber())
+        || ((isNumber || isBoolean) && type.kind() == TypeKind.BOOLEAN)) {
+      ValueText.appendParsed(data, start, length, zone, output);
+    } else {
+      String kind =
+          isNumber
+              ? "number"
+              : isBoolean ? "boolean" : token == '[' ? "array" : token == '{' ? "object" : "string";
+      throw new QueryException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "a JSON %s cannot be converted to type %s".formatted(kind, type));
+    }
+  }
+
+  private void appendMap(JsonScanner scanner, ArrayVector output) {
+    RowVector entries = (RowVector) output.getElements();
+    int start = entries.getSize();
+    for (boolean hasMember = scanner.enterContainer('{');
+        hasMember;
+        hasMember = scanner.advanceMember('}')) {
+      scanner.readString(text);
+      appendText(text.getData(), text.getSize(), entries.getFields().get(0));
+      scanner.expectToken(':');
+      appendValue(scanner, entries.getFields().get(1));
+      entries.resize(entries.getSize() + 1);
+    }
+    output.appendView(start, entries.getSize() - start);
+  }
+
+  private void appendRow(JsonScanner scanner, RowVector output) {
+    FieldNames names =
+        namesByRowType.computeIfAbsent(output.getType(), type -> new FieldNames(type.fields()));
+    int row = output.getSize();
+    BitSet exactFields = new BitSet();
+    for (boolean hasMember = scanner.enterContainer('{');
+        hasMember;
+        hasMember = scanner.advanceMember('}')) {
+      scanner.readString(text);
+      scanner.expectToken(':');
+      int exactIndex = names.findExact(text.toString());
+      int index = exactIndex >= 0 ? exactIndex : names.findIgnoringCase(text.toString());
+      if (index < 0 || (exactIndex < 0 && exactFields.get(index))) {
+        scanner.skipValue();
+      } else {
+        exactFields.set(index, exactIndex >= 0);
+        truncateRows(output.getFields().get(index), row);
+        appendValue(scanner, output.getFields().get(index));
+      }
+    }
+    output.getFields().stream()
+        .filter(field -> field.getSize() == row)
+        .forEach(FlatVector::appendNull);
+    output.resize(row + 1);
+  }
+
+  /** Discards the earlier value of a repeated field. */
+  private static void truncateRows(FlatVector vector, int rowCount) {
+    vector.resize(rowCount);
+    if (vector instanceof RowVector rows) {
+      rows.getFields().forEach(field -> truncateRows(field, rowCount));
+    }
+  }
+}

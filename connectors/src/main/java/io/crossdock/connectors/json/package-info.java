@@ -1,0 +1,2 @@
+/** Decodes JSON records into vectors. */
+package io.crossdock.connectors.json;

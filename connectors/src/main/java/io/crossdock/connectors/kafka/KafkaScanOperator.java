@@ -1,0 +1,157 @@
+package io.crossdock.connectors.kafka;
+
+import io.crossdock.connectors.json.JsonDecoder;
+import io.crossdock.execution.operator.FilterProjectOperator;
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.Split;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.SqlState;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The scan of {@code SELECT} on a source: the valid events of fixed offset ranges that pass the
+ * scan's filter. It omits invalid events, as a view does.
+ */
+public final class KafkaScanOperator implements SourceOperator {
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+
+  private final SourceDefinition source;
+  private final JsonDecoder decoder;
+  private final Operator filter;
+  private final List<Split.Kafka> pendingSplits;
+  // The range that is still to be read of each partition of the current reader.
+  private final Map<Integer, Split.Kafka> openRanges = new HashMap<>();
+  private @Nullable TopicReader reader;
+  // When a poll first found nothing. Time in which the scan was not polled is no stall.
+  private @Nullable Long stallStartNanos;
+
+  public KafkaScanOperator(PlanNode.TableScan scan, List<Split> splits, OperatorContext context) {
+    source = ((ScanSource.Kafka) scan.source()).definition();
+    List<String> names = source.columns().stream().map(DataType.Field::name).toList();
+    decoder =
+        new JsonDecoder(
+            source.columns(),
+            scan.columns().stream()
+                .mapToInt(column -> names.indexOf(column.source().name()))
+                .toArray(),
+            source.eventTimeColumn() == null ? -1 : names.indexOf(source.eventTimeColumn()),
+            ZoneOffset.UTC);
+    filter =
+        new FilterProjectOperator(
+            scan.columns().stream().map(PlanNode.ScanColumn::column).toList(),
+            scan.filter(),
+            scan.outputs(),
+            context.getEvaluationContext());
+    pendingSplits =
+        new ArrayList<>(
+            splits.stream()
+                .map(Split.Kafka.class::cast)
+                .filter(split -> split.startOffset() < split.endOffset())
+                .toList());
+  }
+
+  @Override
+  public @Nullable RowBatch pollOutput() {
+    if (reader == null && !pendingSplits.isEmpty()) {
+      reader = openReader();
+    }
+    RecordChunk chunk = reader == null ? null : reader.pollChunk();
+    Split.Kafka range = chunk == null ? null : openRanges.get(chunk.getPartitionId());
+    if (chunk == null
+        || range == null
+        || chunk.getNextPosition().nextOffset() <= range.startOffset()) {
+      checkProgress();
+      return null;
+    }
+    stallStartNanos = null;
+    // The end of a range is reached by position, because its last offsets may hold no record.
+    long nextOffset = chunk.getNextPosition().nextOffset();
+    if (nextOffset >= range.endOffset()) {
+      openRanges.remove(range.partitionId());
+    } else {
+      openRanges.put(
+          range.partitionId(), new Split.Kafka(range.partitionId(), nextOffset, range.endOffset()));
+    }
+    RowBatch batch = decoder.decodeRecords(chunk.getPayloads());
+    if (openRanges.isEmpty()) {
+      close();
+    }
+    if (batch.rowCount() == 0) {
+      return null;
+    }
+    filter.addInput(batch);
+    return filter.pollOutput();
+  }
+
+  @Override
+  public boolean isFinished() {
+    return reader == null && pendingSplits.isEmpty();
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> getBlockingFuture() {
+    CompletableFuture<?> future = reader == null ? null : reader.getBlockingFuture();
+    // The timeout lets checkProgress run while no broker answers.
+    return future == null ? null : future.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
+  }
+
+  /** Takes the first contiguous range of each partition from the pending splits. */
+  private TopicReader openReader() {
+    for (Iterator<Split.Kafka> splits = pendingSplits.iterator(); splits.hasNext(); ) {
+      Split.Kafka split = splits.next();
+      Split.Kafka open = openRanges.get(split.partitionId());
+      if (open == null || open.endOffset() == split.startOffset()) {
+        openRanges.put(
+            split.partitionId(),
+            open == null
+                ? split
+                : new Split.Kafka(split.partitionId(), open.startOffset(), split.endOffset()));
+        splits.remove();
+      }
+    }
+    Map<Integer, LogPosition> starts = new HashMap<>();
+    Map<Integer, Long> stops = new HashMap<>();
+    openRanges.forEach((partitionId, range) -> {
+      starts.put(partitionId, new LogPosition(range.startOffset(), -1));
+      stops.put(partitionId, range.endOffset());
+    });
+    return new TopicReader(
+        source, null, new TopicReader.Assignment(starts::containsKey, starts, stops));
+  }
+
+  private void checkProgress() {
+    if (stallStartNanos == null) {
+      stallStartNanos = System.nanoTime();
+    }
+    if (reader != null && System.nanoTime() - stallStartNanos > PROGRESS_TIMEOUT.toNanos()) {
+      throw new QueryException(
+          SqlState.IO_ERROR,
+          "source \"%s\" delivered no record of %s for %d s"
+              .formatted(source.name(), openRanges.values(), PROGRESS_TIMEOUT.toSeconds()));
+    }
+  }
+}

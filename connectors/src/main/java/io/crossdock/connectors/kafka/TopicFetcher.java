@@ -1,0 +1,192 @@
+package io.crossdock.connectors.kafka;
+
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+
+/** The blocking side of a {@link TopicReader}: moves records from a consumer to the queue. */
+final class TopicFetcher implements AutoCloseable {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+  private static final long PROGRESS_REPORT_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final String topic;
+  private final TopicReader.Assignment assignment;
+  private final ChunkQueue queue;
+  private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
+  // The position after the last published chunk of each partition.
+  private final Map<TopicPartition, LogPosition> positions = new HashMap<>();
+  private int knownPartitionCount;
+  private long nextReportNanos = System.nanoTime();
+
+  TopicFetcher(SourceDefinition source, TopicReader.Assignment assignment, ChunkQueue queue) {
+    topic = KafkaSettings.getTopic(source);
+    this.assignment = assignment;
+    this.queue = queue;
+    consumer =
+        new KafkaConsumer<>(
+            KafkaSettings.createConsumerProperties(source),
+            new ByteBufferDeserializer(),
+            new ByteBufferDeserializer());
+  }
+
+  /** Assigns partitions that are new, and publishes what one poll returns. */
+  void fetchRecords(int partitionCount) throws InterruptedException {
+    assignPartitions(partitionCount);
+    if (consumer.assignment().isEmpty()) {
+      Thread.sleep(POLL_TIMEOUT);
+      return;
+    }
+    try {
+      ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(POLL_TIMEOUT);
+      for (Map.Entry<TopicPartition, OffsetAndMetadata> entry : records.nextOffsets().entrySet()) {
+        OffsetAndMetadata next = entry.getValue();
+        publishRecords(
+            entry.getKey(),
+            records.records(entry.getKey()),
+            new LogPosition(next.offset(), next.leaderEpoch().orElse(-1)));
+      }
+      if (System.nanoTime() - nextReportNanos >= 0) {
+        nextReportNanos = System.nanoTime() + PROGRESS_REPORT_NANOS;
+        reportProgress();
+      }
+    } catch (OffsetOutOfRangeException e) {
+      throw describeMissingOffsets(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    // The interrupt that ended the reader would make the consumer skip part of its cleanup.
+    Thread.interrupted();
+    consumer.close(CloseOptions.timeout(Duration.ofSeconds(1)));
+  }
+
+  private void assignPartitions(int partitionCount) {
+    List<TopicPartition> added =
+        IntStream.range(knownPartitionCount, partitionCount)
+            .filter(assignment.partitionFilter())
+            .mapToObj(id -> new TopicPartition(topic, id))
+            .toList();
+    knownPartitionCount = partitionCount;
+    if (added.isEmpty()) {
+      return;
+    }
+    consumer.assign(Stream.concat(consumer.assignment().stream(), added.stream()).toList());
+    for (TopicPartition partition : added) {
+      LogPosition start = assignment.startPositions().get(partition.partition());
+      if (start == null) {
+        consumer.seekToBeginning(List.of(partition));
+      } else {
+        positions.put(partition, start);
+        Optional<Integer> epoch =
+            start.leaderEpoch() < 0 ? Optional.empty() : Optional.of(start.leaderEpoch());
+        consumer.seek(partition, new OffsetAndMetadata(start.nextOffset(), epoch, ""));
+      }
+    }
+  }
+
+  /** Publishes at least one chunk, whose position is {@code next}. */
+  private void publishRecords(
+      TopicPartition partition,
+      List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
+      LogPosition next)
+      throws InterruptedException {
+    long stopOffset = assignment.stopOffsets().getOrDefault(partition.partition(), Long.MAX_VALUE);
+    OptionalLong lag = consumer.currentLag(partition);
+    long endOffset = lag.isPresent() ? next.nextOffset() + Math.max(0, lag.getAsLong()) : -1;
+    RecordChunk chunk = queue.acquireChunk();
+    chunk.reset(partition.partition(), endOffset);
+    for (int i = 0; i < records.size() && records.get(i).offset() < stopOffset; i++) {
+      if (chunk.isFull()) {
+        ConsumerRecord<ByteBuffer, ByteBuffer> last = records.get(i - 1);
+        chunk.setNextPosition(new LogPosition(last.offset() + 1, last.leaderEpoch().orElse(-1)));
+        queue.publishChunk(chunk);
+        chunk = queue.acquireChunk();
+        chunk.reset(partition.partition(), endOffset);
+      }
+      chunk.appendRecord(records.get(i));
+    }
+    chunk.setNextPosition(next);
+    queue.publishChunk(chunk);
+    positions.put(partition, next);
+    if (next.nextOffset() >= stopOffset) {
+      consumer.pause(List.of(partition));
+    }
+  }
+
+  /**
+   * Publishes an empty chunk per partition, so that idle ones have a position and an end offset.
+   */
+  private void reportProgress() throws InterruptedException {
+    for (TopicPartition partition : consumer.assignment()) {
+      try {
+        LogPosition position = positions.get(partition);
+        publishRecords(
+            partition,
+            List.of(),
+            position != null
+                ? position
+                : new LogPosition(consumer.position(partition, Duration.ZERO), -1));
+      } catch (TimeoutException _) {
+        // The earliest offset is not known yet; the next report has it.
+      }
+    }
+  }
+
+  private QueryException describeMissingOffsets(OffsetOutOfRangeException cause) {
+    List<String> problems = new ArrayList<>();
+    cause
+        .offsetOutOfRangePartitions()
+        .forEach((partition, offset) ->
+            problems.add(
+                "partition %d: %s"
+                    .formatted(partition.partition(), describeRange(partition, offset, cause))));
+    return new QueryException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "topic \"%s\" has lost records: %s".formatted(topic, String.join("; ", problems)),
+        cause);
+  }
+
+  private String describeRange(
+      TopicPartition partition, long offset, OffsetOutOfRangeException cause) {
+    OffsetAndMetadata divergence =
+        cause instanceof LogTruncationException truncation
+            ? truncation.divergentOffsets().get(partition)
+            : null;
+    if (divergence != null) {
+      return "the log was truncated to offset %d, but offsets up to %d had been read"
+          .formatted(divergence.offset(), offset - 1);
+    }
+    try {
+      long logStart =
+          consumer
+              .beginningOffsets(List.of(partition), Duration.ofSeconds(5))
+              .getOrDefault(partition, -1L);
+      return offset < logStart
+          ? "offsets %d to %d were deleted before they were read".formatted(offset, logStart - 1)
+          : "the log was truncated below offset %d, up to which it had been read".formatted(offset);
+    } catch (TimeoutException _) {
+      return "offset %d is no longer in the log".formatted(offset);
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.crossdock.connectors.kafka;
+
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the committed records of some partitions of a topic without blocking its caller. A thread
+ * of its own runs the Kafka consumer and fills a bounded queue. It waits for unreachable brokers
+ * indefinitely, picks up new partitions, and never skips a record. One thread calls it at a time.
+ */
+public final class TopicReader implements AutoCloseable {
+  /**
+   * What to read.
+   *
+   * @param startPositions by partition; an absent partition starts at its earliest offset
+   * @param stopOffsets by partition; an absent partition is read without end
+   */
+  record Assignment(
+      IntPredicate partitionFilter,
+      Map<Integer, LogPosition> startPositions,
+      Map<Integer, Long> stopOffsets) {}
+
+  private final ChunkQueue queue = new ChunkQueue();
+  private final Thread thread;
+
+  /**
+   * Starts reading. A partition without a start position starts at its earliest offset.
+   *
+   * @param expectedTopicId the id of the topic to which the positions belong, if known
+   */
+  public TopicReader(
+      SourceDefinition source,
+      @Nullable String expectedTopicId,
+      IntPredicate partitionFilter,
+      Map<Integer, LogPosition> startPositions) {
+    this(
+        source,
+        expectedTopicId,
+        new Assignment(partitionFilter, Map.copyOf(startPositions), Map.of()));
+  }
+
+  TopicReader(SourceDefinition source, @Nullable String expectedTopicId, Assignment assignment) {
+    thread =
+        Thread.ofPlatform()
+            .daemon()
+            .name("kafka-reader-" + source.name())
+            .start(() -> fetchUntilInterrupted(source, expectedTopicId, assignment, queue));
+  }
+
+  /**
+   * Returns the next chunk, valid until the next call, or null if none is ready. Each partition has
+   * a chunk, possibly empty, about twice a second.
+   *
+   * @throws QueryException with SQLSTATE 55000 if unread offsets were deleted, the log was
+   *     truncated or the topic was created again; with 42704 if the topic does not exist; and with
+   *     58030 for any other error of the client
+   */
+  public @Nullable RecordChunk pollChunk() {
+    return queue.pollChunk();
+  }
+
+  /** Returns null if a chunk or a failure is ready, and otherwise a future that completes then. */
+  public @Nullable CompletableFuture<?> getBlockingFuture() {
+    return queue.getBlockingFuture();
+  }
+
+  /** Stops reading without waiting for the thread. */
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private static void fetchUntilInterrupted(
+      SourceDefinition source,
+      @Nullable String expectedTopicId,
+      Assignment assignment,
+      ChunkQueue queue) {
+    try (TopicWatcher watcher = new TopicWatcher(source, expectedTopicId);
+        TopicFetcher fetcher = new TopicFetcher(source, assignment, queue)) {
+      while (!Thread.interrupted()) {
+        fetcher.fetchRecords(watcher.refreshPartitionCount());
+      }
+    } catch (QueryException e) {
+      queue.publishFailure(e);
+    } catch (InterruptedException | RuntimeException | Error e) {
+      String cause = e.getCause() == null ? e.toString() : e + ": " + e.getCause();
+      queue.publishFailure(
+          new QueryException(
+              SqlState.IO_ERROR,
+              "cannot read source \"%s\": %s".formatted(source.name(), cause),
+              e));
+    }
+  }
+}

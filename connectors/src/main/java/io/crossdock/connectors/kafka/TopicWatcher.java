@@ -1,0 +1,91 @@
+package io.crossdock.connectors.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
+
+/** Follows a topic's partition count, and detects that it was deleted or created again. */
+final class TopicWatcher implements AutoCloseable {
+  private static final long REFRESH_NANOS = Duration.ofSeconds(1).toNanos();
+
+  // A broker that has just started may not know the topic yet.
+  private static final int MAX_UNKNOWN_TOPIC_REPLIES = 10;
+
+  private final Admin admin;
+  private final String topic;
+  private @Nullable String topicId;
+  private @Nullable KafkaFuture<TopicDescription> request;
+  private long nextRequestNanos = System.nanoTime();
+  private int unknownTopicCount;
+  private int partitionCount;
+
+  TopicWatcher(SourceDefinition source, @Nullable String expectedTopicId) {
+    Map<String, Object> properties = KafkaSettings.createClientProperties(source);
+    properties.put("default.api.timeout.ms", 5_000);
+    admin = Admin.create(properties);
+    topic = KafkaSettings.getTopic(source);
+    topicId = expectedTopicId;
+  }
+
+  /** Returns the partition count, or 0 while it is unknown. Blocks only in that case. */
+  int refreshPartitionCount() throws InterruptedException {
+    if (partitionCount == 0) {
+      TimeUnit.NANOSECONDS.sleep(nextRequestNanos - System.nanoTime());
+    }
+    if (request == null && System.nanoTime() - nextRequestNanos >= 0) {
+      request = requireNonNull(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
+      nextRequestNanos = System.nanoTime() + REFRESH_NANOS;
+    }
+    if (request != null && (partitionCount == 0 || request.isDone())) {
+      readReply(request);
+      request = null;
+    }
+    return partitionCount;
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+
+  private void readReply(KafkaFuture<TopicDescription> reply) throws InterruptedException {
+    try {
+      TopicDescription description = reply.get();
+      String currentId = description.topicId().toString();
+      if (topicId != null && !topicId.equals(currentId)) {
+        throw new QueryException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "topic \"%s\" was deleted and created again: its id is %s, but the offsets belong to %s"
+                .formatted(topic, currentId, topicId));
+      }
+      topicId = currentId;
+      partitionCount = Math.max(partitionCount, description.partitions().size());
+      unknownTopicCount = 0;
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof UnknownTopicOrPartitionException
+          && ++unknownTopicCount >= MAX_UNKNOWN_TOPIC_REPLIES) {
+        throw new QueryException(
+            SqlState.UNDEFINED_OBJECT, "topic \"%s\" does not exist".formatted(topic), e);
+      }
+      if (!(e.getCause() instanceof RetriableException)) {
+        throw new QueryException(
+            SqlState.IO_ERROR,
+            "cannot describe topic \"%s\": %s".formatted(topic, e.getMessage()),
+            e);
+      }
+    }
+  }
+}
