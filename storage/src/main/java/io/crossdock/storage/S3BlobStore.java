@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -26,10 +27,25 @@ final class S3BlobStore implements BlobStore {
   /** S3 requires at least 5 MiB in each part but the last, and allows 10,000 parts. */
   private static final int PART_BYTES = 6 << 20;
 
+  private static final int MAX_SMALL_READ_BYTES = 128 << 10;
+
   private final S3Endpoints endpoints;
+  private final boolean isPlainHttp;
 
   S3BlobStore(S3Config config) {
     endpoints = new S3Endpoints(config);
+    isPlainHttp = config.endpoints().stream().anyMatch(endpoint -> endpoint.startsWith("http:"));
+  }
+
+  /**
+   * Garage leaves Nagle's algorithm on, so on a reused connection a small body waits 40 ms for the
+   * delayed acknowledgement of its header. Closing the connection sends it at once, and without TLS
+   * the next connection is cheap.
+   */
+  private void configureRead(AwsRequestOverrideConfiguration.Builder override, int expectedBytes) {
+    if (isPlainHttp && expectedBytes <= MAX_SMALL_READ_BYTES) {
+      override.putHeader("Connection", "close");
+    }
   }
 
   private record ObjectName(String bucket, String key) {
@@ -60,8 +76,13 @@ final class S3BlobStore implements BlobStore {
                 location,
                 client -> {
                   try (InputStream body =
-                      client.getObject(
-                          request -> request.bucket(name.bucket()).key(name.key()).range(range))) {
+                      client.getObject(request ->
+                          request
+                              .bucket(name.bucket())
+                              .key(name.key())
+                              .range(range)
+                              .overrideConfiguration(
+                                  override -> configureRead(override, length)))) {
                     return body.readNBytes(destination, offset, length);
                   }
                 });
@@ -84,7 +105,11 @@ final class S3BlobStore implements BlobStore {
         location,
         client ->
             client
-                .getObjectAsBytes(request -> request.bucket(name.bucket()).key(name.key()))
+                .getObjectAsBytes(request ->
+                    request
+                        .bucket(name.bucket())
+                        .key(name.key())
+                        .overrideConfiguration(override -> configureRead(override, 0)))
                 .asByteArrayUnsafe());
   }
 

@@ -72,7 +72,9 @@ public final class WorkerServer implements AutoCloseable {
       throws IOException {
     this.dataDirectory = dataDirectory;
     MemoryPool memoryPool = new MemoryPool(config.memoryBytes());
-    IoScheduler ioScheduler = new IoScheduler(Math.max(8, 4 * config.coreCount()));
+    // An S3 request takes tens of milliseconds, so more of them must overlap to keep a core busy.
+    IoScheduler ioScheduler =
+        new IoScheduler(Math.max(2, config.coreCount()) * (config.s3() == null ? 4 : 16));
     BlobStore blobStore = BlobStores.create(config.s3());
     // The column cache registers its evictor first, so it yields to the segments of running jobs.
     Connectors connectors =
