@@ -27,6 +27,7 @@ import io.crossdock.master.session.ScramVerifier;
 import io.crossdock.master.session.SessionFactory;
 import io.crossdock.master.statement.StatementServices;
 import io.crossdock.master.statement.StreamService;
+import io.crossdock.master.stream.StreamManager;
 import io.crossdock.master.system.ClusterTables;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.master.system.SystemTable;
@@ -105,7 +106,7 @@ public final class MasterServer implements AutoCloseable {
             () -> !workers.getLiveWorkers().isEmpty());
     workers.addListener(scheduler);
     workers.addListener(admission);
-    StreamService streams = new DisabledStreams();
+    StreamService streams = StreamManager.start(context);
     SystemCatalog systemCatalog = new SystemCatalog(transport, masters::getPeerConnections);
     IoScheduler ioScheduler = new IoScheduler(2);
     SegmentClient segments = new SegmentClient(transport, blobStore, ioScheduler);

@@ -1,0 +1,145 @@
+package io.crossdock.execution.stream;
+
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.pipeline.OperatorChain;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
+import io.crossdock.vector.RowSelector;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs stateless operators so that an input row whose expression fails has no effect, and every
+ * other row has its whole effect. A batch that fails is bisected, so a batch without errors costs
+ * nothing extra. Not thread-safe.
+ */
+public final class IsolatingPipeline implements AutoCloseable {
+  /**
+   * An input of several rows whose output exceeds this is bisected too, which bounds the buffer.
+   */
+  private static final int MAX_BUFFERED_ROW_COUNT = 16 * RowBatch.MAX_ROW_COUNT;
+
+  /**
+   * The SQLSTATE classes of failures that no row causes: connection, resources, intervention,
+   * system and internal.
+   */
+  private static final Set<String> ENVIRONMENT_ERROR_CLASSES = Set.of("08", "53", "57", "58", "XX");
+
+  /** Receives the outcome of the rows of a batch. */
+  public interface Listener {
+    /** {@code rows} is valid only during the call. */
+    void onRows(RowBatch rows);
+
+    void onError(int inputRow, String reason);
+  }
+
+  private final Supplier<List<Operator>> operatorFactory;
+  private final boolean canMultiplyRows;
+  private final RowSelector inputSelector;
+  private final RowSelector outputSelector;
+  private final RowBuffer buffer;
+  private @Nullable Operator chain;
+
+  /**
+   * Creates a pipeline of at least one operator.
+   *
+   * @param operatorFactory called again after each failure, which leaves operators in an undefined
+   *     state
+   * @param canMultiplyRows false if the operators return at most one batch per input, which then
+   *     needs no buffer
+   */
+  public IsolatingPipeline(
+      Supplier<List<Operator>> operatorFactory,
+      List<DataType> inputTypes,
+      List<DataType> outputTypes,
+      boolean canMultiplyRows) {
+    this.operatorFactory = operatorFactory;
+    this.canMultiplyRows = canMultiplyRows;
+    inputSelector = new RowSelector(inputTypes);
+    outputSelector = new RowSelector(outputTypes);
+    buffer = new RowBuffer(outputTypes);
+  }
+
+  /** Processes the rows of {@code batch} from {@code startRow} on, in order. */
+  public void processBatch(RowBatch batch, int startRow, Listener listener) {
+    if (startRow < batch.rowCount()) {
+      processRange(batch, startRow, batch.rowCount() - startRow, listener);
+    }
+  }
+
+  /** Discards the operators. The next batch creates new ones. */
+  @Override
+  public void close() {
+    Resources.closeAll(chain);
+    chain = null;
+  }
+
+  private void processRange(RowBatch batch, int offset, int count, Listener listener) {
+    if (chain == null) {
+      chain = new OperatorChain(operatorFactory.get());
+    }
+    RowBatch output;
+    try {
+      output = runChain(chain, sliceRows(batch, offset, count, inputSelector));
+    } catch (QueryException e) {
+      if (ENVIRONMENT_ERROR_CLASSES.contains(e.getSqlState().getCode().substring(0, 2))) {
+        throw e;
+      }
+      if (count == 1) {
+        close();
+        listener.onError(offset, e.getMessage());
+        return;
+      }
+      output = null;
+    }
+    if (output == null) {
+      close();
+      processRange(batch, offset, count / 2, listener);
+      processRange(batch, offset + count / 2, count - count / 2, listener);
+      return;
+    }
+    for (int start = 0; start < output.rowCount(); start += RowBatch.MAX_ROW_COUNT) {
+      listener.onRows(
+          sliceRows(
+              output,
+              start,
+              Math.min(RowBatch.MAX_ROW_COUNT, output.rowCount() - start),
+              outputSelector));
+    }
+  }
+
+  /** Returns the whole output of {@code input}, or null if that is too large. */
+  private @Nullable RowBatch runChain(Operator operators, RowBatch input) {
+    buffer.clear();
+    operators.addInput(input);
+    while (!operators.needsInput() && !operators.isFinished()) {
+      RowBatch output = operators.pollOutput();
+      if (output != null) {
+        if (!canMultiplyRows) {
+          return output;
+        }
+        buffer.appendBatch(output);
+        if (buffer.getRowCount() > MAX_BUFFERED_ROW_COUNT && input.rowCount() > 1) {
+          return null;
+        }
+      }
+    }
+    if (operators.isFinished()) {
+      // A join with an empty table finishes early, and accepts no more input.
+      close();
+    }
+    return buffer.getBatch();
+  }
+
+  private static RowBatch sliceRows(RowBatch batch, int offset, int count, RowSelector selector) {
+    return count == batch.rowCount()
+        ? batch
+        : selector.selectRows(batch, IntStream.range(offset, offset + count).toArray(), count);
+  }
+}

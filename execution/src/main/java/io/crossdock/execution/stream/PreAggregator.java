@@ -1,0 +1,141 @@
+package io.crossdock.execution.stream;
+
+import io.crossdock.exchange.channel.OutputChannel;
+import io.crossdock.execution.hash.IntegerColumns;
+import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.stream.AggregationPlan;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.VectorHasher;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Aggregates a source task's rows by slice and key, so that a hot key costs one row per flush. Not
+ * thread-safe.
+ */
+public final class PreAggregator {
+  private final AggregationPlan plan;
+  private final List<Column> inputColumns;
+  private final int[] keyIndexes;
+  private final long flushThresholdBytes;
+  private final LongVector slices = new LongVector(DataType.BIGINT);
+  private final VectorHasher hasher = new VectorHasher();
+  private long[] timeScratch = new long[0];
+  private GroupState state;
+
+  public PreAggregator(AggregationPlan plan, List<Column> inputColumns, long flushThresholdBytes) {
+    this.plan = plan;
+    this.inputColumns = inputColumns;
+    this.flushThresholdBytes = flushThresholdBytes;
+    keyIndexes = ColumnLayout.getIndexes(inputColumns, plan.groupKeys());
+    state = new GroupState(plan, inputColumns);
+  }
+
+  public List<DataType> getStateTypes() {
+    return state.getStateTypes();
+  }
+
+  /**
+   * Returns the slice number of each row of {@code batch}, valid until the next call of any method.
+   */
+  public long[] computeSlices(RowBatch batch) {
+    int rowCount = batch.rowCount();
+    slices.reset(rowCount);
+    long[] values = slices.getValues();
+    AggregationPlan.WindowKey window = plan.window();
+    if (window == null) {
+      Arrays.fill(values, 0, rowCount, 0);
+      return values;
+    }
+    if (timeScratch.length < rowCount) {
+      timeScratch = new long[rowCount];
+    }
+    long[] times =
+        IntegerColumns.readValues(
+            batch.getColumn(ColumnLayout.getIndex(inputColumns, window.sliceColumn())),
+            rowCount,
+            timeScratch);
+    long sliceMicros = window.layout().getSliceMicros();
+    long previousTime = window.sliceOffsetMicros();
+    long slice = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (times[row] != previousTime) {
+        previousTime = times[row];
+        slice = (previousTime - window.sliceOffsetMicros()) / sliceMicros;
+      }
+      values[row] = slice;
+    }
+    return values;
+  }
+
+  public void addRows(RowBatch batch) {
+    computeSlices(batch);
+    List<ColumnVector> keys = new ArrayList<>(List.of(slices));
+    keys.addAll(batch.selectColumns(keyIndexes).columns());
+    state.addRows(keys, batch);
+  }
+
+  public boolean isFull() {
+    return state.getRetainedBytes() > flushThresholdBytes;
+  }
+
+  public long getRetainedBytes() {
+    return state.getRetainedBytes();
+  }
+
+  /** Adds the steps that send every group to the channel of its key group, and then remove it. */
+  public void addFlushSteps(StepQueue steps, List<OutputChannel> channels) {
+    GroupState flushed = state;
+    int groupCount = flushed.getGroupCount();
+    int[] keyGroups = computeKeyGroups(flushed.getOtherKeys(), groupCount, channels.size());
+    int[] ends = new int[channels.size() + 1];
+    for (int keyGroup : keyGroups) {
+      ends[keyGroup + 1]++;
+    }
+    for (int i = 1; i < ends.length; i++) {
+      ends[i] += ends[i - 1];
+    }
+    int[] starts = ends.clone();
+    int[] sortedIds = new int[groupCount];
+    for (int id = 0; id < groupCount; id++) {
+      sortedIds[ends[keyGroups[id]]++] = id;
+    }
+    for (int keyGroup = 0; keyGroup < channels.size(); keyGroup++) {
+      OutputChannel channel = channels.get(keyGroup);
+      int start = starts[keyGroup];
+      steps.addStep(
+          Step.ofChunks(
+              ends[keyGroup] - start,
+              (offset, count) -> {
+                if (!channel.trySend(flushed.readStates(sortedIds, start + offset, count))) {
+                  throw new IllegalStateException(
+                      "a channel that is not blocked refused %d rows".formatted(count));
+                }
+              },
+              channel::getBlockingFuture));
+    }
+    steps.addAction(() -> {
+      if (isFull()) {
+        state = new GroupState(plan, inputColumns);
+      } else {
+        state.clear();
+      }
+    });
+  }
+
+  /** Stored state depends on this mapping, so it must never change. */
+  int[] computeKeyGroups(List<? extends ColumnVector> keys, int rowCount, int keyGroupCount) {
+    int[] keyGroups = new int[rowCount];
+    if (keyGroupCount > 1 && rowCount > 0) {
+      long[] hashes = new long[rowCount];
+      hasher.hashRows(keys, rowCount, hashes);
+      Arrays.setAll(keyGroups, row -> VectorHasher.getPartition(hashes[row], keyGroupCount));
+    }
+    return keyGroups;
+  }
+}

@@ -1,0 +1,94 @@
+package io.crossdock.execution.stream;
+
+import io.crossdock.execution.join.JoinProbeOperator;
+import io.crossdock.execution.join.JoinTable;
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.pipeline.Operators;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.vector.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Creates the operators of the linear plans of a stream. */
+public final class StreamOperators {
+  /**
+   * The column that identifies the event or group from which a row derives. Its id is outside every
+   * plan's ids.
+   */
+  public static final Column ORIGIN_COLUMN =
+      new Column(Integer.MAX_VALUE, "origin", DataType.INTEGER);
+
+  private StreamOperators() {}
+
+  /**
+   * Returns {@code root} with {@link #ORIGIN_COLUMN} as the last column of its leaf and of its
+   * output.
+   */
+  public static PlanNode addOriginColumn(PlanNode root) {
+    return PlanNode.Project.ofColumns(passOrigin(root), appendOrigin(root.getOutputColumns()));
+  }
+
+  /** Returns the operators between the leaf and {@code root}; at least one. */
+  public static List<Operator> createOperators(
+      PlanNode root, Function<PlanNode.Join, JoinTable> joinTables, OperatorContext context) {
+    List<PlanNode> steps =
+        StreamPlan.listSteps(
+            root.getInputs().isEmpty()
+                ? PlanNode.Project.ofColumns(root, root.getOutputColumns())
+                : root);
+    List<Operator> operators = new ArrayList<>();
+    for (PlanNode step : steps) {
+      operators.add(
+          step instanceof PlanNode.Join join
+              ? new JoinProbeOperator(join, joinTables.apply(join), context.getEvaluationContext())
+              : Operators.create(step, context));
+    }
+    return operators;
+  }
+
+  /**
+   * Returns false if the operators of {@code root} return at most one batch for each input batch.
+   */
+  public static boolean canMultiplyRows(PlanNode root) {
+    return !StreamPlan.listSteps(root).stream()
+        .allMatch(step ->
+            step instanceof PlanNode.Filter
+                || step instanceof PlanNode.Project
+                || (step instanceof PlanNode.TimeWindow window
+                    && window.slideMicros() >= window.sizeMicros()));
+  }
+
+  private static PlanNode passOrigin(PlanNode node) {
+    return switch (node) {
+      case PlanNode.TableScan _, PlanNode.Values _ ->
+          new PlanNode.Values(appendOrigin(node.getOutputColumns()), List.of());
+      case PlanNode.Project project ->
+          new PlanNode.Project(
+              passOrigin(project.input()),
+              Stream.concat(
+                      project.assignments().stream(),
+                      Stream.of(new PlanNode.Assignment(ORIGIN_COLUMN, ORIGIN_COLUMN)))
+                  .toList());
+      case PlanNode.Join join ->
+          new PlanNode.Join(
+              join.type(),
+              passOrigin(join.left()),
+              join.right(),
+              join.keys(),
+              join.filter(),
+              join.markColumn(),
+              appendOrigin(join.outputs()),
+              join.isBroadcast());
+      default -> node.mapInputs(StreamOperators::passOrigin);
+    };
+  }
+
+  private static List<Column> appendOrigin(List<Column> columns) {
+    return Stream.concat(columns.stream(), Stream.of(ORIGIN_COLUMN)).toList();
+  }
+}

@@ -1,0 +1,440 @@
+package io.crossdock.master.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.master.job.JobLease;
+import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.RangeManifest;
+import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Coordinates one epoch of a stream job. One thread calls it; the clock, the network, the log and
+ * the tables are injected. At most one checkpoint is in progress, and any failure aborts it by
+ * ending the epoch, so that the next coordinator restores the last completed one.
+ *
+ * <pre>
+ * STARTING -> RUNNING       the restart delay has passed and a worker is alive
+ * STARTING -> IDLE          no output is running
+ * RUNNING -> CHECKPOINTING  the interval has passed, or a source task requests a barrier
+ * CHECKPOINTING -> RUNNING  every task has acknowledged, and the log entry has committed
+ * any -> ENDING             a worker, a task or an operation has failed, a timeout, or more workers are available
+ * ENDING -> STOPPED         the log has the next epoch
+ * any -> STOPPED            the lease is lost
+ * </pre>
+ */
+final class CheckpointCoordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointCoordinator.class);
+  private static final long RETRY_DELAY_MILLIS = 200;
+
+  /** The first interval is short, because the view is already stale by the time of the restart. */
+  private static final long MAX_FIRST_INTERVAL_MILLIS = 1000;
+
+  private static final int MAX_OUTPUT_FAILURE_COUNT = 5;
+
+  /**
+   * The SQLSTATE classes of failures of the environment: connection, operator intervention and
+   * system error.
+   */
+  private static final Set<String> TRANSIENT_ERROR_CLASSES = Set.of("08", "57", "58");
+
+  /**
+   * The SQLSTATE classes of failures that a restart may resolve: insufficient resources and
+   * internal error.
+   */
+  private static final Set<String> RETRYABLE_ERROR_CLASSES = Set.of("53", "XX");
+
+  enum State {
+    STARTING,
+    IDLE,
+    RUNNING,
+    CHECKPOINTING,
+    ENDING,
+    STOPPED
+  }
+
+  sealed interface Event {}
+
+  /** The time has reached {@link #getDeadlineMillis}. An early one has no effect. */
+  record TimerFired() implements Event {}
+
+  record ReportReceived(StreamReport report) implements Event {}
+
+  record WorkerLost(NodeAddress worker) implements Event {}
+
+  record LeaseLost() implements Event {}
+
+  /** The clocks and the workers. No method blocks. */
+  interface Environment {
+    long getMonotonicMillis();
+
+    long getEpochMillis();
+
+    List<NodeAddress> getLiveWorkers();
+
+    /** A command to a worker that is no longer alive is dropped. */
+    void sendCommand(NodeAddress worker, StreamCommand command);
+  }
+
+  /** The state of an epoch whose tasks have been deployed. */
+  private record Deployment(
+      List<StreamOutput> outputs,
+      List<NodeAddress> workers,
+      int maxWorkerCount,
+      Map<String, List<Integer>> keyGroupWorkers,
+      long intervalMillis,
+      JoinedTableTracker joinedTables,
+      CompactionScheduler compactions) {}
+
+  private final JobEpoch job;
+  private final Environment environment;
+  private final MetadataLog log;
+  private final StreamTables tables;
+  private final CheckpointLog checkpointLog;
+  private final JobHistory history;
+  private final Map<String, String> outputErrors = new TreeMap<>();
+  private State state = State.STARTING;
+  private long deadlineMillis;
+  private CheckpointLog.@Nullable EpochStart start;
+  private @Nullable Deployment deployment;
+  private CheckpointInterval interval = new CheckpointInterval(0, 0, Long.MIN_VALUE, List.of());
+  private @Nullable PendingCheckpoint pending;
+  private long nextTriggerMillis;
+  private long watermarkMicros = Long.MIN_VALUE;
+
+  CheckpointCoordinator(
+      JobLease lease,
+      Environment environment,
+      MetadataLog log,
+      StreamTables tables,
+      Executor executor,
+      JobHistory history) {
+    this.environment = environment;
+    this.log = log;
+    this.tables = tables;
+    this.history = history;
+    job = new JobEpoch(lease.jobId(), lease.epoch());
+    checkpointLog = new CheckpointLog(log, tables, lease, executor);
+    deadlineMillis = environment.getMonotonicMillis() + history.getRestartDelay().toMillis();
+  }
+
+  State getState() {
+    return state;
+  }
+
+  /** Returns the monotonic time of the next {@link TimerFired}. */
+  long getDeadlineMillis() {
+    return deadlineMillis;
+  }
+
+  /** Blocks while it writes to the log or to table metadata. */
+  void handleEvent(Event event) {
+    if (state == State.STOPPED) {
+      return;
+    }
+    try {
+      switch (event) {
+        case TimerFired() -> handleTimer();
+        case ReportReceived(StreamReport report) -> handleReport(report);
+        case LeaseLost() -> stop();
+        case WorkerLost(NodeAddress worker) -> {
+          if (isDeployed() && getDeployment().workers().contains(worker)) {
+            abortEpoch("worker %s was lost".formatted(worker));
+          }
+        }
+      }
+    } catch (JobLease.FencedException e) {
+      stop();
+    } catch (OutputFailedException e) {
+      outputErrors.put(e.getOutputId(), String.valueOf(e.getMessage()));
+      abortEpoch(String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      LOGGER.debug("Stream job {} failed in state {}", job, state, e);
+      if (state == State.ENDING) {
+        deadlineMillis = environment.getMonotonicMillis() + RETRY_DELAY_MILLIS;
+      } else {
+        abortEpoch(QueryException.from(e).getMessage());
+      }
+    }
+  }
+
+  private void handleTimer() {
+    if (environment.getMonotonicMillis() < deadlineMillis) {
+      return;
+    }
+    switch (state) {
+      case STARTING -> startEpoch();
+      case RUNNING -> triggerCheckpoint();
+      case CHECKPOINTING -> {
+        List<NodeAddress> stalledWorkers =
+            requireNonNull(pending).getStalledWorkerIndexes().stream()
+                .map(getDeployment().workers()::get)
+                .toList();
+        String error =
+            "workers %s did not acknowledge within %d s"
+                .formatted(stalledWorkers, history.getCheckpointTimeout().toSeconds());
+        history.recordTimeout(stalledWorkers, environment.getMonotonicMillis());
+        abortEpoch(error);
+      }
+      case ENDING -> {
+        checkpointLog.endEpoch(outputErrors);
+        transitionTo(State.STOPPED, Long.MAX_VALUE);
+      }
+      case IDLE, STOPPED -> {}
+    }
+  }
+
+  private void startEpoch() {
+    if (start == null) {
+      start = checkpointLog.beginEpoch();
+      // The previous owner may be frozen, and so never stop its tasks.
+      StreamCommand stopPrevious =
+          new StreamCommand.Stop(new JobEpoch(job.jobId(), job.epoch() - 1));
+      environment.getLiveWorkers().forEach(worker -> environment.sendCommand(worker, stopPrevious));
+    }
+    List<NodeAddress> usableWorkers = getUsableWorkers();
+    if (start.outputs().isEmpty()) {
+      transitionTo(State.IDLE, Long.MAX_VALUE);
+    } else if (usableWorkers.isEmpty()) {
+      deadlineMillis = environment.getMonotonicMillis() + RETRY_DELAY_MILLIS;
+    } else {
+      deployTasks(start, usableWorkers);
+      start = null;
+    }
+  }
+
+  private void deployTasks(CheckpointLog.EpochStart epochStart, List<NodeAddress> usableWorkers) {
+    List<StreamOutput> outputs = epochStart.outputs();
+    int maxWorkerCount =
+        Math.max(
+            StreamOptions.getParallelism(epochStart.source()),
+            outputs.stream().mapToInt(output -> output.spec().keyGroupCount()).max().orElse(0));
+    List<NodeAddress> workers = Placement.selectWorkers(job.jobId(), usableWorkers, maxWorkerCount);
+    Map<String, List<Integer>> keyGroupWorkers = new TreeMap<>();
+    outputs.forEach(output ->
+        keyGroupWorkers.put(output.getId(), Placement.assignKeyGroups(output.spec(), workers)));
+    long intervalMillis = StreamOptions.getCheckpointInterval(epochStart.source()).toMillis();
+    deployment =
+        new Deployment(
+            outputs,
+            workers,
+            maxWorkerCount,
+            keyGroupWorkers,
+            intervalMillis,
+            new JoinedTableTracker(log, tables, outputs),
+            new CompactionScheduler(log, tables, job, epochStart));
+    interval =
+        buildInterval(epochStart.progress().nextCheckpointId(), epochStart.progress().nowMicros());
+    List<List<StreamCommand.OutputState>> outputStates =
+        outputs.stream().map(output -> buildOutputStates(epochStart.snapshot(), output)).toList();
+    for (int i = 0; i < workers.size(); i++) {
+      int workerIndex = i;
+      environment.sendCommand(
+          workers.get(i),
+          new StreamCommand.Deploy(
+              job,
+              epochStart.source(),
+              workers,
+              i,
+              outputStates.stream().map(states -> states.get(workerIndex)).toList(),
+              interval));
+    }
+    history.recordDeployment(
+        workers.size() + keyGroupWorkers.values().stream().mapToInt(List::size).sum());
+    LOGGER.info(
+        "Stream job {} runs {} outputs on {} from checkpoint {}",
+        job,
+        outputs.size(),
+        workers,
+        interval.checkpointId());
+    transitionTo(
+        State.RUNNING,
+        environment.getMonotonicMillis() + Math.min(intervalMillis, MAX_FIRST_INTERVAL_MILLIS));
+  }
+
+  /** Returns what each worker needs to restore {@code output}. */
+  private List<StreamCommand.OutputState> buildOutputStates(
+      MetadataSnapshot snapshot, StreamOutput output) {
+    if (StreamCatalog.findRelationById(snapshot, output.tableId()).isEmpty()) {
+      throw new OutputFailedException(output.getId(), "the target table was dropped");
+    }
+    List<Integer> workerIndexes =
+        requireNonNull(getDeployment().keyGroupWorkers().get(output.getId()));
+    Map<Integer, List<RangeManifest>> ranges =
+        StreamCatalog.listRanges(snapshot, output.getId()).values().stream()
+            .collect(Collectors.groupingBy(range -> workerIndexes.get(range.keyGroup())));
+    SourceOffsets offsets = StreamCatalog.getOffsets(snapshot, output.getId());
+    return IntStream.range(0, getDeployment().workers().size())
+        .mapToObj(i ->
+            new StreamCommand.OutputState(
+                output.spec(), offsets, workerIndexes, ranges.getOrDefault(i, List.of())))
+        .toList();
+  }
+
+  private CheckpointInterval buildInterval(long checkpointId, long previousNowMicros) {
+    long nowMicros =
+        Math.max(previousNowMicros, TimeUnit.MILLISECONDS.toMicros(environment.getEpochMillis()));
+    return new CheckpointInterval(
+        checkpointId,
+        nowMicros,
+        watermarkMicros,
+        getDeployment().joinedTables().findChangedTables());
+  }
+
+  private void triggerCheckpoint() {
+    Deployment current = getDeployment();
+    nextTriggerMillis = environment.getMonotonicMillis() + current.intervalMillis();
+    pending =
+        new PendingCheckpoint(
+            interval,
+            environment.getEpochMillis(),
+            current.workers().size(),
+            current.keyGroupWorkers());
+    interval = buildInterval(pending.getId() + 1, interval.nowMicros());
+    StreamCommand trigger = new StreamCommand.TriggerCheckpoint(job, pending.getId(), interval);
+    current.workers().forEach(worker -> environment.sendCommand(worker, trigger));
+    transitionTo(
+        State.CHECKPOINTING,
+        environment.getMonotonicMillis() + history.getCheckpointTimeout().toMillis());
+  }
+
+  private void handleReport(StreamReport report) {
+    if (!isDeployed() || !report.job().equals(job)) {
+      return;
+    }
+    switch (report) {
+      case StreamReport.TaskFailed failure -> handleTaskFailure(failure);
+      case StreamReport.FilesCompacted result -> getDeployment().compactions().recordResult(result);
+      case StreamReport.CheckpointRequested request -> {
+        if (request.checkpointId() == interval.checkpointId()) {
+          nextTriggerMillis = environment.getMonotonicMillis();
+          deadlineMillis = state == State.RUNNING ? nextTriggerMillis : deadlineMillis;
+        }
+      }
+      case StreamReport.Acknowledgement acknowledgement -> {
+        if (pending != null && pending.addAcknowledgement(acknowledgement)) {
+          history.recordCpuTime(acknowledgement.cpuNanos());
+          if (pending.isFullyAcknowledged()) {
+            commitCheckpoint(pending);
+          }
+        }
+      }
+    }
+  }
+
+  private void commitCheckpoint(PendingCheckpoint checkpoint) {
+    Deployment current = getDeployment();
+    Supplier<CheckpointSummary> summary =
+        () -> checkpoint.buildSummary(environment.getEpochMillis(), null);
+    checkpointLog.commitCheckpoint(
+        current.outputs(), checkpoint, summary, current.compactions().getFinishedCompaction());
+    pending = null;
+    history.recordCheckpoint(summary.get());
+    // A task without events does not hold the watermark back, and does not advance it.
+    checkpoint.getSources().stream()
+        .mapToLong(StreamReport.SourceCheckpointed::watermarkMicros)
+        .filter(micros -> micros != Long.MAX_VALUE)
+        .min()
+        .ifPresent(micros -> watermarkMicros = micros);
+    if (Math.min(current.maxWorkerCount(), getUsableWorkers().size()) > current.workers().size()) {
+      // Right after a commit, a restart repeats the least work.
+      endEpoch();
+      return;
+    }
+    transitionTo(State.RUNNING, nextTriggerMillis);
+    StreamCommand compaction = current.compactions().planAfterCommit(checkpoint);
+    if (compaction != null) {
+      environment.sendCommand(
+          current
+              .workers()
+              .get(
+                  Math.floorMod(
+                      Long.hashCode(checkpoint.getId() * 0x9E3779B97F4A7C15L),
+                      current.workers().size())),
+          compaction);
+    }
+  }
+
+  private void handleTaskFailure(StreamReport.TaskFailed failure) {
+    String errorClass = failure.sqlState().getCode().substring(0, 2);
+    // UNDEFINED_OBJECT is a topic that does not exist yet.
+    if (!TRANSIENT_ERROR_CLASSES.contains(errorClass)
+        && failure.sqlState() != SqlState.UNDEFINED_OBJECT) {
+      for (String outputId : failure.outputIds()) {
+        if (!RETRYABLE_ERROR_CLASSES.contains(errorClass)
+            || history.recordOutputFailure(outputId) >= MAX_OUTPUT_FAILURE_COUNT) {
+          outputErrors.put(outputId, failure.message());
+        }
+      }
+    }
+    abortEpoch(
+        "a task on worker %s failed: %s"
+            .formatted(getDeployment().workers().get(failure.workerIndex()), failure.message()));
+  }
+
+  private void abortEpoch(String error) {
+    LOGGER.warn("Stream job {} restarts from its last completed checkpoint: {}", job, error);
+    history.recordFailure(error);
+    if (pending != null) {
+      history.recordCheckpoint(pending.buildSummary(environment.getEpochMillis(), error));
+    }
+    endEpoch();
+  }
+
+  private void endEpoch() {
+    stopTasks();
+    transitionTo(State.ENDING, environment.getMonotonicMillis());
+  }
+
+  private void stop() {
+    stopTasks();
+    transitionTo(State.STOPPED, Long.MAX_VALUE);
+  }
+
+  private void stopTasks() {
+    if (deployment != null) {
+      deployment
+          .workers()
+          .forEach(worker -> environment.sendCommand(worker, new StreamCommand.Stop(job)));
+    }
+    deployment = null;
+    pending = null;
+  }
+
+  private void transitionTo(State nextState, long nextDeadlineMillis) {
+    state = nextState;
+    deadlineMillis = nextDeadlineMillis;
+  }
+
+  private List<NodeAddress> getUsableWorkers() {
+    return history.excludeStalledWorkers(
+        environment.getLiveWorkers(), environment.getMonotonicMillis());
+  }
+
+  private boolean isDeployed() {
+    return state == State.RUNNING || state == State.CHECKPOINTING;
+  }
+
+  private Deployment getDeployment() {
+    return requireNonNull(deployment);
+  }
+}

@@ -1,0 +1,281 @@
+package io.crossdock.master.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.master.catalog.Garbage;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.job.JobLease;
+import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.stream.StreamTables.PreparedCommit;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.protocol.stream.FileChanges;
+import io.crossdock.protocol.stream.RangeManifest;
+import io.crossdock.protocol.stream.StreamReport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log entries of one epoch of a job. Each is conditional on the lease, so a superseded
+ * coordinator changes nothing. Every method blocks. Not thread-safe.
+ */
+final class CheckpointLog {
+  /** A table expires its old snapshots with every tenth commit of this epoch. */
+  private static final int EXPIRY_COMMIT_INTERVAL = 10;
+
+  /** The job as of its last completed checkpoint. {@code outputs} are the running ones. */
+  record EpochStart(
+      SourceDefinition source,
+      List<StreamOutput> outputs,
+      JobProgress progress,
+      MetadataSnapshot snapshot) {}
+
+  /** A finished compaction of the table {@code tableId}. {@code changes} is null if it failed. */
+  record Compaction(String tableId, String directory, @Nullable FileChanges changes) {}
+
+  private record TableUpdate(String outputId, FileChanges changes) {}
+
+  private record Preparation(
+      String baseLocation, PreparedCommit commit, boolean includesCompaction) {}
+
+  private final MetadataLog log;
+  private final StreamTables tables;
+  private final JobLease lease;
+  private final Executor executor;
+  private final Map<String, Integer> commitCounts = new HashMap<>();
+
+  /** {@code executor} prepares the commits of several tables concurrently. */
+  CheckpointLog(MetadataLog log, StreamTables tables, JobLease lease, Executor executor) {
+    this.log = log;
+    this.tables = tables;
+    this.lease = lease;
+    this.executor = executor;
+  }
+
+  /** Skips the ids that earlier epochs can have used, and discards their files. */
+  EpochStart beginEpoch() {
+    return log.updateAndGet(transaction -> {
+      lease.verify(transaction);
+      MetadataSnapshot snapshot = transaction.getSnapshot();
+      JobProgress previous = transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
+      List<StreamOutput> outputs = StreamCatalog.listOutputs(snapshot, lease.jobId());
+      outputs.forEach(
+          output -> StreamCatalog.discardUncommittedFiles(transaction, output.spec(), previous));
+      JobProgress progress =
+          new JobProgress(
+              previous.nextCheckpointId() + JobProgress.UNCOMMITTED_CHECKPOINT_COUNT,
+              previous.nextCompactionId() + 1,
+              previous.nowMicros(),
+              previous.lastCheckpoint());
+      transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
+      return new EpochStart(
+          snapshot.get(StreamCatalog.SOURCES, lease.jobId()).orElseThrow(),
+          outputs.stream().filter(StreamOutput::isRunning).toList(),
+          progress,
+          snapshot);
+    });
+  }
+
+  /** Starts the next epoch, without the outputs whose ids are the keys of {@code outputErrors}. */
+  void endEpoch(Map<String, String> outputErrors) {
+    log.update(transaction -> {
+      lease.advanceEpoch(transaction);
+      outputErrors.forEach((outputId, error) ->
+          transaction.put(
+              StreamCatalog.OUTPUTS,
+              outputId,
+              transaction
+                  .get(StreamCatalog.OUTPUTS, outputId)
+                  .orElseThrow()
+                  .withStatus(StreamOutput.Status.FAILED, error)));
+    });
+  }
+
+  /**
+   * The commit point: one entry with the offsets, the range manifests and the metadata of every
+   * changed table. If this throws, the outcome may be unknown, and the epoch must end.
+   */
+  void commitCheckpoint(
+      List<StreamOutput> outputs,
+      PendingCheckpoint checkpoint,
+      Supplier<CheckpointSummary> summary,
+      @Nullable Compaction compaction) {
+    Map<String, TableUpdate> updates = collectTableUpdates(outputs, checkpoint);
+    updates
+        .entrySet()
+        .removeIf(update ->
+            update.getValue().changes().isEmpty()
+                && (compaction == null || !compaction.tableId().equals(update.getKey())));
+    updates.keySet().forEach(tableId -> commitCounts.merge(tableId, 1, Integer::sum));
+    Map<String, Preparation> preparations = new ConcurrentHashMap<>();
+    log.update(transaction -> {
+      lease.verify(transaction);
+      swapTables(transaction, updates, compaction, preparations);
+      if (compaction != null
+          && !requireNonNull(preparations.get(compaction.tableId())).includesCompaction()) {
+        Garbage.addDirectory(transaction, compaction.directory());
+      }
+      writeOffsets(transaction, checkpoint);
+      writeRanges(transaction, checkpoint);
+      JobProgress previous = transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
+      if (previous.nextCheckpointId() != checkpoint.getId()) {
+        throw new IllegalStateException(
+            "job %s expects checkpoint %d, not %d"
+                .formatted(lease.jobId(), previous.nextCheckpointId(), checkpoint.getId()));
+      }
+      transaction.put(
+          StreamCatalog.PROGRESS,
+          lease.jobId(),
+          new JobProgress(
+              checkpoint.getId() + 1,
+              previous.nextCompactionId() + (compaction == null ? 0 : 1),
+              checkpoint.getNowMicros(),
+              summary.get()));
+    });
+  }
+
+  /** Returns the changes by table id. Several sinks can append to one table. */
+  private static Map<String, TableUpdate> collectTableUpdates(
+      List<StreamOutput> outputs, PendingCheckpoint checkpoint) {
+    Map<String, StreamOutput> outputsById =
+        outputs.stream().collect(Collectors.toMap(StreamOutput::getId, output -> output));
+    Map<String, TableUpdate> updates = new TreeMap<>();
+    for (StreamReport.SourceCheckpointed source : checkpoint.getSources()) {
+      for (StreamReport.OutputProgress progress : source.outputs()) {
+        addChanges(
+            updates,
+            requireNonNull(outputsById.get(progress.outputId())),
+            FileChanges.ofAppend(progress.dataFiles()),
+            FileChanges.ofAppend(progress.errorFiles()));
+      }
+    }
+    for (StreamReport.KeyGroupCheckpointed keyed : checkpoint.getKeyGroups()) {
+      addChanges(
+          updates,
+          requireNonNull(outputsById.get(keyed.outputId())),
+          keyed.changes().dataChanges(),
+          keyed.changes().errorChanges());
+    }
+    return updates;
+  }
+
+  private static void addChanges(
+      Map<String, TableUpdate> updates,
+      StreamOutput output,
+      FileChanges dataChanges,
+      FileChanges errorChanges) {
+    Map.of(output.tableId(), dataChanges, output.errorTableId(), errorChanges)
+        .forEach((tableId, changes) ->
+            updates.merge(
+                tableId,
+                new TableUpdate(output.getId(), changes),
+                (first, _) ->
+                    new TableUpdate(first.outputId(), first.changes().combineWith(changes))));
+  }
+
+  /**
+   * After a conflict, prepares again only the tables whose metadata another writer has replaced.
+   */
+  private void swapTables(
+      MetadataTransaction transaction,
+      Map<String, TableUpdate> updates,
+      @Nullable Compaction compaction,
+      Map<String, Preparation> preparations) {
+    List<Relation> relations = new ArrayList<>();
+    List<CompletableFuture<?>> pending = new ArrayList<>();
+    updates.forEach((tableId, update) -> {
+      Relation relation =
+          StreamCatalog.readRelationById(transaction, tableId)
+              .orElseThrow(() ->
+                  new OutputFailedException(update.outputId(), "the target table was dropped"));
+      relations.add(relation);
+      String baseLocation = requireNonNull(relation.metadataLocation());
+      Preparation previous = preparations.get(tableId);
+      if (previous == null || !previous.baseLocation().equals(baseLocation)) {
+        FileChanges compacted =
+            compaction != null && compaction.tableId().equals(tableId)
+                ? compaction.changes()
+                : null;
+        boolean expiresSnapshots =
+            commitCounts.getOrDefault(tableId, 0) % EXPIRY_COMMIT_INTERVAL == 0;
+        pending.add(
+            CompletableFuture.runAsync(
+                () ->
+                    preparations.put(
+                        tableId,
+                        prepareTable(baseLocation, update.changes(), compacted, expiresSnapshots)),
+                executor));
+      }
+    });
+    pending.forEach(CompletableFuture::join);
+    List<String> unreferencedFiles = new ArrayList<>();
+    for (Relation relation : relations) {
+      PreparedCommit commit = requireNonNull(preparations.get(relation.id())).commit();
+      Relations.putRelation(transaction, relation.withMetadataLocation(commit.metadataLocation()));
+      unreferencedFiles.addAll(commit.unreferencedFiles());
+    }
+    Garbage.addFiles(transaction, unreferencedFiles);
+  }
+
+  /** Omits the compaction if a statement has changed one of its input files. */
+  private Preparation prepareTable(
+      String baseLocation,
+      FileChanges changes,
+      @Nullable FileChanges compacted,
+      boolean expiresSnapshots) {
+    if (compacted != null && tables.containsWholeFiles(baseLocation, compacted.removedFiles())) {
+      return new Preparation(
+          baseLocation,
+          tables.prepareCommit(baseLocation, changes.combineWith(compacted), expiresSnapshots),
+          true);
+    }
+    return new Preparation(
+        baseLocation,
+        changes.isEmpty()
+            ? new PreparedCommit(baseLocation, List.of())
+            : tables.prepareCommit(baseLocation, changes, expiresSnapshots),
+        false);
+  }
+
+  private static void writeOffsets(MetadataTransaction transaction, PendingCheckpoint checkpoint) {
+    for (StreamReport.SourceCheckpointed source : checkpoint.getSources()) {
+      for (StreamReport.OutputProgress progress : source.outputs()) {
+        transaction.put(
+            StreamCatalog.OFFSETS,
+            progress.outputId(),
+            StreamCatalog.getOffsets(transaction, progress.outputId())
+                .mergeWith(progress.offsets()));
+      }
+    }
+  }
+
+  private static void writeRanges(MetadataTransaction transaction, PendingCheckpoint checkpoint) {
+    List<String> obsoleteSegments = new ArrayList<>();
+    for (StreamReport.KeyGroupCheckpointed keyed : checkpoint.getKeyGroups()) {
+      for (String rangeId : keyed.changes().removedRangeIds()) {
+        transaction.remove(
+            StreamCatalog.RANGES,
+            StreamCatalog.buildRangeKey(keyed.outputId(), keyed.keyGroup(), rangeId));
+      }
+      for (RangeManifest range : keyed.changes().updatedRanges()) {
+        transaction.put(
+            StreamCatalog.RANGES,
+            StreamCatalog.buildRangeKey(keyed.outputId(), keyed.keyGroup(), range.id()),
+            range);
+      }
+      obsoleteSegments.addAll(keyed.changes().obsoleteSegments());
+    }
+    Garbage.addFiles(transaction, obsoleteSegments);
+  }
+}

@@ -1,0 +1,118 @@
+package io.crossdock.master.stream;
+
+import io.crossdock.master.job.JobCounters;
+import io.crossdock.rpc.NodeAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one master remembers about a job across its epochs. No result depends on it. Thread-safe.
+ */
+final class JobHistory {
+  private static final int RETAINED_CHECKPOINT_COUNT = 1000;
+  private static final Duration INITIAL_CHECKPOINT_TIMEOUT = Duration.ofSeconds(20);
+  private static final int MAX_TIMEOUT_DOUBLINGS = 6;
+  private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(5);
+  private static final Duration EXCLUSION_PERIOD = Duration.ofMinutes(1);
+
+  private final Deque<CheckpointSummary> checkpoints = new ArrayDeque<>();
+  private final Map<NodeAddress, Long> exclusionEndMillis = new HashMap<>();
+  private final Map<String, Integer> outputFailureCounts = new HashMap<>();
+  private int consecutiveFailureCount;
+  private int timeoutDoublings;
+  private @Nullable String lastError;
+  private long taskCount;
+  private long restartedTaskCount;
+  private long cpuNanos;
+
+  synchronized void recordDeployment(int deployedTaskCount) {
+    taskCount = deployedTaskCount;
+    restartedTaskCount += consecutiveFailureCount > 0 ? deployedTaskCount : 0;
+  }
+
+  synchronized void recordCpuTime(long nanos) {
+    cpuNanos += nanos;
+  }
+
+  synchronized void recordCheckpoint(CheckpointSummary summary) {
+    if (checkpoints.size() == RETAINED_CHECKPOINT_COUNT) {
+      checkpoints.removeFirst();
+    }
+    checkpoints.addLast(summary);
+    if (summary.error() == null) {
+      consecutiveFailureCount = 0;
+      outputFailureCounts.clear();
+      lastError = null;
+      if (timeoutDoublings > 0 && summary.durationMs() < getCheckpointTimeout().toMillis() / 4) {
+        timeoutDoublings--;
+      }
+    }
+  }
+
+  synchronized void recordFailure(String error) {
+    consecutiveFailureCount++;
+    lastError = error;
+  }
+
+  /**
+   * Returns the number of failures of the output since the last completed checkpoint, this one
+   * included.
+   */
+  synchronized int recordOutputFailure(String outputId) {
+    return outputFailureCounts.merge(outputId, 1, Integer::sum);
+  }
+
+  /**
+   * Doubles the timeout, so that a checkpoint that is slow but not stalled completes in a later
+   * epoch.
+   */
+  synchronized void recordTimeout(Collection<NodeAddress> stalledWorkers, long nowMillis) {
+    timeoutDoublings = Math.min(MAX_TIMEOUT_DOUBLINGS, timeoutDoublings + 1);
+    stalledWorkers.forEach(
+        worker -> exclusionEndMillis.put(worker, nowMillis + EXCLUSION_PERIOD.toMillis()));
+  }
+
+  /**
+   * Returns the workers that did not stall a recent checkpoint, or all of them if that would leave
+   * only a minority.
+   */
+  synchronized List<NodeAddress> excludeStalledWorkers(List<NodeAddress> workers, long nowMillis) {
+    exclusionEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
+    List<NodeAddress> healthy =
+        workers.stream().filter(worker -> !exclusionEndMillis.containsKey(worker)).toList();
+    return healthy.size() * 2 >= workers.size() ? healthy : workers;
+  }
+
+  synchronized Duration getCheckpointTimeout() {
+    return INITIAL_CHECKPOINT_TIMEOUT.multipliedBy(1L << timeoutDoublings);
+  }
+
+  /** Returns zero after the first failure, and then a delay that doubles from 100 ms. */
+  synchronized Duration getRestartDelay() {
+    return Duration.ofMillis(
+        consecutiveFailureCount <= 1
+            ? 0
+            : Math.min(MAX_RESTART_DELAY.toMillis(), 25L << Math.min(consecutiveFailureCount, 16)));
+  }
+
+  synchronized List<CheckpointSummary> getCheckpoints() {
+    return List.copyOf(checkpoints);
+  }
+
+  /** Returns the latest failure, unless a checkpoint has completed since. */
+  synchronized @Nullable String getLastError() {
+    return lastError;
+  }
+
+  synchronized JobCounters getCounters() {
+    return new JobCounters(
+        taskCount, 0, restartedTaskCount, 0, 0, TimeUnit.NANOSECONDS.toMillis(cpuNanos));
+  }
+}

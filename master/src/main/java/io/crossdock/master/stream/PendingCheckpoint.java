@@ -1,0 +1,97 @@
+package io.crossdock.master.stream;
+
+import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.protocol.stream.StreamReport.Acknowledgement;
+import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
+import io.crossdock.protocol.stream.StreamReport.SourceCheckpointed;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the acknowledgements of one checkpoint. Not thread-safe. */
+final class PendingCheckpoint {
+  private record KeyGroupId(String outputId, int keyGroup) {}
+
+  private final CheckpointInterval interval;
+  private final long startMillis;
+  private final Set<Integer> pendingSources = new TreeSet<>();
+  private final Map<KeyGroupId, Integer> pendingKeyGroupWorkers = new HashMap<>();
+  private final List<SourceCheckpointed> sources = new ArrayList<>();
+  private final List<KeyGroupCheckpointed> keyGroups = new ArrayList<>();
+
+  /** {@code keyGroupWorkers} has the worker index of each key group, by output id. */
+  PendingCheckpoint(
+      CheckpointInterval interval,
+      long startMillis,
+      int workerCount,
+      Map<String, List<Integer>> keyGroupWorkers) {
+    this.interval = interval;
+    this.startMillis = startMillis;
+    IntStream.range(0, workerCount).forEach(pendingSources::add);
+    keyGroupWorkers.forEach((outputId, workerIndexes) -> {
+      for (int keyGroup = 0; keyGroup < workerIndexes.size(); keyGroup++) {
+        pendingKeyGroupWorkers.put(new KeyGroupId(outputId, keyGroup), workerIndexes.get(keyGroup));
+      }
+    });
+  }
+
+  /** Returns false for a duplicate, or an acknowledgement of another checkpoint. */
+  boolean addAcknowledgement(Acknowledgement acknowledgement) {
+    return acknowledgement.checkpointId() == getId()
+        && switch (acknowledgement) {
+          case SourceCheckpointed source ->
+              pendingSources.remove(source.workerIndex()) && sources.add(source);
+          case KeyGroupCheckpointed keyed ->
+              pendingKeyGroupWorkers.remove(new KeyGroupId(keyed.outputId(), keyed.keyGroup()))
+                      != null
+                  && keyGroups.add(keyed);
+        };
+  }
+
+  boolean isFullyAcknowledged() {
+    return pendingSources.isEmpty() && pendingKeyGroupWorkers.isEmpty();
+  }
+
+  /**
+   * Returns the workers that delay the checkpoint. Keyed tasks count only when no source task can
+   * be delaying them.
+   */
+  Set<Integer> getStalledWorkerIndexes() {
+    return new TreeSet<>(
+        pendingSources.isEmpty() ? pendingKeyGroupWorkers.values() : pendingSources);
+  }
+
+  long getId() {
+    return interval.checkpointId();
+  }
+
+  long getNowMicros() {
+    return interval.nowMicros();
+  }
+
+  List<SourceCheckpointed> getSources() {
+    return sources;
+  }
+
+  List<KeyGroupCheckpointed> getKeyGroups() {
+    return keyGroups;
+  }
+
+  CheckpointSummary buildSummary(long endMillis, @Nullable String error) {
+    return new CheckpointSummary(
+        getId(),
+        endMillis,
+        endMillis - startMillis,
+        TimeUnit.NANOSECONDS.toMillis(
+            keyGroups.stream().mapToLong(KeyGroupCheckpointed::alignmentNanos).max().orElse(0)),
+        keyGroups.stream().mapToLong(KeyGroupCheckpointed::maxBufferedBytes).max().orElse(0),
+        keyGroups.stream().mapToLong(keyed -> keyed.changes().snapshotBytes()).sum(),
+        error);
+  }
+}

@@ -1,0 +1,110 @@
+package io.crossdock.master.stream;
+
+import io.crossdock.master.catalog.Garbage;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.metadata.Keyspace;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.metadata.MetadataView;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.protocol.stream.RangeManifest;
+import io.crossdock.sql.QualifiedName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+
+/**
+ * The keyspaces of stream jobs in the replicated metadata. A job has the id of its source relation.
+ */
+final class StreamCatalog {
+  /** By job id. */
+  static final Keyspace<SourceDefinition> SOURCES =
+      new Keyspace<>("stream_sources", SourceDefinition.class);
+
+  /** By job id. */
+  static final Keyspace<JobProgress> PROGRESS =
+      new Keyspace<>("stream_progress", JobProgress.class);
+
+  /**
+   * By output id. Every change also advances the job's epoch, so a coordinator's outputs are
+   * constant.
+   */
+  static final Keyspace<StreamOutput> OUTPUTS =
+      new Keyspace<>("stream_outputs", StreamOutput.class);
+
+  /** By output id. */
+  static final Keyspace<SourceOffsets> OFFSETS =
+      new Keyspace<>("stream_offsets", SourceOffsets.class);
+
+  /** By {@link #buildRangeKey}, so that a checkpoint writes only the ranges that it changed. */
+  static final Keyspace<RangeManifest> RANGES =
+      new Keyspace<>("stream_ranges", RangeManifest.class);
+
+  private StreamCatalog() {}
+
+  static String buildRangeKey(String outputId, int keyGroup, String rangeId) {
+    return outputId + "/" + keyGroup + "/" + rangeId;
+  }
+
+  static SortedMap<String, RangeManifest> listRanges(MetadataView view, String outputId) {
+    return view.list(RANGES).subMap(outputId + "/", outputId + (char) ('/' + 1));
+  }
+
+  static List<StreamOutput> listOutputs(MetadataView view, String jobId) {
+    return view.list(OUTPUTS).values().stream()
+        .filter(output -> output.spec().jobId().equals(jobId))
+        .toList();
+  }
+
+  static SourceOffsets getOffsets(MetadataView view, String outputId) {
+    return view.get(OFFSETS, outputId).orElse(SourceOffsets.EARLIEST);
+  }
+
+  static Optional<Relation> findRelationById(MetadataView view, String relationId) {
+    return view.list(Relations.KEYSPACE).values().stream()
+        .filter(relation -> relation.id().equals(relationId))
+        .findFirst();
+  }
+
+  static Optional<Relation> findRelationByName(MetadataView view, String qualifiedName) {
+    return view.list(Relations.KEYSPACE).values().stream()
+        .filter(relation -> relation.getQualifiedName().equals(qualifiedName))
+        .findFirst();
+  }
+
+  /** Like {@link #findRelationById}, but conflicts only with changes to that relation. */
+  static Optional<Relation> readRelationById(MetadataTransaction transaction, String relationId) {
+    return findRelationById(transaction.getSnapshot(), relationId)
+        .flatMap(relation ->
+            Relations.findRelation(transaction, relation.schemaName(), relation.name()));
+  }
+
+  static QualifiedName getOutputName(MetadataView view, StreamOutput output) {
+    if (output.sinkName() != null) {
+      return output.sinkName();
+    }
+    Relation table = findRelationById(view, output.tableId()).orElseThrow();
+    return new QualifiedName(table.schemaName(), table.name());
+  }
+
+  /**
+   * Schedules the deletion of every file that tasks of earlier epochs can have written without a
+   * commit.
+   */
+  static void discardUncommittedFiles(
+      MetadataTransaction transaction, OutputSpec spec, JobProgress progress) {
+    List<String> directories = new ArrayList<>();
+    for (String parent :
+        List.of(spec.table().directory(), spec.errorTable().directory(), spec.stateDirectory())) {
+      directories.add(spec.getCompactionDirectory(parent, progress.nextCompactionId()));
+      for (int i = 0; i < JobProgress.UNCOMMITTED_CHECKPOINT_COUNT; i++) {
+        directories.add(spec.getSourceDirectory(parent, progress.nextCheckpointId() + i));
+        directories.add(spec.getKeyedDirectory(parent, progress.nextCheckpointId() + i));
+      }
+    }
+    new Garbage(List.of(), directories, List.of()).addTo(transaction);
+  }
+}

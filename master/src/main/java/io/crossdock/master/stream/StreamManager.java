@@ -1,0 +1,223 @@
+package io.crossdock.master.stream;
+
+import io.crossdock.master.MasterContext;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.cluster.LiveWorker;
+import io.crossdock.master.cluster.Membership;
+import io.crossdock.master.job.JobKind;
+import io.crossdock.master.job.JobLease;
+import io.crossdock.master.job.JobOwnership;
+import io.crossdock.master.metadata.MetadataView;
+import io.crossdock.master.statement.StatementContext;
+import io.crossdock.master.statement.StreamService;
+import io.crossdock.master.stream.CheckpointCoordinator.Event;
+import io.crossdock.master.system.SystemTable;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.Split;
+import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.sql.ParsedStatement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs a {@link CheckpointCoordinator}, on its own virtual thread, for each stream lease of this
+ * master.
+ */
+public final class StreamManager implements StreamService {
+  private static final Duration SPLIT_PLANNING_TIMEOUT = Duration.ofSeconds(10);
+  private static final long SPLIT_OFFSET_COUNT = 1_000_000;
+
+  private final MasterContext context;
+  private final StreamTables tables;
+  private final TopicInspector topics = new TopicInspector();
+
+  private final Map<JobEpoch, BlockingQueue<Event>> eventQueues = new ConcurrentHashMap<>();
+  private final Map<String, JobHistory> histories = new ConcurrentHashMap<>();
+  private final Map<NodeAddress, LiveWorker> workers = new ConcurrentHashMap<>();
+  private final Executor executor =
+      command -> Thread.ofVirtual().name("stream-table-commit").start(command);
+  private final long originNanos = System.nanoTime();
+  private volatile boolean closed;
+
+  private StreamManager(MasterContext context) {
+    this.context = context;
+    tables = new IcebergStreamTables(context.tableStore());
+  }
+
+  public static StreamService start(MasterContext context) {
+    StreamManager manager = new StreamManager(context);
+    context
+        .transport()
+        .registerHandler(
+            StreamReport.class,
+            (report, _) ->
+                manager.postEvent(report.job(), new CheckpointCoordinator.ReportReceived(report)));
+    context.membership().addListener(manager.new WorkerListener());
+    context.ownership().addListener(JobKind.STREAM, manager.new LeaseListener());
+    return manager;
+  }
+
+  @Override
+  public String stageStatement(ParsedStatement statement, StatementContext statementContext) {
+    return new StreamStatements(context, topics, statementContext).stageStatement(statement);
+  }
+
+  @Override
+  public SourceDefinition getSourceDefinition(MetadataView view, Relation source) {
+    return view.get(StreamCatalog.SOURCES, source.id()).orElseThrow();
+  }
+
+  @Override
+  public List<Split> planSourceSplits(SourceDefinition source) {
+    List<Split> splits = new ArrayList<>();
+    for (Split.Kafka partition : topics.inspectTopic(source, SPLIT_PLANNING_TIMEOUT).partitions()) {
+      for (long offset = partition.startOffset();
+          offset < partition.endOffset();
+          offset += SPLIT_OFFSET_COUNT) {
+        splits.add(
+            new Split.Kafka(
+                partition.partitionId(),
+                offset,
+                Math.min(partition.endOffset(), offset + SPLIT_OFFSET_COUNT)));
+      }
+    }
+    return splits;
+  }
+
+  @Override
+  public List<SystemTable<?>> getSystemTables() {
+    return new StreamSystemTables(context.log(), topics, this::getOwnedJobs).getTables();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    eventQueues.values().forEach(queue -> queue.add(new CheckpointCoordinator.LeaseLost()));
+    topics.close();
+  }
+
+  private Map<String, JobHistory> getOwnedJobs() {
+    Map<String, JobHistory> owned = new TreeMap<>();
+    context
+        .log()
+        .getLocalSnapshot()
+        .list(JobLease.KEYSPACE)
+        .forEach((jobId, lease) -> {
+          if (lease.kind() == JobKind.STREAM && isLocal(lease)) {
+            owned.put(jobId, histories.getOrDefault(jobId, new JobHistory()));
+          }
+        });
+    return owned;
+  }
+
+  private boolean isLocal(JobLease lease) {
+    return lease.masterName().equals(context.config().name());
+  }
+
+  private void postEvent(JobEpoch job, Event event) {
+    BlockingQueue<Event> queue = eventQueues.get(job);
+    if (queue != null) {
+      queue.add(event);
+    }
+  }
+
+  private void runCoordinator(JobLease lease, BlockingQueue<Event> events, JobHistory history) {
+    ClusterEnvironment environment = new ClusterEnvironment();
+    CheckpointCoordinator coordinator =
+        new CheckpointCoordinator(lease, environment, context.log(), tables, executor, history);
+    try {
+      while (coordinator.getState() != CheckpointCoordinator.State.STOPPED) {
+        Event event =
+            events.poll(
+                Math.max(0, coordinator.getDeadlineMillis() - environment.getMonotonicMillis()),
+                TimeUnit.MILLISECONDS);
+        coordinator.handleEvent(event == null ? new CheckpointCoordinator.TimerFired() : event);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private final class ClusterEnvironment implements CheckpointCoordinator.Environment {
+    @Override
+    public long getMonotonicMillis() {
+      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - originNanos);
+    }
+
+    @Override
+    public long getEpochMillis() {
+      return System.currentTimeMillis();
+    }
+
+    @Override
+    public List<NodeAddress> getLiveWorkers() {
+      return List.copyOf(workers.keySet());
+    }
+
+    @Override
+    public void sendCommand(NodeAddress address, StreamCommand command) {
+      LiveWorker worker = workers.get(address);
+      if (worker != null) {
+        worker.connection().send(Lane.CONTROL, command);
+      }
+    }
+  }
+
+  private final class WorkerListener implements Membership.Listener {
+    @Override
+    public void onWorkerJoined(LiveWorker worker) {
+      workers.put(worker.address(), worker);
+    }
+
+    @Override
+    public void onWorkerLost(LiveWorker worker) {
+      workers.remove(worker.address(), worker);
+      eventQueues
+          .values()
+          .forEach(queue -> queue.add(new CheckpointCoordinator.WorkerLost(worker.address())));
+    }
+  }
+
+  private final class LeaseListener implements JobOwnership.Listener {
+    @Override
+    public void onLeaseAcquired(JobLease lease) {
+      if (!closed) {
+        JobEpoch job = new JobEpoch(lease.jobId(), lease.epoch());
+        BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+        eventQueues.put(job, events);
+        JobHistory history = histories.computeIfAbsent(lease.jobId(), _ -> new JobHistory());
+        Thread.ofVirtual()
+            .name("stream-" + job)
+            .start(() -> runCoordinator(lease, events, history));
+      }
+    }
+
+    @Override
+    public void onLeaseLost(JobLease lease) {
+      BlockingQueue<Event> events = eventQueues.remove(new JobEpoch(lease.jobId(), lease.epoch()));
+      if (events != null) {
+        events.add(new CheckpointCoordinator.LeaseLost());
+      }
+      if (context
+          .log()
+          .getLocalSnapshot()
+          .get(JobLease.KEYSPACE, lease.jobId())
+          .filter(StreamManager.this::isLocal)
+          .isEmpty()) {
+        histories.remove(lease.jobId());
+      }
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.crossdock.master.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.Intervals;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.ValueText;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Validates and reads the {@code WITH} options of sources, views and sinks. */
+final class StreamOptions {
+  static final String BOOTSTRAP_SERVERS = "bootstrap_servers";
+  static final String TOPIC = "topic";
+  static final String PARALLELISM = "parallelism";
+  static final String RETENTION = "retention";
+  private static final String CHECKPOINT_INTERVAL = "checkpoint_interval";
+
+  private static final int DEFAULT_PARALLELISM = 8;
+  private static final int MAX_PARALLELISM = 256;
+  private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration MIN_CHECKPOINT_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_DURATION = Duration.ofDays(365_000);
+
+  private StreamOptions() {}
+
+  static void checkSourceOptions(SourceDefinition source) {
+    Map<String, String> options = source.options();
+    checkOptionNames(
+        options,
+        Set.of(
+            "connector",
+            BOOTSTRAP_SERVERS,
+            TOPIC,
+            "format",
+            "startup_mode",
+            PARALLELISM,
+            CHECKPOINT_INTERVAL));
+    for (String name : List.of("connector", BOOTSTRAP_SERVERS, TOPIC)) {
+      if (options.getOrDefault(name, "").isBlank()) {
+        throw createInvalid("a source requires the option " + name);
+      }
+    }
+    Map.of("connector", "kafka", "format", "json", "startup_mode", "earliest")
+        .forEach((name, supportedValue) -> {
+          if (!options.getOrDefault(name, supportedValue).equalsIgnoreCase(supportedValue)) {
+            throw QueryException.createUnsupported("%s '%s'".formatted(name, options.get(name)));
+          }
+        });
+    if (!getTopic(source).matches("[A-Za-z0-9._-]{1,249}")) {
+      throw createInvalid("topic '%s' is not a Kafka topic name".formatted(getTopic(source)));
+    }
+    for (String server : getBootstrapServers(source).split(",", -1)) {
+      if (!server.strip().matches("\\S+:[0-9]{1,5}")) {
+        throw createInvalid("%s entry '%s' is not host:port".formatted(BOOTSTRAP_SERVERS, server));
+      }
+    }
+    getParallelism(source);
+    if (getCheckpointInterval(source).compareTo(MIN_CHECKPOINT_INTERVAL) < 0) {
+      throw createInvalid(
+          "%s '%s' is below the minimum of %d ms"
+              .formatted(
+                  CHECKPOINT_INTERVAL,
+                  options.get(CHECKPOINT_INTERVAL),
+                  MIN_CHECKPOINT_INTERVAL.toMillis()));
+    }
+  }
+
+  static void checkOptionNames(Map<String, String> options, Set<String> supportedNames) {
+    for (String name : options.keySet()) {
+      if (!supportedNames.contains(name)) {
+        throw QueryException.createUnsupported(
+            "option \"%s\"; the options of this statement are %s"
+                .formatted(name, new TreeSet<>(supportedNames)));
+      }
+    }
+  }
+
+  static String getTopic(SourceDefinition source) {
+    return requireNonNull(source.options().get(TOPIC));
+  }
+
+  static String getBootstrapServers(SourceDefinition source) {
+    return requireNonNull(source.options().get(BOOTSTRAP_SERVERS));
+  }
+
+  /** Returns the largest number of workers that read the source. */
+  static int getParallelism(SourceDefinition source) {
+    return parseParallelism(source.options(), DEFAULT_PARALLELISM);
+  }
+
+  /** Returns a view's number of key groups, which by default follows the size of the cluster. */
+  static int getKeyGroupCount(Map<String, String> viewOptions, int workerCount) {
+    return parseParallelism(viewOptions, Math.clamp(workerCount, 2, DEFAULT_PARALLELISM));
+  }
+
+  static Duration getCheckpointInterval(SourceDefinition source) {
+    return parseDuration(source.options(), CHECKPOINT_INTERVAL, DEFAULT_CHECKPOINT_INTERVAL);
+  }
+
+  /** Returns zero if windows never expire. */
+  static Duration getRetention(Map<String, String> viewOptions) {
+    return parseDuration(viewOptions, RETENTION, Duration.ZERO);
+  }
+
+  private static int parseParallelism(Map<String, String> options, int defaultValue) {
+    String text = options.get(PARALLELISM);
+    if (text == null) {
+      return defaultValue;
+    }
+    int parallelism = text.matches("[0-9]{1,4}") ? Integer.parseInt(text) : 0;
+    if (parallelism < 1 || parallelism > MAX_PARALLELISM) {
+      throw createInvalid(
+          "%s '%s' is not an integer from 1 to %d".formatted(PARALLELISM, text, MAX_PARALLELISM));
+    }
+    return parallelism;
+  }
+
+  private static Duration parseDuration(
+      Map<String, String> options, String name, Duration defaultValue) {
+    String text = options.get(name);
+    if (text == null) {
+      return defaultValue;
+    }
+    ScalarValue.Int128Value interval =
+        (ScalarValue.Int128Value) ValueText.parse(DataType.INTERVAL, text, ZoneOffset.UTC);
+    Duration duration =
+        Duration.ofDays(Intervals.getNormalizedDays(interval.high(), interval.low()))
+            .plusNanos(Intervals.getNormalizedMicros(interval.low()) * 1000);
+    if (!duration.isPositive() || duration.compareTo(MAX_DURATION) > 0) {
+      throw createInvalid(
+          "%s '%s' is not a positive interval of at most %d days"
+              .formatted(name, text, MAX_DURATION.toDays()));
+    }
+    return duration;
+  }
+
+  private static QueryException createInvalid(String message) {
+    return new QueryException(SqlState.INVALID_PARAMETER_VALUE, message);
+  }
+}

@@ -1,0 +1,390 @@
+package io.crossdock.master.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.master.MasterContext;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.job.JobKind;
+import io.crossdock.master.job.JobLease;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.statement.StatementContext;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.Statement.ObjectKind;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Stages one statement about a source, materialized view or sink. A statement that changes what a
+ * job runs also advances the job's epoch, which aborts the checkpoint in progress and starts a new
+ * coordinator.
+ */
+final class StreamStatements {
+  private static final Duration TOPIC_TIMEOUT = Duration.ofSeconds(10);
+
+  private final MasterContext master;
+  private final TopicInspector topics;
+  private final StatementContext context;
+  private final MetadataTransaction transaction;
+
+  StreamStatements(MasterContext master, TopicInspector topics, StatementContext context) {
+    this.master = master;
+    this.topics = topics;
+    this.context = context;
+    transaction = context.getTransaction();
+  }
+
+  /** Returns the command tag. */
+  String stageStatement(ParsedStatement parsed) {
+    return switch (parsed.statement()) {
+      case Statement.CreateSource create -> {
+        createSource(create, parsed.sql());
+        yield "CREATE SOURCE";
+      }
+      case Statement.CreateMaterializedView create -> {
+        QualifiedName name = resolveName(create.name());
+        if (claimName(name, create.ifNotExists())) {
+          putOutput(new OutputCreator(master, context, parsed.sql()).createView(name, create));
+        }
+        yield "CREATE MATERIALIZED VIEW";
+      }
+      case Statement.CreateSink create -> {
+        QualifiedName name = resolveName(create.name());
+        if (claimName(name, create.ifNotExists())) {
+          putOutput(new OutputCreator(master, context, parsed.sql()).createSink(name, create));
+        }
+        yield "CREATE SINK";
+      }
+      case Statement.Drop drop -> {
+        drop.names().forEach(name -> dropObject(drop, resolveName(name)));
+        yield "DROP " + formatKind(drop.kind());
+      }
+      case Statement.Rename rename -> {
+        renameObject(rename.kind(), resolveName(rename.name()), rename.newName());
+        yield "ALTER " + formatKind(rename.kind());
+      }
+      case Statement.SwapViews swap -> {
+        swapViews(resolveName(swap.name()), resolveName(swap.otherName()));
+        yield "ALTER MATERIALIZED VIEW";
+      }
+      case Statement.AddColumn add when add.kind() == ObjectKind.SOURCE -> {
+        addSourceColumn(resolveName(add.name()), add.column());
+        yield "ALTER SOURCE";
+      }
+      case Statement.PauseJob pause -> {
+        putOutput(getJob(pause.name()).withStatus(StreamOutput.Status.PAUSED, null));
+        yield "PAUSE JOB";
+      }
+      case Statement.ResumeJob resume -> {
+        StreamOutput output = getJob(resume.name());
+        if (resume.skipsMissingOffsets()) {
+          skipMissingOffsets(output);
+        }
+        putOutput(output.withStatus(StreamOutput.Status.RUNNING, null));
+        yield "RESUME JOB";
+      }
+      default ->
+          throw QueryException.createUnsupported("this statement on a materialized view or sink");
+    };
+  }
+
+  private void createSource(Statement.CreateSource create, String sql) {
+    QualifiedName name = resolveName(create.name());
+    if (!claimName(name, create.ifNotExists())) {
+      return;
+    }
+    List<DataType.Field> columns = new ArrayList<>();
+    create.columns().forEach(column -> addField(columns, column));
+    Statement.Watermark watermark = create.watermark();
+    if (watermark != null) {
+      DataType type =
+          columns.stream()
+              .filter(column -> column.name().equals(watermark.columnName()))
+              .findFirst()
+              .orElseThrow(() ->
+                  new QueryException(
+                      SqlState.UNDEFINED_COLUMN,
+                      "column \"%s\" of the WATERMARK clause does not exist"
+                          .formatted(watermark.columnName())))
+              .type();
+      if (type.kind() != TypeKind.TIMESTAMP && type.kind() != TypeKind.TIMESTAMPTZ) {
+        throw new QueryException(
+            SqlState.DATATYPE_MISMATCH,
+            "column \"%s\" of the WATERMARK clause has type %s, not a timestamp type"
+                .formatted(watermark.columnName(), type));
+      }
+    }
+    SourceDefinition source =
+        new SourceDefinition(
+            name.toString(),
+            columns,
+            watermark == null ? null : watermark.columnName(),
+            watermark == null ? 0 : watermark.delayMicros(),
+            create.options());
+    StreamOptions.checkSourceOptions(source);
+    String jobId = master.ownership().generateJobId();
+    Relations.createRelation(
+        transaction,
+        new Relation(
+            jobId,
+            requireNonNull(name.schema()),
+            name.name(),
+            Relation.Kind.SOURCE,
+            context.getEvaluationContext().userName(),
+            null,
+            null,
+            sql,
+            jobId));
+    transaction.put(StreamCatalog.SOURCES, jobId, source);
+    transaction.put(StreamCatalog.PROGRESS, jobId, JobProgress.INITIAL);
+    master.ownership().createLease(transaction, jobId, JobKind.STREAM);
+  }
+
+  private void addSourceColumn(QualifiedName name, Statement.ColumnDefinition column) {
+    String jobId = getRelation(name, ObjectKind.SOURCE).id();
+    SourceDefinition source = transaction.get(StreamCatalog.SOURCES, jobId).orElseThrow();
+    List<DataType.Field> columns = new ArrayList<>(source.columns());
+    addField(columns, column);
+    transaction.put(
+        StreamCatalog.SOURCES,
+        jobId,
+        new SourceDefinition(
+            source.name(),
+            columns,
+            source.eventTimeColumn(),
+            source.watermarkDelayMicros(),
+            source.options()));
+    advanceEpoch(jobId);
+  }
+
+  private static void addField(List<DataType.Field> columns, Statement.ColumnDefinition column) {
+    if (column.isNotNull()) {
+      throw QueryException.createUnsupported("NOT NULL on a column of a source");
+    }
+    if (columns.stream().anyMatch(existing -> existing.name().equals(column.name()))) {
+      throw new QueryException(
+          SqlState.DUPLICATE_COLUMN,
+          "column \"%s\" specified more than once".formatted(column.name()));
+    }
+    columns.add(new DataType.Field(column.name(), column.type()));
+  }
+
+  private void dropObject(Statement.Drop drop, QualifiedName name) {
+    if (drop.ifExists() && findRelation(name).isEmpty() && findSink(name).isEmpty()) {
+      context.addNotice(
+          "%s \"%s\" does not exist, skipping"
+              .formatted(formatKind(drop.kind()).toLowerCase(Locale.ROOT), name.name()));
+    } else if (drop.kind() == ObjectKind.SOURCE) {
+      dropSource(getRelation(name, ObjectKind.SOURCE), drop.isCascade());
+    } else {
+      dropOutput(getOutput(name, drop.kind()));
+    }
+  }
+
+  private void dropSource(Relation source, boolean isCascade) {
+    for (StreamOutput output : StreamCatalog.listOutputs(transaction, source.id())) {
+      if (!isCascade) {
+        throw new QueryException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop source %s because %s depends on it; use CASCADE"
+                .formatted(source.name(), StreamCatalog.getOutputName(transaction, output)));
+      }
+      dropOutput(output);
+    }
+    Relations.dropRelation(transaction, source);
+    transaction.remove(StreamCatalog.SOURCES, source.id());
+    transaction.remove(StreamCatalog.PROGRESS, source.id());
+    transaction.remove(JobLease.KEYSPACE, source.id());
+  }
+
+  private void dropOutput(StreamOutput output) {
+    // Reading the progress makes a concurrent checkpoint a conflict, so the listed ranges are all
+    // that exist.
+    StreamCatalog.discardUncommittedFiles(
+        transaction,
+        output.spec(),
+        transaction.get(StreamCatalog.PROGRESS, output.spec().jobId()).orElseThrow());
+    StreamCatalog.listRanges(transaction.getSnapshot(), output.getId())
+        .keySet()
+        .forEach(key -> transaction.remove(StreamCatalog.RANGES, key));
+    if (output.sinkName() == null) {
+      Relations.dropRelation(transaction, getTable(output.tableId()));
+    }
+    Relations.dropRelation(transaction, getTable(output.errorTableId()));
+    transaction.remove(StreamCatalog.OFFSETS, output.getId());
+    transaction.remove(StreamCatalog.OUTPUTS, output.getId());
+    advanceEpoch(output.spec().jobId());
+  }
+
+  private void renameObject(ObjectKind kind, QualifiedName name, String newName) {
+    QualifiedName target = new QualifiedName(name.schema(), newName);
+    claimName(target, false);
+    if (kind == ObjectKind.SOURCE) {
+      Relation relation = getRelation(name, kind);
+      SourceDefinition source = transaction.get(StreamCatalog.SOURCES, relation.id()).orElseThrow();
+      transaction.put(
+          StreamCatalog.SOURCES,
+          relation.id(),
+          new SourceDefinition(
+              target.toString(),
+              source.columns(),
+              source.eventTimeColumn(),
+              source.watermarkDelayMicros(),
+              source.options()));
+      Relations.renameRelation(transaction, relation, newName);
+      return;
+    }
+    StreamOutput output = getOutput(name, kind);
+    if (kind == ObjectKind.SINK) {
+      putOutput(output.withSinkName(target));
+    }
+    renameTables(output, newName);
+  }
+
+  private void swapViews(QualifiedName name, QualifiedName otherName) {
+    if (!Objects.equals(name.schema(), otherName.schema()) || name.equals(otherName)) {
+      throw QueryException.createUnsupported("SWAP of views that are not two views of one schema");
+    }
+    String temporaryName = master.ownership().generateJobId();
+    renameTables(getOutput(name, ObjectKind.MATERIALIZED_VIEW), temporaryName);
+    renameTables(getOutput(otherName, ObjectKind.MATERIALIZED_VIEW), name.name());
+    QualifiedName temporary = new QualifiedName(name.schema(), temporaryName);
+    renameTables(getOutput(temporary, ObjectKind.MATERIALIZED_VIEW), otherName.name());
+  }
+
+  /** A coordinator finds tables by id, so it is not affected. */
+  private void renameTables(StreamOutput output, String newName) {
+    if (output.sinkName() == null) {
+      Relations.renameRelation(transaction, getTable(output.tableId()), newName);
+    }
+    Relations.renameRelation(
+        transaction, getTable(output.errorTableId()), OutputCreator.getErrorTableName(newName));
+  }
+
+  /**
+   * Moves each offset into the range that the log still has. A topic that was created again starts
+   * at its beginning.
+   */
+  private void skipMissingOffsets(StreamOutput output) {
+    TopicInspector.TopicState topic =
+        topics.inspectTopic(
+            transaction.get(StreamCatalog.SOURCES, output.spec().jobId()).orElseThrow(),
+            TOPIC_TIMEOUT);
+    SourceOffsets offsets = StreamCatalog.getOffsets(transaction, output.getId());
+    Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
+    for (Split.Kafka partition : topic.partitions()) {
+      SourceOffsets.Position position = offsets.positions().get(partition.partitionId());
+      if (position != null && topic.topicId().equals(offsets.topicId())) {
+        positions.put(
+            partition.partitionId(),
+            new SourceOffsets.Position(
+                Math.clamp(position.nextOffset(), partition.startOffset(), partition.endOffset()),
+                -1,
+                position.timeMillis()));
+      }
+    }
+    transaction.put(
+        StreamCatalog.OFFSETS, output.getId(), new SourceOffsets(topic.topicId(), positions));
+  }
+
+  private void putOutput(StreamOutput output) {
+    transaction.put(StreamCatalog.OUTPUTS, output.getId(), output);
+    advanceEpoch(output.spec().jobId());
+  }
+
+  private void advanceEpoch(String jobId) {
+    transaction.get(JobLease.KEYSPACE, jobId).orElseThrow().advanceEpoch(transaction);
+  }
+
+  /**
+   * Returns false if the name is in use and {@code ifNotExists} is set. Sinks and relations share
+   * one namespace.
+   */
+  private boolean claimName(QualifiedName name, boolean ifNotExists) {
+    if (findRelation(name).isEmpty() && findSink(name).isEmpty()) {
+      return true;
+    }
+    if (!ifNotExists) {
+      throw new QueryException(
+          SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name.name()));
+    }
+    context.addNotice("relation \"%s\" already exists, skipping".formatted(name.name()));
+    return false;
+  }
+
+  private StreamOutput getJob(String name) {
+    QualifiedName resolved = resolveName(new QualifiedName(null, name));
+    return findSink(resolved)
+        .or(() -> findRelation(resolved).flatMap(this::findView))
+        .orElseThrow(() ->
+            new QueryException(
+                SqlState.UNDEFINED_OBJECT,
+                "materialized view or sink \"%s\" does not exist".formatted(name)));
+  }
+
+  private StreamOutput getOutput(QualifiedName name, ObjectKind kind) {
+    Optional<StreamOutput> sink = kind == ObjectKind.SINK ? findSink(name) : Optional.empty();
+    return sink.or(() -> findView(getRelation(name, kind))).orElseThrow();
+  }
+
+  private Relation getRelation(QualifiedName name, ObjectKind kind) {
+    String kindName = formatKind(kind).toLowerCase(Locale.ROOT);
+    Optional<Relation> relation = findRelation(name);
+    if (relation.isEmpty() && findSink(name).isEmpty()) {
+      throw new QueryException(
+          SqlState.UNDEFINED_TABLE, "%s \"%s\" does not exist".formatted(kindName, name.name()));
+    }
+    return relation
+        .filter(found -> found.kind().name().equals(kind.name()))
+        .orElseThrow(() ->
+            new QueryException(
+                SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s".formatted(name.name(), kindName)));
+  }
+
+  /** Also finds a table that this transaction has created or renamed. */
+  private Relation getTable(String relationId) {
+    return StreamCatalog.readRelationById(transaction, relationId)
+        .filter(relation -> relation.id().equals(relationId))
+        .or(() -> StreamCatalog.findRelationById(transaction, relationId))
+        .orElseThrow();
+  }
+
+  private Optional<Relation> findRelation(QualifiedName name) {
+    return Relations.findRelation(transaction, requireNonNull(name.schema()), name.name());
+  }
+
+  private Optional<StreamOutput> findView(Relation table) {
+    return transaction.list(StreamCatalog.OUTPUTS).values().stream()
+        .filter(output -> output.sinkName() == null && output.tableId().equals(table.id()))
+        .findFirst();
+  }
+
+  private Optional<StreamOutput> findSink(QualifiedName name) {
+    return transaction.list(StreamCatalog.OUTPUTS).values().stream()
+        .filter(output -> name.equals(output.sinkName()))
+        .findFirst();
+  }
+
+  private QualifiedName resolveName(QualifiedName name) {
+    return new QualifiedName(context.resolveSchema(name), name.name());
+  }
+
+  private static String formatKind(ObjectKind kind) {
+    return kind.name().replace('_', ' ');
+  }
+}

@@ -1,0 +1,210 @@
+package io.crossdock.master.stream;
+
+import io.crossdock.master.job.JobKind;
+import io.crossdock.master.job.JobState;
+import io.crossdock.master.job.JobSummary;
+import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.master.system.SystemTable;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.vector.QueryException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The rows that stream jobs contribute to system tables. */
+final class StreamSystemTables {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StreamSystemTables.class);
+  private static final Duration END_OFFSET_TIMEOUT = Duration.ofSeconds(1);
+
+  /** One row of {@code system.checkpoints}. */
+  public record CheckpointRow(
+      String jobId,
+      long checkpointId,
+      String state,
+      @Nullable Instant completedAt,
+      long durationMs,
+      long alignmentMs,
+      long maxBufferedBytes,
+      long snapshotBytes,
+      @Nullable String error) {}
+
+  /**
+   * One row of {@code system.source_offsets}. The end offset and the lag are NULL while Kafka does
+   * not answer.
+   */
+  public record SourceOffsetRow(
+      String jobId,
+      String viewName,
+      String topic,
+      int partitionId,
+      long committedOffset,
+      @Nullable Long endOffset,
+      @Nullable Double lagSeconds,
+      @Nullable Long checkpointId) {}
+
+  private final MetadataLog log;
+  private final TopicInspector topics;
+  private final Supplier<Map<String, JobHistory>> ownedJobs;
+
+  StreamSystemTables(
+      MetadataLog log, TopicInspector topics, Supplier<Map<String, JobHistory>> ownedJobs) {
+    this.log = log;
+    this.topics = topics;
+    this.ownedJobs = ownedJobs;
+  }
+
+  List<SystemTable<?>> getTables() {
+    return List.of(
+        new SystemTable<>("checkpoints", CheckpointRow.class, true, this::listCheckpoints),
+        new SystemTable<>("source_offsets", SourceOffsetRow.class, false, this::listOffsets),
+        new SystemTable<>("jobs", JobSummary.class, true, this::listJobs));
+  }
+
+  private List<CheckpointRow> listCheckpoints() {
+    List<CheckpointRow> rows = new ArrayList<>();
+    ownedJobs
+        .get()
+        .forEach((jobId, history) -> {
+          // The log has the last completed checkpoint, also one of another master or one whose
+          // commit had an unknown outcome.
+          SortedMap<Long, CheckpointSummary> summaries = new TreeMap<>();
+          history
+              .getCheckpoints()
+              .forEach(summary -> summaries.put(summary.checkpointId(), summary));
+          log.getLocalSnapshot()
+              .get(StreamCatalog.PROGRESS, jobId)
+              .map(JobProgress::lastCheckpoint)
+              .ifPresent(logged ->
+                  summaries.merge(
+                      logged.checkpointId(),
+                      logged,
+                      (known, _) -> known.error() == null ? known : logged));
+          for (CheckpointSummary summary : summaries.values()) {
+            boolean isCompleted = summary.error() == null;
+            rows.add(
+                new CheckpointRow(
+                    jobId,
+                    summary.checkpointId(),
+                    isCompleted ? "completed" : "aborted",
+                    isCompleted ? Instant.ofEpochMilli(summary.endMillis()) : null,
+                    summary.durationMs(),
+                    summary.alignmentMs(),
+                    summary.maxBufferedBytes(),
+                    summary.snapshotBytes(),
+                    summary.error()));
+          }
+        });
+    return rows;
+  }
+
+  /** Returns one row per view or sink. Those of one source have the same job id and counters. */
+  private List<JobSummary> listJobs() {
+    MetadataSnapshot snapshot = log.readSnapshot();
+    Map<String, JobHistory> histories = ownedJobs.get();
+    List<JobSummary> rows = new ArrayList<>();
+    for (StreamOutput output : snapshot.list(StreamCatalog.OUTPUTS).values()) {
+      JobHistory history = histories.get(output.spec().jobId());
+      if (history != null) {
+        JobState state =
+            switch (output.status()) {
+              case RUNNING -> JobState.RUNNING;
+              case PAUSED -> JobState.QUEUED;
+              case FAILED -> JobState.FAILED;
+            };
+        rows.add(
+            new JobSummary(
+                output.spec().jobId(),
+                StreamCatalog.getOutputName(snapshot, output).name(),
+                JobKind.STREAM,
+                state,
+                output.ownerName(),
+                output.sql(),
+                output.isRunning() ? history.getLastError() : output.error(),
+                state == JobState.QUEUED ? "paused" : null,
+                Instant.ofEpochMilli(output.createdMillis()),
+                0,
+                System.currentTimeMillis() - output.createdMillis(),
+                history.getCounters()));
+      }
+    }
+    return rows;
+  }
+
+  private List<SourceOffsetRow> listOffsets() {
+    MetadataSnapshot snapshot = log.getLocalSnapshot();
+    List<SourceOffsetRow> rows = new ArrayList<>();
+    snapshot
+        .list(StreamCatalog.SOURCES)
+        .forEach((jobId, source) -> {
+          List<StreamOutput> outputs = StreamCatalog.listOutputs(snapshot, jobId);
+          Map<Integer, Long> endOffsets = outputs.isEmpty() ? Map.of() : readEndOffsets(source);
+          outputs.forEach(output ->
+              addOffsetRows(snapshot, output, StreamOptions.getTopic(source), endOffsets, rows));
+        });
+    return rows;
+  }
+
+  private static void addOffsetRows(
+      MetadataSnapshot snapshot,
+      StreamOutput output,
+      String topic,
+      Map<Integer, Long> endOffsets,
+      List<SourceOffsetRow> rows) {
+    String name = StreamCatalog.getOutputName(snapshot, output).name();
+    Long checkpointId =
+        snapshot
+            .get(StreamCatalog.PROGRESS, output.spec().jobId())
+            .map(JobProgress::lastCheckpoint)
+            .map(CheckpointSummary::checkpointId)
+            .orElse(null);
+    SortedMap<Integer, SourceOffsets.Position> positions =
+        new TreeMap<>(StreamCatalog.getOffsets(snapshot, output.getId()).positions());
+    endOffsets
+        .keySet()
+        .forEach(partitionId ->
+            positions.putIfAbsent(
+                partitionId, new SourceOffsets.Position(0, -1, output.createdMillis())));
+    positions.forEach((partitionId, position) -> {
+      Long endOffset = endOffsets.get(partitionId);
+      Double lagSeconds = null;
+      if (endOffset != null) {
+        lagSeconds =
+            position.nextOffset() >= endOffset
+                ? 0
+                : Math.max(0, System.currentTimeMillis() - position.timeMillis()) / 1000.0;
+      }
+      rows.add(
+          new SourceOffsetRow(
+              output.spec().jobId(),
+              name,
+              topic,
+              partitionId,
+              position.nextOffset(),
+              endOffset,
+              lagSeconds,
+              checkpointId));
+    });
+  }
+
+  private Map<Integer, Long> readEndOffsets(SourceDefinition source) {
+    try {
+      return topics.inspectTopic(source, END_OFFSET_TIMEOUT).partitions().stream()
+          .collect(Collectors.toMap(Split.Kafka::partitionId, Split.Kafka::endOffset));
+    } catch (QueryException e) {
+      LOGGER.debug("The end offsets of source {} are unknown", source.name(), e);
+      return Map.of();
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.crossdock.master.stream;
+
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.protocol.stream.FileChanges;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The table operations of a coordinator. Thread-safe. They block, and make nothing visible. */
+interface StreamTables {
+  /**
+   * Metadata that the log does not reference yet.
+   *
+   * @param unreferencedFiles the files that only expired snapshots used
+   */
+  record PreparedCommit(String metadataLocation, List<String> unreferencedFiles) {}
+
+  PreparedCommit prepareCommit(String baseLocation, FileChanges changes, boolean expiresSnapshots);
+
+  /**
+   * Returns the small files that the output has appended, as lists that should each become one
+   * file.
+   */
+  List<List<FileSplit>> findSmallFiles(String metadataLocation, String outputId);
+
+  /** Returns true if the table has each of {@code paths}, with no deleted rows. */
+  boolean containsWholeFiles(String metadataLocation, List<String> paths);
+
+  /**
+   * Binds {@code scan} to the current snapshot of {@code table}.
+   *
+   * @throws OutputFailedException if the table no longer has the scan's columns
+   */
+  CheckpointInterval.JoinedTable bindScan(
+      String outputId, PlanNode.TableScan scan, @Nullable Relation table);
+}

@@ -1,0 +1,35 @@
+package io.crossdock.plan.stream;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The prefix of a topic that an output has consumed.
+ *
+ * @param topicId null until the topic has been read; detects a topic that was deleted and created
+ *     again
+ * @param positions by partition id; an absent partition starts at its earliest offset
+ */
+public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> positions) {
+  public static final SourceOffsets EARLIEST = new SourceOffsets(null, Map.of());
+
+  /**
+   * The next record to read.
+   *
+   * @param leaderEpoch that of the last consumed record, or -1; detects a truncated log
+   * @param timeMillis the timestamp of the last consumed record, or the last time at which the
+   *     partition had no unread record
+   */
+  public record Position(long nextOffset, int leaderEpoch, long timeMillis) {}
+
+  /**
+   * Returns these offsets, with the positions of {@code newer} replacing those of the same
+   * partitions.
+   */
+  public SourceOffsets mergeWith(SourceOffsets newer) {
+    Map<Integer, Position> merged = new TreeMap<>(positions);
+    merged.putAll(newer.positions);
+    return new SourceOffsets(newer.topicId == null ? topicId : newer.topicId, merged);
+  }
+}

@@ -1,0 +1,2 @@
+/** The plans of materialized views and sinks. */
+package io.crossdock.plan.stream;

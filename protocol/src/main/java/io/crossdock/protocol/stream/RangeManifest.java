@@ -1,0 +1,34 @@
+package io.crossdock.protocol.stream;
+
+import io.crossdock.exchange.SegmentRef;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable form of the groups of one key group whose window numbers are from {@code firstWindow}
+ * to {@code lastWindow}. The ranges of a key group are disjoint.
+ *
+ * @param id unique within the key group
+ * @param base the aggregate states by window; null if the deltas hold all input
+ * @param deltas the partial states, by slice, of each later checkpoint
+ * @param deltaRowCount the number of merges that applying the deltas takes
+ * @param dataFiles the view's files that hold the rows of these groups, and no others
+ * @param errorFiles the error table's files for the groups whose output expression fails
+ */
+public record RangeManifest(
+    int keyGroup,
+    String id,
+    long firstWindow,
+    long lastWindow,
+    long groupCount,
+    @Nullable SegmentRef base,
+    List<SegmentRef> deltas,
+    long deltaRowCount,
+    List<String> dataFiles,
+    List<String> errorFiles) {
+
+  public List<SegmentRef> getSegments() {
+    return Stream.concat(Stream.ofNullable(base), deltas.stream()).toList();
+  }
+}

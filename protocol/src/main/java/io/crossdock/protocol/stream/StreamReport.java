@@ -1,0 +1,87 @@
+package io.crossdock.protocol.stream;
+
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.vector.SqlState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message from a stream task to its coordinator. Every file that it names is durable in the blob
+ * store.
+ */
+public sealed interface StreamReport {
+  JobEpoch job();
+
+  /** A task's part of a checkpoint. */
+  sealed interface Acknowledgement extends StreamReport {
+    long checkpointId();
+
+    /** Returns the CPU time of the task since its previous acknowledgement. */
+    long cpuNanos();
+  }
+
+  /**
+   * A source task has sent its barriers and written its files.
+   *
+   * @param watermarkMicros the lowest watermark of the partitions that had events in the interval,
+   *     or {@link Long#MAX_VALUE} if none had
+   */
+  record SourceCheckpointed(
+      JobEpoch job,
+      long checkpointId,
+      int workerIndex,
+      List<OutputProgress> outputs,
+      long watermarkMicros,
+      long cpuNanos)
+      implements Acknowledgement {}
+
+  /** What one source task did for one output in an interval. */
+  record OutputProgress(
+      String outputId,
+      SourceOffsets offsets,
+      List<WrittenFile> dataFiles,
+      List<WrittenFile> errorFiles) {}
+
+  /** A keyed task has written its snapshot and its changes to the view. */
+  record KeyGroupCheckpointed(
+      JobEpoch job,
+      long checkpointId,
+      String outputId,
+      int keyGroup,
+      StateChanges changes,
+      long alignmentNanos,
+      long maxBufferedBytes,
+      long cpuNanos)
+      implements Acknowledgement {}
+
+  /**
+   * The changes of one key group in one checkpoint.
+   *
+   * @param obsoleteSegments the blob locations of the segments that no range references any more
+   */
+  record StateChanges(
+      List<RangeManifest> updatedRanges,
+      List<String> removedRangeIds,
+      List<String> obsoleteSegments,
+      FileChanges dataChanges,
+      FileChanges errorChanges,
+      long snapshotBytes) {}
+
+  /** A source task has sent as much as one interval may hold, and waits for the barrier. */
+  record CheckpointRequested(JobEpoch job, long checkpointId) implements StreamReport {}
+
+  /** The result of a compaction: its files, or {@code error}. */
+  record FilesCompacted(
+      JobEpoch job, long compactionId, List<WrittenFile> files, @Nullable String error)
+      implements StreamReport {}
+
+  /**
+   * A task has stopped.
+   *
+   * @param outputIds the outputs that caused the failure, if known
+   */
+  record TaskFailed(
+      JobEpoch job, int workerIndex, List<String> outputIds, SqlState sqlState, String message)
+      implements StreamReport {}
+}
