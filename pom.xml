@@ -30,6 +30,7 @@
     <module>master</module>
     <module>frontend</module>
     <module>cli</module>
+    <module>broker</module>
     <module>bench</module>
     <module>fault-tests</module>
   </modules>
@@ -172,6 +173,28 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <!-- bin/crossdock reads runtime.classpath from the modules that are programs. -->
+        <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.11.0</version>
+          <executions>
+            <execution>
+              <id>write-runtime-classpath</id>
+              <phase>process-classes</phase>
+              <goals>
+                <goal>build-classpath</goal>
+              </goals>
+              <configuration>
+                <includeScope>runtime</includeScope>
+                <outputFile>${project.build.directory}/runtime.classpath</outputFile>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>

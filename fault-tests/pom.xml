@@ -15,5 +15,48 @@
       <artifactId>crossdock-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- These two only order the build: the tests run them as processes. -->
+    <dependency>
+      <groupId>io.crossdock</groupId>
+      <artifactId>crossdock-cli</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.crossdock</groupId>
+      <artifactId>crossdock-broker</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <crossdock.launcher>${project.basedir}/../bin/crossdock</crossdock.launcher>
+          </systemPropertyVariables>
+          <environmentVariables>
+            <CROSSDOCK_SKIP_COMPILE>true</CROSSDOCK_SKIP_COMPILE>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,0 +1,318 @@
+package io.crossdock.bench;
+
+import io.crossdock.bench.cluster.CpuAssignment;
+import io.crossdock.bench.cluster.FaultOptions;
+import io.crossdock.bench.cluster.TargetCluster;
+import io.crossdock.bench.cluster.UsageMonitor;
+import io.crossdock.bench.data.Dataset;
+import io.crossdock.bench.data.FreightGenerator;
+import io.crossdock.bench.data.QueryRenderer;
+import io.crossdock.bench.query.DuckDb;
+import io.crossdock.bench.query.Execution;
+import io.crossdock.bench.query.NightlyJob;
+import io.crossdock.bench.query.OpenLoopDriver;
+import io.crossdock.bench.query.OpenLoopDriver.Arrival;
+import io.crossdock.bench.query.Query;
+import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.report.Check;
+import io.crossdock.bench.report.Report;
+import io.crossdock.bench.stream.StreamOptions;
+import io.crossdock.bench.stream.StreamReport;
+import io.crossdock.bench.stream.StreamWorkload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * Runs the main job: analysts, streaming views and the nightly join together, with a worker kill.
+ */
+@Command(
+    name = "mixed",
+    description =
+        "Run analysts' SQL, streaming views and the nightly join together, kill a worker, and verify every result.")
+final class MixedCommand extends BenchmarkCommand {
+  /** The mix is rendered at this length, so that runs of any rate and duration share its start. */
+  private static final int MIN_MIX_LENGTH = 2_000;
+
+  private static final int JIT_SEED_OFFSET = 1_001;
+  private static final int DUCKDB_CONCURRENCY = 4;
+  private static final double PROGRESS_INTERVAL_SECONDS = 10;
+
+  /** What happened while the cluster was under load. */
+  private record LoadRun(
+      List<Execution> queries,
+      List<Execution> batchStatements,
+      double faultSeconds,
+      UsageMonitor.Usage usage,
+      StreamReport streams) {}
+
+  @Mixin private DataOptions dataOptions;
+  @Mixin private IntervalOptions interval;
+  @Mixin private StreamOptions streamOptions;
+  @Mixin private FaultOptions faultOptions;
+
+  @Option(
+      names = "--query-rate",
+      paramLabel = "F",
+      description = "Poisson arrivals of analysts' queries per second.")
+  private double queriesPerSecond;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "Connections that the analysts share.")
+  private int connectionCount;
+
+  @Option(
+      names = "--live-query-fraction",
+      paramLabel = "F",
+      description = "Fraction of the queries that read the views and the history table.")
+  private double liveQueryFraction;
+
+  @Option(
+      names = "--jit-rounds",
+      paramLabel = "N",
+      description = "Serial rounds of all templates and the batch job before the load starts.")
+  private int jitRoundCount;
+
+  @Option(
+      names = "--idle-queries",
+      paramLabel = "N",
+      description = "Measured queries that are repeated serially on the idle cluster.")
+  private int idleQueryCount;
+
+  @Option(
+      names = "--idle-batch-runs",
+      paramLabel = "N",
+      description = "Runs of the batch job on the idle cluster.")
+  private int idleBatchRunCount;
+
+  @Option(
+      names = "--max-batch-slowdown",
+      paramLabel = "F",
+      description = "Limit of the batch job's median time under load, relative to alone.")
+  private double maxBatchSlowdown;
+
+  @Option(
+      names = "--duckdb",
+      description = "Also run the analysts' load on DuckDB alone, on the workers' CPUs.")
+  private boolean comparesDuckDb;
+
+  @Override
+  Report runBenchmark(Path outputDirectory) throws IOException, SQLException, InterruptedException {
+    if (!(queriesPerSecond > 0 && interval.measuredSeconds > 0) || connectionCount < 1) {
+      throw new BenchmarkException(
+          "--query-rate, --measured-seconds and --connections must be positive");
+    }
+    Dataset dataset =
+        FreightGenerator.openDataset(dataOptions.getDataDirectory(), dataOptions.getFreightModel());
+    List<Arrival> arrivals = drawArrivals();
+    List<Execution> setupStatements;
+    List<Execution> idleStatements;
+    LoadRun run;
+    CpuAssignment cpus;
+    try (TargetCluster cluster = TargetCluster.open(clusterOptions, outputDirectory, true);
+        SqlClient client = cluster.createClient()) {
+      faultOptions.checkTarget(cluster);
+      cpus = cluster.getCpus();
+      dataset.loadTables(client, dataOptions.serverDataLocation);
+      setupStatements = warmUpCluster(client);
+      run = runLoad(cluster, arrivals);
+      idleStatements = runOnIdleCluster(client, run.queries());
+    }
+    List<Execution> statements =
+        Stream.of(run.queries(), run.batchStatements(), setupStatements, idleStatements)
+            .flatMap(List::stream)
+            .toList();
+    writeStatementLog(outputDirectory, statements);
+    List<Execution> duckDbQueries =
+        comparesDuckDb ? runOnDuckDb(dataset, arrivals, cpus, outputDirectory) : List.of();
+
+    MixedReport.BatchTimes batch =
+        MixedReport.BatchTimes.of(run.batchStatements(), idleStatements, interval);
+    List<Check> checks = new ArrayList<>(checkResults(dataset, statements, outputDirectory));
+    checks.add(Check.checkNoErrors(statements));
+    checks.add(run.streams().checkExactlyOnce());
+    checks.addAll(run.streams().checkTimeliness());
+    checks.add(batch.checkProgress(maxBatchSlowdown));
+    return new MixedReport(
+        MixedReport.Latencies.of(
+            selectMeasured(run.queries()),
+            idleStatements,
+            selectMeasured(duckDbQueries),
+            run.faultSeconds()),
+        batch,
+        run.streams(),
+        run.usage(),
+        checks);
+  }
+
+  private List<Arrival> drawArrivals() {
+    List<Double> times =
+        OpenLoopDriver.drawArrivalTimes(seed, queriesPerSecond, interval.getEndSeconds());
+    List<Query> queries =
+        new QueryRenderer(dataOptions.getFreightModel(), seed + 1)
+            .renderMix(Math.max(MIN_MIX_LENGTH, times.size()));
+    return IntStream.range(0, times.size())
+        .mapToObj(index -> new Arrival(times.get(index), queries.get(index)))
+        .toList();
+  }
+
+  private List<Execution> warmUpCluster(SqlClient client) {
+    QueryRenderer renderer =
+        new QueryRenderer(dataOptions.getFreightModel(), seed + JIT_SEED_OFFSET);
+    List<Execution> executions = new ArrayList<>();
+    for (int round = 1; round <= jitRoundCount; round++) {
+      Progress.printStep(
+          "Warming up: round %d of %d of the 16 templates and the nightly join",
+          round, jitRoundCount);
+      renderer.renderRound().forEach(query -> executions.add(Execution.runQuery(client, query)));
+      executions.addAll(NightlyJob.runOnce(client));
+    }
+    return executions;
+  }
+
+  private LoadRun runLoad(TargetCluster cluster, List<Arrival> staticArrivals)
+      throws SQLException, InterruptedException {
+    try (StreamWorkload streams = new StreamWorkload(cluster, streamOptions);
+        OpenLoopDriver driver =
+            new OpenLoopDriver(cluster::createClient, connectionCount, Integer.MAX_VALUE);
+        SqlClient batchClient = cluster.createClient()) {
+      Progress.printStep(
+          "Running the load: %.0f s of warm-up, then %.0f s measured",
+          interval.warmupSeconds, interval.measuredSeconds);
+      CpuAssignment.pinThisProcess(cluster.getCpus().driverCpus());
+      RunClock clock = new RunClock();
+      double endSeconds = interval.getEndSeconds();
+      streams.startEvents(clock, seed, endSeconds, true);
+      List<Arrival> arrivals = insertLiveQueries(staticArrivals, streams);
+      Future<List<Execution>> queries =
+          Tasks.startTask("arrivals", () -> driver.runArrivals(arrivals, clock, endSeconds));
+      Future<List<Execution>> batch =
+          Tasks.startTask("batch", () -> NightlyJob.runRepeatedly(batchClient, clock, endSeconds));
+      Future<Double> fault =
+          Tasks.startTask(
+              "fault", () -> faultOptions.injectFault(cluster, clock, interval.getFaultSeconds()));
+      Future<UsageMonitor.Usage> usage =
+          Tasks.startTask(
+              "usage",
+              () ->
+                  new UsageMonitor(cluster)
+                      .measureUsage(
+                          clock, interval.warmupSeconds, () -> clock.getSeconds() >= endSeconds));
+      for (double seconds = PROGRESS_INTERVAL_SECONDS;
+          seconds < endSeconds;
+          seconds += PROGRESS_INTERVAL_SECONDS) {
+        clock.sleepUntil(seconds);
+        Progress.printStep(
+            "%3.0f of %.0f s: %d of %d queries done, %,d events visible",
+            seconds,
+            endSeconds,
+            driver.getCompletedCount(),
+            arrivals.size(),
+            streams.getVisibleEventCount());
+      }
+      List<Execution> executions = Tasks.awaitTask(queries);
+      List<Execution> batchStatements = Tasks.awaitTask(batch);
+      double faultSeconds = Tasks.awaitTask(fault);
+      streams.awaitCompletion();
+      CpuAssignment.pinThisProcess(cluster.getCpus().allCpus());
+      return new LoadRun(
+          executions,
+          batchStatements,
+          faultSeconds,
+          Tasks.awaitTask(usage),
+          streams.verifyViews(executions, interval.warmupSeconds, faultSeconds));
+    }
+  }
+
+  /** Replaces evenly spaced arrivals, so that the other queries are those of a run without any. */
+  private List<Arrival> insertLiveQueries(List<Arrival> arrivals, StreamWorkload streams) {
+    List<Arrival> result = new ArrayList<>();
+    for (Arrival arrival : arrivals) {
+      boolean isLive =
+          (int) ((result.size() + 1) * liveQueryFraction)
+              > (int) (result.size() * liveQueryFraction);
+      result.add(
+          isLive
+              ? new Arrival(arrival.seconds(), streams.renderLiveQuery(arrival.seconds()))
+              : arrival);
+    }
+    return result;
+  }
+
+  /** Repeats queries from the fault onwards first, because those are compared one by one. */
+  private List<Execution> runOnIdleCluster(SqlClient client, List<Execution> queries) {
+    Progress.printStep("Repeating queries and the nightly join on the idle cluster");
+    List<Execution> executions = new ArrayList<>();
+    selectMeasured(queries).stream()
+        .sorted(
+            Comparator.comparing(
+                execution -> execution.startSeconds() < interval.getFaultSeconds()))
+        .map(Execution::query)
+        .filter(query -> !query.queryClass().equals(StreamWorkload.LIVE_QUERY_CLASS))
+        .limit(idleQueryCount)
+        .forEachOrdered(query -> executions.add(Execution.runQuery(client, query)));
+    for (int index = 0; index < idleBatchRunCount; index++) {
+      executions.addAll(NightlyJob.runOnce(client));
+    }
+    return executions;
+  }
+
+  /** DuckDB's best configuration for this load is 4 concurrent queries, of which 1 is heavy. */
+  private List<Execution> runOnDuckDb(
+      Dataset dataset, List<Arrival> arrivals, CpuAssignment cpus, Path outputDirectory)
+      throws SQLException, IOException, InterruptedException {
+    Progress.printStep("Running the analysts' load on DuckDB alone");
+    CpuAssignment.pinThisProcess(cpus.engineCpus());
+    try (DuckDb duckDb =
+            new DuckDb(dataset, cpus.engineCpus().size(), outputDirectory.resolve("duckdb-spill"));
+        OpenLoopDriver driver = new OpenLoopDriver(duckDb::createClient, DUCKDB_CONCURRENCY, 1)) {
+      return driver.runArrivals(arrivals, new RunClock(), interval.getEndSeconds());
+    } finally {
+      CpuAssignment.pinThisProcess(cpus.allCpus());
+    }
+  }
+
+  private static List<Check> checkResults(
+      Dataset dataset, List<Execution> statements, Path outputDirectory)
+      throws SQLException, IOException {
+    List<Execution> answered =
+        statements.stream().filter(execution -> execution.result() != null).toList();
+    List<Execution> queries =
+        answered.stream()
+            .filter(execution ->
+                MixedReport.STATIC_QUERY_CLASSES.contains(execution.query().queryClass()))
+            .toList();
+    List<Execution> batchChecks = NightlyJob.selectChecks(answered);
+    Progress.printStep(
+        "Checking %d answers and %d batch outputs against DuckDB",
+        queries.size(), batchChecks.size());
+    try (DuckDb oracle = new DuckDb(dataset, 0, outputDirectory.resolve("duckdb-spill"))) {
+      return List.of(
+          Check.of(
+              "Every answer equals DuckDB's",
+              queries.size() + " compared",
+              oracle.findWrongResults(queries)),
+          Check.of(
+              "Every batch output equals DuckDB's",
+              batchChecks.size() + " compared",
+              oracle.findWrongResults(batchChecks)));
+    }
+  }
+
+  private List<Execution> selectMeasured(List<Execution> executions) {
+    return executions.stream()
+        .filter(execution -> execution.startSeconds() >= interval.warmupSeconds)
+        .toList();
+  }
+}

@@ -1,0 +1,100 @@
+package io.crossdock.bench.cluster;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Selects the cluster under test: a new local one by default, or one that already runs. */
+public final class ClusterOptions {
+  enum Pinning {
+    AUTO,
+    NONE
+  }
+
+  @Option(names = "--workers", paramLabel = "N", description = "Workers of a new cluster.")
+  int workerCount;
+
+  @Option(names = "--worker-cores", paramLabel = "N", description = "Cores of each worker.")
+  int workerCores;
+
+  @Option(names = "--worker-memory", paramLabel = "SIZE", description = "Heap of each worker.")
+  String workerMemory;
+
+  @Option(names = "--brokers", paramLabel = "N", description = "Kafka brokers of a new cluster.")
+  int brokerCount;
+
+  @Option(
+      names = "--blob-store",
+      paramLabel = "local|garage",
+      description = "Table storage of a new cluster.")
+  String blobStore;
+
+  @Option(
+      names = "--column-cache",
+      arity = "1",
+      paramLabel = "true|false",
+      defaultValue = "true",
+      description = "Whether the workers cache columns (default: true).")
+  boolean isColumnCacheEnabled;
+
+  @Option(
+      names = "--cpus",
+      paramLabel = "auto|none",
+      description =
+          "auto pins the workers to the first allowed CPUs, and the services and the driver to the others.")
+  Pinning pinning;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "First port of a new cluster (default: a free range).")
+  @Nullable Integer basePort;
+
+  @Option(
+      names = "--cluster-option",
+      paramLabel = "OPTION",
+      description = "Further argument of 'cluster start', such as --master-memory=2GB; repeatable.")
+  List<String> additionalOptions = new ArrayList<>();
+
+  @Option(names = "--keep-cluster", description = "Leave a new cluster running, with its data.")
+  boolean keepsCluster;
+
+  @Option(
+      names = "--cluster-directory",
+      paramLabel = "DIRECTORY",
+      description = "Use this running local cluster.")
+  @Nullable Path clusterDirectory;
+
+  @Option(
+      names = "--url",
+      paramLabel = "JDBC_URL",
+      description = "Use this remote cluster. The password can be in PGPASSWORD.")
+  @Nullable String jdbcUrl;
+
+  @Option(
+      names = "--bootstrap-servers",
+      paramLabel = "HOST:PORT",
+      description = "Kafka of the remote cluster.")
+  @Nullable String bootstrapServers;
+
+  List<String> buildStartOptions(CpuAssignment cpus, boolean needsBrokers) {
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "--workers=" + workerCount,
+                "--worker-cores=" + workerCores,
+                "--worker-memory=" + workerMemory,
+                "--brokers=" + (needsBrokers ? brokerCount : 0),
+                "--blob-store=" + blobStore,
+                "--column-cache=" + isColumnCacheEnabled,
+                "--cpus=" + CpuAssignment.formatCpus(cpus.engineCpus()),
+                "--service-cpus=" + CpuAssignment.formatCpus(cpus.serviceCpus())));
+    if (basePort != null) {
+      options.add("--base-port=" + basePort);
+    }
+    options.addAll(additionalOptions);
+    return options;
+  }
+}

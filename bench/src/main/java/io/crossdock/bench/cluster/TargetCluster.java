@@ -1,0 +1,149 @@
+package io.crossdock.bench.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.crossdock.bench.BenchmarkException;
+import io.crossdock.bench.Progress;
+import io.crossdock.bench.query.SqlClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster under test. One that the benchmark started is stopped on close and on a signal. */
+public final class TargetCluster implements AutoCloseable {
+  /** On a cluster with other users, the benchmark creates and drops objects only in this schema. */
+  private static final String SHARED_CLUSTER_SCHEMA = "crossdock_bench";
+
+  private final String jdbcUrl;
+  private final String bootstrapServers;
+  private final @Nullable LocalCluster localCluster;
+  private final CpuAssignment cpus;
+  private final boolean isShared;
+  private final @Nullable Thread cleanupHook;
+
+  private TargetCluster(
+      Map<String, String> environment,
+      @Nullable LocalCluster localCluster,
+      CpuAssignment cpus,
+      boolean isShared,
+      @Nullable Thread cleanupHook) {
+    this.jdbcUrl = requireNonNull(environment.get("CROSSDOCK_JDBC_URL"));
+    this.bootstrapServers = environment.getOrDefault("KAFKA_BOOTSTRAP_SERVERS", "");
+    this.localCluster = localCluster;
+    this.cpus = cpus;
+    this.isShared = isShared;
+    this.cleanupHook = cleanupHook;
+  }
+
+  /**
+   * Connects to the cluster that {@code options} name, or starts one below {@code outputDirectory}.
+   */
+  public static TargetCluster open(
+      ClusterOptions options, Path outputDirectory, boolean needsBrokers)
+      throws IOException, SQLException {
+    if (options.jdbcUrl == null && options.clusterDirectory == null) {
+      return startCluster(options, outputDirectory.resolve("cluster"), needsBrokers);
+    }
+    if (options.jdbcUrl != null && options.clusterDirectory != null) {
+      throw new BenchmarkException("--url and --cluster-directory exclude each other");
+    }
+    LocalCluster localCluster =
+        options.clusterDirectory == null ? null : new LocalCluster(options.clusterDirectory);
+    Map<String, String> environment =
+        localCluster != null
+            ? localCluster.readEnvironment()
+            : Map.of(
+                "CROSSDOCK_JDBC_URL",
+                requireNonNull(options.jdbcUrl),
+                "KAFKA_BOOTSTRAP_SERVERS",
+                requireNonNullElse(options.bootstrapServers, ""));
+    TargetCluster cluster =
+        new TargetCluster(environment, localCluster, CpuAssignment.UNPINNED, true, null);
+    if (needsBrokers && cluster.bootstrapServers.isEmpty()) {
+      throw new BenchmarkException(
+          "this benchmark needs Kafka: pass --bootstrap-servers, or use a cluster with brokers");
+    }
+    try (SqlClient client = cluster.createClient()) {
+      client.executeSql("CREATE SCHEMA IF NOT EXISTS " + SHARED_CLUSTER_SCHEMA);
+    }
+    return cluster;
+  }
+
+  private static TargetCluster startCluster(
+      ClusterOptions options, Path directory, boolean needsBrokers) throws IOException {
+    CpuAssignment cpus =
+        options.pinning == ClusterOptions.Pinning.AUTO
+            ? CpuAssignment.divideCpus(options.workerCount * options.workerCores)
+            : CpuAssignment.UNPINNED;
+    Progress.printStep(
+        "Starting a cluster in %s (workers: %d, each with %d cores and %s)",
+        directory, options.workerCount, options.workerCores, options.workerMemory);
+    LocalCluster localCluster = new LocalCluster(directory);
+    Thread cleanupHook =
+        options.keepsCluster ? null : new Thread(() -> removeCluster(localCluster));
+    if (cleanupHook != null) {
+      Runtime.getRuntime().addShutdownHook(cleanupHook);
+    }
+    localCluster.startCluster(options.buildStartOptions(cpus, needsBrokers));
+    return new TargetCluster(
+        localCluster.readEnvironment(), localCluster, cpus, false, cleanupHook);
+  }
+
+  private static void removeCluster(LocalCluster localCluster) {
+    try {
+      if (Files.exists(localCluster.getDirectory().resolve("cluster.json"))) {
+        localCluster.stopCluster();
+        localCluster.deleteClusterData();
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns a client that connects on first use, and again after it has lost its connection. */
+  public SqlClient createClient() {
+    Properties properties = new Properties();
+    properties.setProperty("ApplicationName", "crossdock bench");
+    Optional.ofNullable(System.getenv("PGPASSWORD"))
+        .ifPresent(password -> properties.setProperty("password", password));
+    if (isShared) {
+      properties.setProperty("currentSchema", SHARED_CLUSTER_SCHEMA);
+    }
+    return new SqlClient(() -> DriverManager.getConnection(jdbcUrl, properties));
+  }
+
+  public String getBootstrapServers() {
+    return bootstrapServers;
+  }
+
+  public Optional<LocalCluster> findLocalCluster() {
+    return Optional.ofNullable(localCluster);
+  }
+
+  /** Returns whether the benchmark started this cluster and leaves it running. */
+  public boolean isKept() {
+    return !isShared && cleanupHook == null;
+  }
+
+  public CpuAssignment getCpus() {
+    return cpus;
+  }
+
+  @Override
+  public void close() {
+    if (cleanupHook != null
+        && localCluster != null
+        && Runtime.getRuntime().removeShutdownHook(cleanupHook)) {
+      Progress.printStep("Stopping the cluster");
+      removeCluster(localCluster);
+    }
+  }
+}

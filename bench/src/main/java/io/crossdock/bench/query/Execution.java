@@ -1,0 +1,48 @@
+package io.crossdock.bench.query;
+
+import io.crossdock.bench.Progress;
+import io.crossdock.bench.RunClock;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a statement. It has either a result or an error.
+ *
+ * @param startSeconds the scheduled time, from which the latency is measured
+ */
+public record Execution(
+    Query query,
+    double startSeconds,
+    double endSeconds,
+    @Nullable QueryResult result,
+    @Nullable String error) {
+  static final String UNFINISHED_ERROR = "unfinished at the end of the run";
+
+  /** Runs {@code query}, and cancels it at {@code deadlineSeconds} of {@code clock}. */
+  public static Execution runQuery(
+      SqlClient client, Query query, RunClock clock, double startSeconds, double deadlineSeconds) {
+    String error = UNFINISHED_ERROR;
+    try {
+      if (clock.getSeconds() < deadlineSeconds) {
+        QueryResult result = client.executeSql(query.sql(), deadlineSeconds - clock.getSeconds());
+        return new Execution(query, startSeconds, clock.getSeconds(), result, null);
+      }
+    } catch (SQLException exception) {
+      if (clock.getSeconds() < deadlineSeconds) {
+        error = exception.getSQLState() + " " + exception.getMessage();
+        Progress.printStep("%s failed: %.300s", query.name(), error);
+      }
+    }
+    return new Execution(query, startSeconds, clock.getSeconds(), null, error);
+  }
+
+  /** Runs {@code query} now, with no deadline. */
+  public static Execution runQuery(SqlClient client, Query query) {
+    return runQuery(client, query, new RunClock(), 0, Double.POSITIVE_INFINITY);
+  }
+
+  /** Returns infinity for a statement that failed or did not finish. */
+  public double getLatencySeconds() {
+    return result == null ? Double.POSITIVE_INFINITY : endSeconds - startSeconds;
+  }
+}

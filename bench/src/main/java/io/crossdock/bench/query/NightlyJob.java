@@ -1,0 +1,65 @@
+package io.crossdock.bench.query;
+
+import io.crossdock.bench.RunClock;
+import io.crossdock.bench.data.SqlResources;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The batch job: a join that writes a table, followed by a query that summarizes that table. */
+public final class NightlyJob {
+  public static final Query JOB_QUERY =
+      new Query("nightly", "batch", SqlResources.readStatement("freight/nightly.sql"));
+  public static final Query CHECK_QUERY =
+      new Query("nightly_check", "check", SqlResources.readStatement("freight/nightly_check.sql"));
+  private static final Query DROP_QUERY =
+      new Query("nightly_drop", "setup", "DROP TABLE IF EXISTS enriched_events");
+  private static final double FAILURE_BACKOFF_SECONDS = 1;
+
+  private NightlyJob() {}
+
+  public static String getSelectSql() {
+    return JOB_QUERY.sql().substring(JOB_QUERY.sql().indexOf("SELECT"));
+  }
+
+  /** Returns the check as one query on the input tables. */
+  static String formatOracleQuery() {
+    return "WITH enriched_events AS (" + getSelectSql() + ") " + CHECK_QUERY.sql();
+  }
+
+  /** Drops the output, runs the job and reads its summary, up to the first failure. */
+  public static List<Execution> runOnce(SqlClient client, RunClock clock, double deadlineSeconds) {
+    List<Execution> executions = new ArrayList<>();
+    for (Query query : List.of(DROP_QUERY, JOB_QUERY, CHECK_QUERY)) {
+      executions.add(Execution.runQuery(client, query, clock, clock.getSeconds(), deadlineSeconds));
+      if (executions.getLast().result() == null) {
+        break;
+      }
+    }
+    return executions;
+  }
+
+  public static List<Execution> runOnce(SqlClient client) {
+    return runOnce(client, new RunClock(), Double.POSITIVE_INFINITY);
+  }
+
+  /** Starts runs back to back until {@code endSeconds}. The last one is allowed to finish. */
+  public static List<Execution> runRepeatedly(SqlClient client, RunClock clock, double endSeconds)
+      throws InterruptedException {
+    List<Execution> executions = new ArrayList<>();
+    while (clock.getSeconds() < endSeconds) {
+      executions.addAll(runOnce(client, clock, Double.POSITIVE_INFINITY));
+      if (executions.getLast().result() == null) {
+        clock.sleepUntil(clock.getSeconds() + FAILURE_BACKOFF_SECONDS);
+      }
+    }
+    return executions;
+  }
+
+  public static List<Execution> selectJobRuns(List<Execution> executions) {
+    return executions.stream().filter(execution -> execution.query().equals(JOB_QUERY)).toList();
+  }
+
+  public static List<Execution> selectChecks(List<Execution> executions) {
+    return executions.stream().filter(execution -> execution.query().equals(CHECK_QUERY)).toList();
+  }
+}

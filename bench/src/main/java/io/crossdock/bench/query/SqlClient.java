@@ -1,0 +1,110 @@
+package io.crossdock.bench.query;
+
+import io.crossdock.bench.Progress;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One JDBC connection, opened on first use and again after it is lost. For one thread at a time.
+ */
+public final class SqlClient implements AutoCloseable {
+  /** Bounds a statement that would otherwise block a benchmark forever. */
+  private static final int DEFAULT_TIMEOUT_SECONDS = 3_600;
+
+  private static final int FETCH_ROW_COUNT = 20_000;
+
+  /** Opens a connection. */
+  public interface Connector {
+    Connection openConnection() throws SQLException;
+  }
+
+  /** Converts the current row of a result. */
+  public interface RowMapper<T> {
+    T mapRow(ResultSet row) throws SQLException;
+  }
+
+  /** Consumes the current row of a result. */
+  public interface RowConsumer {
+    void acceptRow(ResultSet row) throws SQLException;
+  }
+
+  private final Connector connector;
+  private @Nullable Connection connection;
+
+  public SqlClient(Connector connector) {
+    this.connector = connector;
+  }
+
+  public Connection getConnection() throws SQLException {
+    if (connection == null || connection.isClosed()) {
+      connection = connector.openConnection();
+    }
+    return connection;
+  }
+
+  /** Runs a statement. One without a result set gives no rows. */
+  public QueryResult executeSql(String sql, double timeoutSeconds) throws SQLException {
+    try (Statement statement = getConnection().createStatement()) {
+      statement.setQueryTimeout(
+          (int) Math.clamp(Math.ceil(timeoutSeconds), 1, DEFAULT_TIMEOUT_SECONDS));
+      return statement.execute(sql)
+          ? QueryResult.readFrom(statement.getResultSet())
+          : new QueryResult(List.of());
+    }
+  }
+
+  /** Runs a statement of a benchmark's setup, so a failure names the statement. */
+  public QueryResult executeSql(String sql) throws SQLException {
+    try {
+      return executeSql(sql, DEFAULT_TIMEOUT_SECONDS);
+    } catch (SQLException exception) {
+      throw new SQLException(
+          exception.getMessage() + "\n  in: " + sql, exception.getSQLState(), exception);
+    }
+  }
+
+  public <T> List<T> mapRows(String sql, RowMapper<T> mapper) throws SQLException {
+    List<T> rows = new ArrayList<>();
+    readRows(sql, row -> rows.add(mapper.mapRow(row)));
+    return rows;
+  }
+
+  public void readRows(String sql, RowConsumer consumer) throws SQLException {
+    try (Statement statement = getConnection().createStatement()) {
+      statement.setFetchSize(FETCH_ROW_COUNT);
+      statement.setQueryTimeout(DEFAULT_TIMEOUT_SECONDS);
+      try (ResultSet rows = statement.executeQuery(sql)) {
+        while (rows.next()) {
+          consumer.acceptRow(rows);
+        }
+      }
+    }
+  }
+
+  /** Like {@link #readRows}, in a transaction, which pgjdbc needs to fetch a result in parts. */
+  public void streamRows(String sql, RowConsumer consumer) throws SQLException {
+    Connection currentConnection = getConnection();
+    currentConnection.setAutoCommit(false);
+    try {
+      readRows(sql, consumer);
+    } finally {
+      currentConnection.setAutoCommit(true);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (connection != null) {
+        connection.close();
+      }
+    } catch (SQLException exception) {
+      Progress.printStep("Cannot close a connection: %s", exception);
+    }
+  }
+}

@@ -1,0 +1,293 @@
+package io.crossdock.bench.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.bench.BenchmarkException;
+import io.crossdock.bench.Progress;
+import io.crossdock.bench.RunClock;
+import io.crossdock.bench.Tasks;
+import io.crossdock.bench.cluster.TargetCluster;
+import io.crossdock.bench.data.SqlResources;
+import io.crossdock.bench.query.Execution;
+import io.crossdock.bench.query.Query;
+import io.crossdock.bench.query.QueryResult;
+import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.stream.EventProducer.Production;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** The streaming part of a benchmark. Call create, startEvents, awaitCompletion and verifyViews. */
+public final class StreamWorkload implements AutoCloseable {
+  public static final String LIVE_QUERY_CLASS = "live";
+  private static final int LIVE_KEY_LIMIT = 20;
+  private static final long LIVE_RANGE_SECONDS = 60;
+
+  /** How long the views may make no progress after the last event before the run ends. */
+  private static final double STALL_TIMEOUT_SECONDS = 90;
+
+  private record LiveQuery(ViewModel view, long firstWindowMillis) {}
+
+  private record Run(
+      EventSettings settings,
+      long eventCount,
+      RunClock clock,
+      Future<Production> production,
+      Future<?> polling,
+      Future<List<Observation>> digests) {}
+
+  private final TargetCluster cluster;
+  private final StreamOptions options;
+  private final List<ViewModel> views =
+      new ArrayList<>(
+          List.of(ViewModel.HUB_ACTIVITY, ViewModel.ROUTE_DELAYS, ViewModel.CUSTOMER_SPEND));
+  private final EventTopic topic;
+  private final EventProducer producer;
+  private final CheckpointMonitor monitor;
+  private final Map<Query, LiveQuery> liveQueries = new HashMap<>();
+  private final List<Execution> failedDigests = new CopyOnWriteArrayList<>();
+  private @Nullable Run run;
+  private volatile boolean isSamplingFinished;
+  private volatile boolean isPollingFinished;
+
+  /** Creates the topic, the source, the views and the sink. */
+  public StreamWorkload(TargetCluster cluster, StreamOptions options)
+      throws SQLException, InterruptedException {
+    if (options.eventsPerSecond < 1 || options.partitionCount < 1) {
+      throw new BenchmarkException("--event-rate and --partitions must be positive");
+    }
+    Progress.printStep("Creating the topic, the source and the views");
+    this.cluster = cluster;
+    this.options = options;
+    this.topic = EventTopic.create(cluster.getBootstrapServers(), options);
+    List<String> statements = new ArrayList<>(SqlResources.readStatements("freight/streams.sql"));
+    if (options.hasHistorySink) {
+      views.add(ViewModel.HISTORY);
+      statements.addAll(SqlResources.readStatements("freight/history_sink.sql"));
+    }
+    try (SqlClient client = cluster.createClient()) {
+      dropObjects(client);
+      for (String statement : statements) {
+        client.executeSql(
+            SqlResources.substituteParameters(
+                statement,
+                Map.of(
+                    "bootstrap_servers", cluster.getBootstrapServers(), "topic", topic.getName())));
+      }
+    }
+    this.producer = new EventProducer(cluster.getBootstrapServers(), topic.getName());
+    this.monitor = new CheckpointMonitor(views, topic.getName(), options.partitionCount);
+  }
+
+  private static void dropObjects(SqlClient client) throws SQLException {
+    client.executeSql("DROP SINK IF EXISTS history_sink");
+    client.executeSql("DROP TABLE IF EXISTS stream_history");
+    for (ViewModel view :
+        List.of(ViewModel.HUB_ACTIVITY, ViewModel.ROUTE_DELAYS, ViewModel.CUSTOMER_SPEND)) {
+      client.executeSql("DROP MATERIALIZED VIEW IF EXISTS " + view.jobName());
+    }
+    client.executeSql("DROP SOURCE IF EXISTS shipment_stream");
+  }
+
+  /** Starts to write {@code durationSeconds} of event time and to observe the views. */
+  public void startEvents(RunClock clock, long seed, double durationSeconds, boolean isThrottled) {
+    EventSettings settings =
+        new EventSettings(
+            seed,
+            options.eventsPerSecond,
+            System.currentTimeMillis(),
+            options.hotKeyFraction,
+            options.lateFraction,
+            options.lateSeconds * 1000,
+            options.partitionCount);
+    long eventCount = Math.round(durationSeconds * (double) options.eventsPerSecond);
+    run =
+        new Run(
+            settings,
+            eventCount,
+            clock,
+            Tasks.startTask(
+                "producer", () -> producer.writeEvents(settings, eventCount, isThrottled, clock)),
+            Tasks.startTask(
+                "checkpoint-monitor",
+                () -> {
+                  try (SqlClient client = cluster.createClient()) {
+                    monitor.pollUntil(() -> isPollingFinished, client, clock);
+                    return true;
+                  }
+                }),
+            Tasks.startTask("view-sampler", () -> sampleDigests(clock)));
+  }
+
+  private List<Observation> sampleDigests(RunClock clock) throws InterruptedException {
+    List<Observation> observations = new ArrayList<>();
+    try (SqlClient client = cluster.createClient()) {
+      for (int index = 0; !isSamplingFinished; index++) {
+        ViewModel view = views.get(index % views.size());
+        double startSeconds = clock.getSeconds();
+        Query query =
+            new Query("digest_" + view.jobName(), "check", ViewState.formatDigestQuery(view));
+        Execution execution =
+            Execution.runQuery(
+                client, query, clock, startSeconds, startSeconds + STALL_TIMEOUT_SECONDS);
+        if (execution.result() == null) {
+          failedDigests.add(execution);
+        } else {
+          observations.add(
+              new Observation(
+                  view,
+                  execution,
+                  OptionalLong.of(ViewState.countDigestEvents(view, execution.result())),
+                  ViewState::computeDigest));
+        }
+        clock.sleepUntil(startSeconds + options.sampleIntervalSeconds);
+      }
+    }
+    return observations;
+  }
+
+  /** Returns an analyst's query on the last minute of a view or of the history table. */
+  public Query renderLiveQuery(double arrivalSeconds) {
+    ViewModel view = views.get(liveQueries.size() % views.size());
+    long epochSecond = requireNonNull(run).settings().startMillis() / 1000 + (long) arrivalSeconds;
+    long firstWindowMillis = (epochSecond - LIVE_RANGE_SECONDS) * 1000 - view.sizeMillis();
+    Query query =
+        new Query(
+            "live_" + view.jobName(),
+            LIVE_QUERY_CLASS,
+            ViewState.formatTopKeysQuery(view, firstWindowMillis, LIVE_KEY_LIMIT));
+    liveQueries.put(query, new LiveQuery(view, firstWindowMillis));
+    return query;
+  }
+
+  public long getVisibleEventCount() {
+    return monitor.getVisibleEventCount();
+  }
+
+  /** Waits until every view shows all events, or until the views have stalled. */
+  public void awaitCompletion() throws InterruptedException {
+    Run currentRun = requireNonNull(run);
+    RunClock clock = currentRun.clock();
+    Tasks.awaitTask(currentRun.production());
+    long visibleCount = -1;
+    double deadlineSeconds = Double.POSITIVE_INFINITY;
+    while (visibleCount < currentRun.eventCount() && clock.getSeconds() < deadlineSeconds) {
+      clock.sleepUntil(clock.getSeconds() + 0.1);
+      if (getVisibleEventCount() > visibleCount) {
+        visibleCount = getVisibleEventCount();
+        deadlineSeconds = clock.getSeconds() + STALL_TIMEOUT_SECONDS;
+      }
+    }
+    isSamplingFinished = true;
+  }
+
+  /**
+   * Checks the observed and final states of every view, and summarizes freshness.
+   *
+   * @param executions the analysts' queries; those from {@link #renderLiveQuery} are checked
+   * @param faultSeconds infinity if there was no fault
+   */
+  public StreamReport verifyViews(
+      List<Execution> executions, double warmupSeconds, double faultSeconds)
+      throws InterruptedException {
+    Run currentRun = requireNonNull(run);
+    Production production = Tasks.awaitTask(currentRun.production());
+    List<Observation> observations = new ArrayList<>(Tasks.awaitTask(currentRun.digests()));
+    isPollingFinished = true;
+    Tasks.awaitTask(currentRun.polling());
+    executions.forEach(execution -> convertExecution(execution).ifPresent(observations::add));
+
+    Progress.printStep("Replaying %,d events to check the views", production.getEventCount());
+    List<ViewVerifier.Verdict> verdicts =
+        Tasks.runInParallel(
+            views.stream()
+                .<Callable<ViewVerifier.Verdict>>map(
+                    view -> () -> verifyView(view, production, observations))
+                .toList());
+    List<String> failures = new ArrayList<>(monitor.listFailures());
+    verdicts.forEach(verdict -> failures.addAll(verdict.failures()));
+    failedDigests.forEach(
+        execution -> failures.add(execution.query().name() + " failed: " + execution.error()));
+
+    Freshness freshness = new Freshness();
+    views.forEach(view -> freshness.addView(production, monitor.listCheckpoints(view)));
+    return new StreamReport(
+        production.getEventCount(),
+        production.maxLagSeconds(),
+        freshness.summarizeDelays(seconds -> seconds >= warmupSeconds),
+        freshness.summarizeDelays(seconds ->
+            seconds + StreamReport.FRESHNESS_LIMIT_SECONDS < faultSeconds
+                || seconds >= faultSeconds + StreamReport.RECOVERY_INTERVAL_SECONDS),
+        freshness.measureResumption(faultSeconds),
+        views.stream()
+            .mapToDouble(view -> findAllVisibleSeconds(view, production))
+            .max()
+            .orElseThrow(),
+        verdicts.stream().mapToLong(ViewVerifier.Verdict::checkedStateCount).sum(),
+        verdicts.stream().mapToLong(ViewVerifier.Verdict::uncheckedStateCount).sum(),
+        verdicts.stream().mapToLong(ViewVerifier.Verdict::finalGroupCount).sum(),
+        failures);
+  }
+
+  private double findAllVisibleSeconds(ViewModel view, Production production) {
+    return monitor.listCheckpoints(view).stream()
+        .filter(checkpoint -> checkpoint.getEventCount() >= production.getEventCount())
+        .mapToDouble(Checkpoint::seenSeconds)
+        .findFirst()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  private Optional<Observation> convertExecution(Execution execution) {
+    LiveQuery liveQuery = liveQueries.get(execution.query());
+    QueryResult result = execution.result();
+    if (liveQuery == null || result == null) {
+      return Optional.empty();
+    }
+    OptionalLong eventCount =
+        result.rows().isEmpty()
+            ? OptionalLong.empty()
+            : OptionalLong.of(
+                result.getLong(0, result.rows().getFirst().size() - 1)
+                    / liveQuery.view().getWindowsPerEvent());
+    return Optional.of(
+        new Observation(
+            liveQuery.view(),
+            execution,
+            eventCount,
+            state -> state.computeTopKeys(liveQuery.firstWindowMillis(), LIVE_KEY_LIMIT)));
+  }
+
+  private ViewVerifier.Verdict verifyView(
+      ViewModel view, Production production, List<Observation> observations) throws SQLException {
+    ViewVerifier verifier =
+        new ViewVerifier(view, production.settings(), monitor.listCheckpoints(view));
+    verifier.checkObservations(
+        observations.stream().filter(observation -> observation.view().equals(view)).toList());
+    try (SqlClient client = cluster.createClient()) {
+      verifier.checkFinalContents(client, production.endOffsets());
+    }
+    return verifier.getVerdict();
+  }
+
+  /** Drops the views before their topic, unless the user keeps the cluster to inspect it. */
+  @Override
+  public void close() throws SQLException {
+    isSamplingFinished = true;
+    isPollingFinished = true;
+    producer.close();
+    if (!cluster.isKept()) {
+      try (topic;
+          SqlClient client = cluster.createClient()) {
+        dropObjects(client);
+      }
+    }
+  }
+}

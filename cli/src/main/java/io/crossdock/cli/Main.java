@@ -1,0 +1,61 @@
+package io.crossdock.cli;
+
+import io.crossdock.cli.cluster.ClusterCommand;
+import io.crossdock.cli.node.MasterCommand;
+import io.crossdock.cli.node.WorkerCommand;
+import io.crossdock.cli.shell.SqlCommand;
+import java.io.IOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The entry point of every command but {@code bench} and {@code demo}, which are their own program.
+ */
+@Command(
+    name = "crossdock",
+    description = "One cluster for interactive SQL, batch jobs and streams.",
+    subcommands = {
+      ClusterCommand.class,
+      SqlCommand.class,
+      MasterCommand.class,
+      WorkerCommand.class
+    },
+    footer = {
+      "  demo     Run and verify a small mixed workload with a worker kill.",
+      "  bench    Run a benchmark: mixed, sql or stream."
+    })
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean isHelpRequested;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    if (arguments.length > 0 && arguments[0].equals("cluster")) {
+      System.setProperty("crossdock.kafkaNetworkLogLevel", "ERROR");
+    }
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setUsageHelpAutoWidth(true)
+        .setExecutionExceptionHandler((exception, commandLine, _) -> {
+          switch (exception) {
+            case CommandException _ ->
+                commandLine.getErr().println("crossdock: " + exception.getMessage());
+            case IOException _ -> commandLine.getErr().println("crossdock: " + exception);
+            default -> exception.printStackTrace(commandLine.getErr());
+          }
+          return 1;
+        });
+  }
+}

@@ -1,0 +1,157 @@
+package io.crossdock.cli.cluster;
+
+import io.crossdock.cli.CommandException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code cluster} subcommands. */
+@Command(name = "cluster", description = "Manage a cluster on this machine.")
+public final class ClusterCommand {
+  private static final String STATUS_FORMAT = "%-14s %-11s %-8s %-8s %s%n";
+
+  /** The option that all subcommands share. */
+  static final class DirectoryOption {
+    @Option(
+        names = {"-d", "--directory"},
+        required = true,
+        paramLabel = "DIRECTORY",
+        description = "The cluster's data, configuration, secrets and logs.")
+    private Path path;
+
+    ClusterDirectory openDirectory() throws IOException {
+      return new ClusterDirectory(path);
+    }
+  }
+
+  /** One element of the output of {@code status --json}. A stopped node has no pid. */
+  record NodeStatus(
+      String name,
+      String role,
+      @Nullable Long pid,
+      String state,
+      String dataDirectory,
+      String logFile) {}
+
+  @Spec private CommandSpec commandSpec;
+
+  @Command(
+      name = "start",
+      description =
+          "Start every process and return when a query can run. An existing directory restarts with its data.")
+  void startCluster(@Mixin DirectoryOption directoryOption, @Mixin ClusterOptions options)
+      throws IOException, InterruptedException {
+    String buildDirectory = System.getenv("CROSSDOCK_LIB");
+    if (buildDirectory == null) {
+      throw new CommandException("CROSSDOCK_LIB is not set; run this command with bin/crossdock");
+    }
+    ClusterDirectory directory = directoryOption.openDirectory();
+    directory.createRoot();
+    try (FileChannel _ = directory.acquireLock()) {
+      ClusterSpec spec =
+          directory.findSpec().map(options::updateSpec).orElseGet(options::createSpec);
+      directory.writeSpec(spec);
+      new ClusterLauncher(directory, spec).startCluster(Path.of(buildDirectory));
+      getOutput()
+          .printf(
+              "The cluster is running (masters: %d, workers: %d, brokers: %d). To connect:%n"
+                  + "  eval \"$(bin/crossdock cluster env --directory %s)\" && psql%n",
+              spec.masterCount(),
+              spec.workerCount(),
+              spec.brokerCount(),
+              quoteShellWord(directory.getRoot().toString()));
+    }
+  }
+
+  @Command(
+      name = "start-node",
+      description = "Start stopped nodes, with their data or an empty directory.")
+  void startNodes(
+      @Mixin DirectoryOption directoryOption,
+      @Parameters(
+              paramLabel = "NAME",
+              arity = "1..*",
+              description = "A name from 'cluster status'.")
+          List<String> names)
+      throws IOException, InterruptedException {
+    ClusterDirectory directory = directoryOption.openDirectory();
+    ClusterSpec spec = directory.readSpec();
+    try (FileChannel _ = directory.acquireLock()) {
+      new ClusterLauncher(directory, spec)
+          .startNodes(names.stream().distinct().map(spec::getNode).toList());
+    }
+  }
+
+  @Command(name = "stop", description = "Stop every process. The data stays.")
+  void stopCluster(@Mixin DirectoryOption directoryOption)
+      throws IOException, InterruptedException {
+    ClusterDirectory directory = directoryOption.openDirectory();
+    ClusterSpec spec = directory.readSpec();
+    try (FileChannel _ = directory.acquireLock()) {
+      new ClusterLauncher(directory, spec).stopCluster();
+    }
+  }
+
+  @Command(name = "env", description = "Print the connection settings as shell export lines.")
+  void printEnvironment(@Mixin DirectoryOption directoryOption) throws IOException {
+    ClusterEnvironment.readVariables(directoryOption.path)
+        .forEach(
+            (name, value) -> getOutput().println("export " + name + "=" + quoteShellWord(value)));
+  }
+
+  @Command(name = "status", description = "List the nodes and their processes.")
+  void printStatus(
+      @Mixin DirectoryOption directoryOption,
+      @Option(names = "--json", description = "Print a JSON array.") boolean printsJson)
+      throws IOException {
+    ClusterDirectory directory = directoryOption.openDirectory();
+    ClusterSpec spec = directory.readSpec();
+    NodeProcesses processes = new NodeProcesses(directory, spec);
+    List<NodeStatus> statuses = new ArrayList<>();
+    for (Node node : spec.listNodes()) {
+      Long pid = processes.findProcess(node).map(ProcessHandle::pid).orElse(null);
+      statuses.add(
+          new NodeStatus(
+              node.getName(),
+              node.role().getLabel(),
+              pid,
+              pid == null ? "stopped" : "running",
+              directory.getDataDirectory(node).toString(),
+              directory.getLogFile(node).toString()));
+    }
+    if (printsJson) {
+      getOutput().println(ClusterDirectory.JSON.writeValueAsString(statuses));
+      return;
+    }
+    getOutput().printf(STATUS_FORMAT, "NAME", "ROLE", "PID", "STATE", "DATA DIRECTORY");
+    for (NodeStatus status : statuses) {
+      getOutput()
+          .printf(
+              STATUS_FORMAT,
+              status.name(),
+              status.role(),
+              Objects.toString(status.pid(), "-"),
+              status.state(),
+              status.dataDirectory());
+    }
+  }
+
+  private PrintWriter getOutput() {
+    return commandSpec.commandLine().getOut();
+  }
+
+  static String quoteShellWord(String word) {
+    return word.matches("[\\w.,:/-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+  }
+}

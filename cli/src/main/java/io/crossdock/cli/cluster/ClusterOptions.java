@@ -1,0 +1,156 @@
+package io.crossdock.cli.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.crossdock.cli.ByteSizeConverter;
+import io.crossdock.cli.CommandException;
+import io.crossdock.cli.cluster.ClusterSpec.BlobStoreKind;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code cluster start}. An omitted option keeps an existing cluster's value. */
+final class ClusterOptions {
+  private static final int FIRST_AUTOMATIC_PORT = 11_000;
+  private static final int AUTOMATIC_PORT_RANGE_COUNT = 90;
+  private static final int PORT_RANGE_SIZE = 100;
+
+  @Option(names = "--workers", paramLabel = "N", description = "Worker count (default: 3).")
+  private @Nullable Integer workerCount;
+
+  @Option(
+      names = "--worker-cores",
+      paramLabel = "N",
+      description = "Execution threads of each worker (default: 2).")
+  private @Nullable Integer workerCores;
+
+  @Option(
+      names = "--worker-memory",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description = "Heap size of each worker (default: 1GB).")
+  private @Nullable Long workerMemoryBytes;
+
+  @Option(
+      names = "--column-cache",
+      arity = "1",
+      paramLabel = "true|false",
+      description = "Whether workers cache table columns (default: true).")
+  private @Nullable Boolean isColumnCacheEnabled;
+
+  @Option(names = "--masters", paramLabel = "N", description = "Master count (default: 3).")
+  private @Nullable Integer masterCount;
+
+  @Option(
+      names = "--master-memory",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description = "Maximum heap size of each master (default: 1GB).")
+  private @Nullable Long masterMemoryBytes;
+
+  @Option(
+      names = "--brokers",
+      paramLabel = "N",
+      description = "Kafka broker count; 0 for none (default: 3).")
+  private @Nullable Integer brokerCount;
+
+  @Option(
+      names = "--blob-store",
+      paramLabel = "local|garage",
+      description = "Store tables in a directory or on three Garage processes (default: local).")
+  private @Nullable BlobStoreKind blobStore;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "First of 70 + N ports, for N workers (default: a free range).")
+  private @Nullable Integer basePort;
+
+  @Option(
+      names = "--cpus",
+      paramLabel = "LIST",
+      description =
+          "Pin each worker to its own CPUs of this list, such as 0-15, and the masters to all of them.")
+  private @Nullable String engineCpus;
+
+  @Option(
+      names = "--service-cpus",
+      paramLabel = "LIST",
+      description = "Pin the brokers and the blob store to these CPUs.")
+  private @Nullable String serviceCpus;
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "Additional JVM option of the masters and workers; repeatable.")
+  private @Nullable List<String> nodeJvmOptions;
+
+  /** Returns the description of a new cluster. */
+  ClusterSpec createSpec() {
+    ClusterSpec spec =
+        applyOptions(
+            new ClusterSpec(
+                ClusterSpec.FORMAT_VERSION,
+                3,
+                1L << 30,
+                3,
+                2,
+                1L << 30,
+                true,
+                3,
+                BlobStoreKind.LOCAL,
+                FIRST_AUTOMATIC_PORT
+                    + PORT_RANGE_SIZE * new Random().nextInt(AUTOMATIC_PORT_RANGE_COUNT),
+                List.of(),
+                List.of(),
+                List.of()));
+    return basePort != null || hasFreePorts(spec) ? spec : createSpec();
+  }
+
+  private static boolean hasFreePorts(ClusterSpec spec) {
+    return spec.listNodes().stream()
+        .flatMap(node -> spec.listPorts(node).stream())
+        .allMatch(NodeProcesses::isPortFree);
+  }
+
+  /** Returns the description of an existing cluster after the changes that its data permits. */
+  ClusterSpec updateSpec(ClusterSpec storedSpec) {
+    ClusterSpec spec = applyOptions(storedSpec);
+    checkUnchanged("--masters", storedSpec.masterCount(), spec.masterCount());
+    checkUnchanged("--brokers", storedSpec.brokerCount(), spec.brokerCount());
+    checkUnchanged("--blob-store", storedSpec.blobStore(), spec.blobStore());
+    checkUnchanged("--base-port", storedSpec.basePort(), spec.basePort());
+    if (spec.workerCount() < storedSpec.workerCount()) {
+      throw new CommandException(
+          "--workers cannot decrease from %d to %d, because the workers store checkpoints"
+              .formatted(storedSpec.workerCount(), spec.workerCount()));
+    }
+    return spec;
+  }
+
+  private static void checkUnchanged(String optionName, Object storedValue, Object value) {
+    if (!storedValue.equals(value)) {
+      throw new CommandException(
+          "%s is fixed when a cluster is created; it is %s and cannot become %s"
+              .formatted(optionName, storedValue, value));
+    }
+  }
+
+  private ClusterSpec applyOptions(ClusterSpec base) {
+    return new ClusterSpec(
+        ClusterSpec.FORMAT_VERSION,
+        requireNonNullElse(masterCount, base.masterCount()),
+        requireNonNullElse(masterMemoryBytes, base.masterMemoryBytes()),
+        requireNonNullElse(workerCount, base.workerCount()),
+        requireNonNullElse(workerCores, base.workerCores()),
+        requireNonNullElse(workerMemoryBytes, base.workerMemoryBytes()),
+        requireNonNullElse(isColumnCacheEnabled, base.isColumnCacheEnabled()),
+        requireNonNullElse(brokerCount, base.brokerCount()),
+        requireNonNullElse(blobStore, base.blobStore()),
+        requireNonNullElse(basePort, base.basePort()),
+        engineCpus == null ? base.engineCpus() : CpuListConverter.parseCpuList(engineCpus),
+        serviceCpus == null ? base.serviceCpus() : CpuListConverter.parseCpuList(serviceCpus),
+        requireNonNullElse(nodeJvmOptions, base.nodeJvmOptions()));
+  }
+}

@@ -1,0 +1,128 @@
+package io.crossdock.cli.cluster;
+
+import io.crossdock.cli.CommandException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The stored description of a local cluster.
+ *
+ * @param engineCpus the CPUs that the workers divide and the masters share; empty for no pinning
+ * @param serviceCpus the CPUs of the brokers and the blob store; empty for no pinning
+ * @param nodeJvmOptions additional JVM options of the masters and workers
+ */
+record ClusterSpec(
+    int formatVersion,
+    int masterCount,
+    long masterMemoryBytes,
+    int workerCount,
+    int workerCores,
+    long workerMemoryBytes,
+    boolean isColumnCacheEnabled,
+    int brokerCount,
+    BlobStoreKind blobStore,
+    int basePort,
+    List<Integer> engineCpus,
+    List<Integer> serviceCpus,
+    List<String> nodeJvmOptions) {
+  static final int FORMAT_VERSION = 1;
+  static final String HOST = "127.0.0.1";
+  static final int GARAGE_NODE_COUNT = 3;
+  private static final long MIN_MEMORY_BYTES = 256L << 20;
+  private static final int MAX_PORT = 65_535;
+
+  enum BlobStoreKind {
+    LOCAL,
+    GARAGE
+  }
+
+  ClusterSpec {
+    checkRange("the cluster directory's format version", formatVersion, 1, FORMAT_VERSION);
+    checkRange("--masters", masterCount, 1, Endpoint.MAX_NODES_PER_RANGE);
+    checkRange("--brokers", brokerCount, 0, Endpoint.MAX_NODES_PER_RANGE);
+    checkRange("--workers", workerCount, 1, 1000);
+    checkRange("--worker-cores", workerCores, 1, 1024);
+    checkRange(
+        "--base-port", basePort, 1, MAX_PORT - Endpoint.WORKER_RPC.getPortOffset() - workerCount);
+    if (Math.min(workerMemoryBytes, masterMemoryBytes) < MIN_MEMORY_BYTES) {
+      throw new CommandException("--worker-memory and --master-memory must be at least 256MB");
+    }
+    if (!engineCpus.isEmpty() && engineCpus.size() < workerCount * workerCores) {
+      throw new CommandException(
+          "--cpus lists %d CPUs, but %d workers of %d cores need %d"
+              .formatted(engineCpus.size(), workerCount, workerCores, workerCount * workerCores));
+    }
+  }
+
+  private static void checkRange(String name, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new CommandException(
+          "%s must be between %d and %d, but is %d".formatted(name, minimum, maximum, value));
+    }
+  }
+
+  List<Node> listNodes() {
+    return Arrays.stream(NodeRole.values()).flatMap(role -> listNodes(role).stream()).toList();
+  }
+
+  List<Node> listNodes(NodeRole role) {
+    int nodeCount =
+        switch (role) {
+          case MASTER -> masterCount;
+          case WORKER -> workerCount;
+          case BROKER -> brokerCount;
+          case BLOB_STORE -> blobStore == BlobStoreKind.GARAGE ? GARAGE_NODE_COUNT : 0;
+        };
+    return IntStream.rangeClosed(1, nodeCount).mapToObj(number -> new Node(role, number)).toList();
+  }
+
+  Node getNode(String name) {
+    return listNodes().stream()
+        .filter(node -> node.getName().equals(name))
+        .findFirst()
+        .orElseThrow(() ->
+            new CommandException(
+                "the cluster has no node '%s'; its nodes are %s"
+                    .formatted(name, listNodes().stream().map(Node::getName).toList())));
+  }
+
+  int getPort(Endpoint endpoint, Node node) {
+    return basePort + endpoint.getPortOffset() + node.number() - 1;
+  }
+
+  List<Integer> listPorts(Node node) {
+    return Arrays.stream(Endpoint.values())
+        .filter(endpoint -> endpoint.getRole() == node.role())
+        .map(endpoint -> getPort(endpoint, node))
+        .toList();
+  }
+
+  String getAddress(Endpoint endpoint, Node node) {
+    return HOST + ":" + getPort(endpoint, node);
+  }
+
+  /** Applies {@code format} to every node of {@code role} and joins the results with commas. */
+  String joinNodes(NodeRole role, Function<Node, String> format) {
+    return listNodes(role).stream().map(format).collect(Collectors.joining(","));
+  }
+
+  /** Returns the comma-separated addresses of all nodes that have {@code endpoint}. */
+  String joinAddresses(Endpoint endpoint) {
+    return joinNodes(endpoint.getRole(), node -> getAddress(endpoint, node));
+  }
+
+  /** Returns the CPUs to which {@code node} is pinned, or an empty list. */
+  List<Integer> getCpus(Node node) {
+    return switch (node.role()) {
+      case MASTER -> engineCpus;
+      case WORKER ->
+          engineCpus.isEmpty()
+              ? engineCpus
+              : engineCpus.subList((node.number() - 1) * workerCores, node.number() * workerCores);
+      case BROKER, BLOB_STORE -> serviceCpus;
+    };
+  }
+}

@@ -1,0 +1,169 @@
+package io.crossdock.cli.cluster;
+
+import io.crossdock.cli.Main;
+import io.crossdock.cli.cluster.ClusterDirectory.Secret;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Runs the masters and workers of a local cluster. */
+final class EngineNodes {
+  static final String ADMIN_USER = "admin";
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+  private final ClusterDirectory directory;
+  private final ClusterSpec spec;
+  private final NodeProcesses processes;
+
+  EngineNodes(ClusterDirectory directory, ClusterSpec spec, NodeProcesses processes) {
+    this.directory = directory;
+    this.spec = spec;
+    this.processes = processes;
+  }
+
+  void startMaster(Node node) throws IOException, InterruptedException {
+    Map<String, Object> config = buildCommonConfig(node);
+    config.put("sql-port", spec.getPort(Endpoint.SQL, node));
+    config.put("http-port", spec.getPort(Endpoint.HTTP, node));
+    config.put(
+        "warehouse",
+        spec.blobStore() == ClusterSpec.BlobStoreKind.GARAGE
+            ? "s3://" + GarageNodes.BUCKET + "/warehouse"
+            : Files.createDirectories(directory.getBlobDirectory()));
+    config.put("admin-user", ADMIN_USER);
+    config.put("admin-password-file", directory.getSecretFile(Secret.ADMIN_PASSWORD));
+    config.put("startup-mode", Files.exists(getCreationMarker()) ? "join" : "create_cluster");
+    // Compiler and collector threads of three masters would otherwise compete with the workers.
+    int processorCount = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+    startNode(
+        node,
+        config,
+        List.of(
+            "-Xmx" + spec.masterMemoryBytes() / 1024 + "k",
+            "-Xms256m",
+            "-XX:MaxGCPauseMillis=20",
+            "-XX:ActiveProcessorCount=" + processorCount));
+  }
+
+  void startWorker(Node node) throws IOException, InterruptedException {
+    Map<String, Object> config = buildCommonConfig(node);
+    config.put("port", spec.getPort(Endpoint.WORKER_RPC, node));
+    config.put("cores", spec.workerCores());
+    config.put("failure-domain", node.getName());
+    config.put("column-cache", spec.isColumnCacheEnabled());
+    long heapKilobytes = spec.workerMemoryBytes() / 1024;
+    List<String> jvmOptions = new ArrayList<>();
+    jvmOptions.add("-Xms" + heapKilobytes + "k");
+    jvmOptions.add("-Xmx" + heapKilobytes + "k");
+    jvmOptions.add("-XX:+AlwaysPreTouch");
+    jvmOptions.add("-XX:ActiveProcessorCount=" + spec.workerCores());
+    if (System.getProperty("os.name").equals("Linux")) {
+      jvmOptions.add("-XX:+UseTransparentHugePages");
+    }
+    startNode(node, config, jvmOptions);
+  }
+
+  private Map<String, Object> buildCommonConfig(Node node) {
+    Map<String, Object> config = new HashMap<>();
+    config.put("name", node.getName());
+    config.put("data-directory", directory.getDataDirectory(node));
+    config.put("node-secret-file", directory.getSecretFile(Secret.NODE_SECRET));
+    config.put(
+        "masters",
+        spec.joinNodes(
+            NodeRole.MASTER,
+            master -> master.getName() + "=" + spec.getAddress(Endpoint.MASTER_RPC, master)));
+    if (spec.blobStore() == ClusterSpec.BlobStoreKind.GARAGE) {
+      config.put(
+          "s3-endpoints",
+          spec.joinNodes(
+              NodeRole.BLOB_STORE, store -> "http://" + spec.getAddress(Endpoint.S3, store)));
+      config.put("s3-region", GarageNodes.REGION);
+      config.put("s3-access-key-id-file", directory.getSecretFile(Secret.S3_ACCESS_KEY_ID));
+      config.put("s3-secret-access-key-file", directory.getSecretFile(Secret.S3_SECRET_ACCESS_KEY));
+    }
+    return config;
+  }
+
+  private void startNode(Node node, Map<String, Object> config, List<String> roleJvmOptions)
+      throws IOException, InterruptedException {
+    ClusterDirectory.writeProperties(directory.getConfigFile(node), config);
+    List<String> jvmOptions = new ArrayList<>(roleJvmOptions);
+    jvmOptions.addAll(List.of("--add-modules=jdk.incubator.vector", "-XX:+UseG1GC"));
+    jvmOptions.addAll(spec.nodeJvmOptions());
+    processes.startProcess(
+        node,
+        Programs.buildJavaCommand(
+            jvmOptions,
+            directory.getLibraryDirectory("cli"),
+            Main.class.getName(),
+            node.role().getLabel(),
+            "--config",
+            directory.getConfigFile(node).toString()));
+  }
+
+  /**
+   * Waits until each running master is ready and knows every running worker. Returns at once if too
+   * few masters run to form a quorum.
+   */
+  void waitUntilReady() throws IOException, InterruptedException {
+    List<Node> masters = processes.listRunningNodes(spec.listNodes(NodeRole.MASTER));
+    if (masters.size() <= spec.masterCount() / 2) {
+      System.err.println("The masters have no quorum; start the others to run queries.");
+      return;
+    }
+    // A master that is paused or dies meanwhile must not delay the start of another node.
+    List<Node> startedMasters =
+        masters.stream().filter(processes.listStartedNodes()::contains).toList();
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .version(HttpClient.Version.HTTP_1_1)
+            .build()) {
+      processes.waitUntil(
+          "the masters are ready and every worker has registered",
+          () -> {
+            int workerCount = processes.listRunningNodes(spec.listNodes(NodeRole.WORKER)).size();
+            List<Node> readyMasters = new ArrayList<>();
+            for (Node master : masters) {
+              if (isMasterReady(client, master, workerCount)) {
+                readyMasters.add(master);
+              }
+            }
+            return readyMasters.size() > spec.masterCount() / 2
+                && readyMasters.containsAll(startedMasters);
+          });
+    }
+    ClusterDirectory.writeFile(getCreationMarker(), "");
+  }
+
+  /** Once this file exists, masters with empty disks no longer form a new cluster. */
+  private Path getCreationMarker() {
+    return directory.getStateFile("cluster_created");
+  }
+
+  private boolean isMasterReady(HttpClient client, Node master, int workerCount)
+      throws InterruptedException {
+    URI uri = URI.create("http://" + spec.getAddress(Endpoint.HTTP, master) + "/health");
+    try {
+      HttpResponse<String> response =
+          client.send(
+              HttpRequest.newBuilder(uri).timeout(PROBE_TIMEOUT).build(),
+              HttpResponse.BodyHandlers.ofString());
+      return response.statusCode() == 200
+          && ClusterDirectory.JSON.readTree(response.body()).path("worker_count").asInt()
+              >= workerCount;
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.crossdock.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.common.Uuid;
+
+/** Runs the Kafka brokers of a local cluster. Each is also a KRaft controller. */
+final class KafkaBrokers {
+  private static final int MAX_REPLICATION_FACTOR = 3;
+  private static final int PROBE_TIMEOUT_MILLIS = 2_000;
+
+  private final ClusterDirectory directory;
+  private final ClusterSpec spec;
+  private final NodeProcesses processes;
+
+  KafkaBrokers(ClusterDirectory directory, ClusterSpec spec, NodeProcesses processes) {
+    this.directory = directory;
+    this.spec = spec;
+    this.processes = processes;
+  }
+
+  void startBroker(Node node) throws IOException, InterruptedException {
+    Path clusterIdFile = directory.getStateFile("kafka_cluster_id");
+    if (!Files.exists(clusterIdFile)) {
+      ClusterDirectory.writeFile(clusterIdFile, Uuid.randomUuid().toString());
+    }
+    ClusterDirectory.writeProperties(directory.getConfigFile(node), buildConfig(node));
+    processes.startProcess(
+        node,
+        Programs.buildJavaCommand(
+            List.of("-Xmx1g", "-Xms128m", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"),
+            directory.getLibraryDirectory("broker"),
+            "io.crossdock.broker.BrokerMain",
+            directory.getConfigFile(node).toString(),
+            Files.readString(clusterIdFile)));
+  }
+
+  private Map<String, Object> buildConfig(Node node) {
+    int replicationFactor = Math.min(MAX_REPLICATION_FACTOR, spec.brokerCount());
+    int minInSyncReplicas = replicationFactor / 2 + 1;
+    String listener = "PLAINTEXT://" + spec.getAddress(Endpoint.KAFKA, node);
+    Map<String, Object> config = new HashMap<>();
+    config.put("process.roles", "broker,controller");
+    config.put("node.id", node.number());
+    config.put(
+        "controller.quorum.voters",
+        spec.joinNodes(
+            NodeRole.BROKER,
+            voter -> voter.number() + "@" + spec.getAddress(Endpoint.KAFKA_CONTROLLER, voter)));
+    config.put(
+        "listeners",
+        listener + ",CONTROLLER://" + spec.getAddress(Endpoint.KAFKA_CONTROLLER, node));
+    config.put("advertised.listeners", listener);
+    config.put("controller.listener.names", "CONTROLLER");
+    config.put("log.dirs", directory.getDataDirectory(node));
+    config.put("auto.create.topics.enable", false);
+    config.put("default.replication.factor", replicationFactor);
+    config.put("min.insync.replicas", minInSyncReplicas);
+    config.put("offsets.topic.replication.factor", replicationFactor);
+    config.put("offsets.topic.num.partitions", 4);
+    config.put("transaction.state.log.replication.factor", replicationFactor);
+    config.put("transaction.state.log.min.isr", minInSyncReplicas);
+    config.put("transaction.state.log.num.partitions", 4);
+    // All replicas share one machine, so only an fsync makes an acknowledged record durable.
+    config.put("log.flush.interval.messages", 1);
+    config.put("log.segment.delete.delay.ms", 1_000);
+    config.put("log.initial.task.delay.ms", 1_000);
+    config.put("log.retention.check.interval.ms", 5_000);
+    config.put("log.cleaner.dedupe.buffer.size", 16 << 20);
+    config.put("group.initial.rebalance.delay.ms", 0);
+    config.put("broker.heartbeat.interval.ms", 500);
+    config.put("broker.session.timeout.ms", 6_000);
+    config.put("socket.send.buffer.bytes", -1);
+    config.put("socket.receive.buffer.bytes", -1);
+    return config;
+  }
+
+  /** Waits until {@code node} answers and knows every running broker. */
+  void waitUntilReady(Node node) throws IOException, InterruptedException {
+    List<Integer> expectedIds =
+        processes.listRunningNodes(spec.listNodes(NodeRole.BROKER)).stream()
+            .map(Node::number)
+            .toList();
+    if (expectedIds.size() <= spec.brokerCount() / 2) {
+      return; // The controllers have no quorum until further brokers are started.
+    }
+    Map<String, Object> config =
+        Map.of(
+            "bootstrap.servers",
+            spec.getAddress(Endpoint.KAFKA, node),
+            "reconnect.backoff.max.ms",
+            100,
+            "enable.metrics.push",
+            false);
+    try (Admin admin = Admin.create(config)) {
+      processes.waitUntil(
+          node.getName() + " is ready", () -> listBrokerIds(admin).containsAll(expectedIds));
+    }
+  }
+
+  private static List<Integer> listBrokerIds(Admin admin) throws InterruptedException {
+    try {
+      return admin
+          .describeCluster(new DescribeClusterOptions().timeoutMs(PROBE_TIMEOUT_MILLIS))
+          .nodes()
+          .get()
+          .stream()
+          .map(org.apache.kafka.common.Node::id)
+          .toList();
+    } catch (ExecutionException exception) {
+      return List.of();
+    }
+  }
+}

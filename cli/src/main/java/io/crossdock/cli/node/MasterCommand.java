@@ -1,0 +1,146 @@
+package io.crossdock.cli.node;
+
+import io.crossdock.frontend.http.MasterHealth;
+import io.crossdock.frontend.http.WebServer;
+import io.crossdock.frontend.postgres.PostgresServer;
+import io.crossdock.master.MasterConfig;
+import io.crossdock.master.MasterConfig.AdmissionLimits;
+import io.crossdock.master.MasterConfig.StartupMode;
+import io.crossdock.master.MasterServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs a master with its PostgreSQL and HTTP frontends until it fails or receives a signal. */
+@Command(
+    name = "master",
+    description = "Run one master in the foreground.",
+    defaultValueProvider = NodeSettingsProvider.class)
+public final class MasterCommand implements Callable<Integer> {
+  @Mixin private NodeOptions node;
+
+  @Option(
+      names = "--warehouse",
+      required = true,
+      paramLabel = "LOCATION",
+      description = "The directory or s3:// URL below which tables are created.")
+  private String warehouseLocation;
+
+  @Option(
+      names = "--listen-host",
+      paramLabel = "HOST",
+      defaultValue = "127.0.0.1",
+      description = "The address of the SQL and HTTP ports (default: 127.0.0.1).")
+  private String listenHost;
+
+  @Option(
+      names = "--sql-port",
+      paramLabel = "PORT",
+      defaultValue = "5432",
+      description = "Default: 5432.")
+  private int sqlPort;
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "PORT",
+      defaultValue = "8080",
+      description = "Default: 8080.")
+  private int httpPort;
+
+  @Option(
+      names = "--max-connections",
+      paramLabel = "N",
+      defaultValue = "1000",
+      description = "SQL connections of this master (default: 1000).")
+  private int maxConnectionCount;
+
+  @Option(
+      names = "--admin-user",
+      paramLabel = "NAME",
+      defaultValue = "admin",
+      description = "The superuser of a new cluster (default: admin).")
+  private String adminUser;
+
+  @Option(
+      names = "--admin-password-file",
+      required = true,
+      paramLabel = "FILE",
+      description = "That user's initial password.")
+  private Path adminPasswordFile;
+
+  @Option(
+      names = "--startup-mode",
+      paramLabel = "MODE",
+      defaultValue = "join",
+      description =
+          "join (default); create_cluster, for the first start; trust_local_log, which can lose acknowledged writes.")
+  private StartupMode startupMode;
+
+  @Option(
+      names = "--max-running-queries",
+      paramLabel = "N",
+      description = "Interactive queries that run at a time.")
+  private int maxRunningQueries = AdmissionLimits.DEFAULT.maxRunningQueries();
+
+  @Option(
+      names = "--max-running-batch-jobs",
+      paramLabel = "N",
+      description = "Batch jobs that run at a time.")
+  private int maxRunningBatchJobs = AdmissionLimits.DEFAULT.maxRunningBatchJobs();
+
+  @Option(
+      names = "--max-queued-jobs",
+      paramLabel = "N",
+      description = "Jobs that wait before more are refused.")
+  private int maxQueuedJobs = AdmissionLimits.DEFAULT.maxQueuedJobs();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Logger logger = LoggerFactory.getLogger(MasterCommand.class);
+    MasterServer master =
+        MasterServer.start(
+            new MasterConfig(
+                node.name,
+                node.parseMasterAddresses(),
+                node.dataDirectory,
+                warehouseLocation,
+                node.readS3Config(),
+                node.readNodeSecret(),
+                adminUser,
+                NodeOptions.readSecret(adminPasswordFile),
+                startupMode,
+                new AdmissionLimits(maxRunningQueries, maxRunningBatchJobs, maxQueuedJobs)));
+    Supplier<MasterHealth> healthSupplier =
+        () -> new MasterHealth(master.isReady(), master.getLiveWorkerCount());
+    PostgresServer postgresServer =
+        PostgresServer.start(
+            new InetSocketAddress(listenHost, sqlPort),
+            master.getSessionFactory(),
+            master::isReady,
+            maxConnectionCount);
+    WebServer webServer =
+        WebServer.start(
+            new InetSocketAddress(listenHost, httpPort),
+            master.getSessionFactory(),
+            healthSupplier);
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> {
+              webServer.close();
+              postgresServer.close();
+              master.close();
+            }));
+    logger.info(
+        "{} listens on {}: SQL port {}, HTTP port {}", node.name, listenHost, sqlPort, httpPort);
+    Throwable failure = master.getFailureFuture().join();
+    logger.error("{} stops after a failure", node.name, failure);
+    return 1;
+  }
+}

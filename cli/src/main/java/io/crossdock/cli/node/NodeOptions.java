@@ -1,0 +1,113 @@
+package io.crossdock.cli.node;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.crossdock.cli.CommandException;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.S3Config;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that masters and workers share. Secrets are read from files, never from flags. */
+final class NodeOptions {
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description =
+          "A properties file whose keys are option names without dashes in front. A flag overrides a CROSSDOCK_* variable, which overrides the file.")
+  @Nullable Path configFile;
+
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      description = "This node's unique name.")
+  String name;
+
+  @Option(
+      names = "--data-directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "This node's local storage.")
+  Path dataDirectory;
+
+  @Option(
+      names = "--masters",
+      required = true,
+      split = ",",
+      paramLabel = "NAME=HOST:PORT",
+      description = "The node address of every master.")
+  private Map<String, String> masterAddresses;
+
+  @Option(
+      names = "--node-secret-file",
+      required = true,
+      paramLabel = "FILE",
+      description = "The secret with which nodes authenticate each other.")
+  private Path nodeSecretFile;
+
+  @Option(
+      names = "--s3-endpoints",
+      split = ",",
+      paramLabel = "URL",
+      description = "Equivalent S3 servers (default: AWS).")
+  private @Nullable List<String> s3Endpoints;
+
+  @Option(
+      names = "--s3-region",
+      paramLabel = "REGION",
+      defaultValue = "us-east-1",
+      description = "Default: us-east-1.")
+  private String s3Region;
+
+  @Option(
+      names = "--s3-access-key-id-file",
+      paramLabel = "FILE",
+      description = "Enables s3:// locations.")
+  private @Nullable Path s3AccessKeyIdFile;
+
+  @Option(
+      names = "--s3-secret-access-key-file",
+      paramLabel = "FILE",
+      description = "The secret of that access key.")
+  private @Nullable Path s3SecretAccessKeyFile;
+
+  Map<String, NodeAddress> parseMasterAddresses() {
+    Map<String, NodeAddress> addresses = new LinkedHashMap<>();
+    masterAddresses.forEach((master, address) -> addresses.put(master, NodeAddress.parse(address)));
+    return addresses;
+  }
+
+  String readNodeSecret() throws IOException {
+    return readSecret(nodeSecretFile);
+  }
+
+  @Nullable S3Config readS3Config() throws IOException {
+    if (s3AccessKeyIdFile == null && s3SecretAccessKeyFile == null && s3Endpoints == null) {
+      return null;
+    }
+    if (s3AccessKeyIdFile == null || s3SecretAccessKeyFile == null) {
+      throw new CommandException(
+          "S3 needs both --s3-access-key-id-file and --s3-secret-access-key-file");
+    }
+    return new S3Config(
+        requireNonNullElse(s3Endpoints, List.of()),
+        s3Region,
+        readSecret(s3AccessKeyIdFile),
+        readSecret(s3SecretAccessKeyFile));
+  }
+
+  static String readSecret(Path path) throws IOException {
+    String secret = Files.readString(path).strip();
+    if (secret.isEmpty()) {
+      throw new CommandException("the secret file " + path + " is empty");
+    }
+    return secret;
+  }
+}

@@ -1,0 +1,109 @@
+package io.crossdock.cli.node;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.crossdock.cli.ByteSizeConverter;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.worker.WorkerConfig;
+import io.crossdock.worker.WorkerServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs a worker until it fails or receives a signal. */
+@Command(
+    name = "worker",
+    description = "Run one worker in the foreground.",
+    defaultValueProvider = NodeSettingsProvider.class)
+public final class WorkerCommand implements Callable<Integer> {
+  // The heap outside the memory pool holds operators' batches, messages and garbage.
+  private static final long RESERVED_HEAP_BYTES = 128L << 20;
+  private static final double HEAP_BYTES_PER_POOL_BYTE = 1.4;
+  private static final double DEFAULT_DISK_FRACTION = 0.9;
+
+  @Mixin private NodeOptions node;
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      defaultValue = "127.0.0.1",
+      description = "The address to bind and to advertise (default: 127.0.0.1).")
+  private String host;
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      defaultValue = "7070",
+      description = "Default: 7070.")
+  private int port;
+
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description = "Execution threads (default: the available processors).")
+  private int coreCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--pool-memory",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description = "Capacity of the memory pool (default: (maximum heap - 128MB) / 1.4).")
+  private long poolMemoryBytes =
+      (long) ((Runtime.getRuntime().maxMemory() - RESERVED_HEAP_BYTES) / HEAP_BYTES_PER_POOL_BYTE);
+
+  @Option(
+      names = "--disk-limit",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description = "Limit of the exchange store (default: 90%% of the free space).")
+  private @Nullable Long diskLimitBytes;
+
+  @Option(
+      names = "--failure-domain",
+      paramLabel = "NAME",
+      description =
+          "Workers with equal values do not hold each other's replicas (default: --host).")
+  private @Nullable String failureDomain;
+
+  @Option(
+      names = "--column-cache",
+      arity = "1",
+      paramLabel = "true|false",
+      defaultValue = "true",
+      description = "Whether to cache table columns (default: true).")
+  private boolean isColumnCacheEnabled;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    long freeBytes =
+        Files.getFileStore(Files.createDirectories(node.dataDirectory)).getUsableSpace();
+    WorkerServer worker =
+        WorkerServer.start(
+            new WorkerConfig(
+                node.name,
+                new NodeAddress(host, port),
+                List.copyOf(node.parseMasterAddresses().values()),
+                node.dataDirectory,
+                node.readNodeSecret(),
+                coreCount,
+                poolMemoryBytes,
+                requireNonNullElse(diskLimitBytes, (long) (freeBytes * DEFAULT_DISK_FRACTION)),
+                requireNonNullElse(failureDomain, host),
+                node.readS3Config(),
+                isColumnCacheEnabled));
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> {
+              try (worker) {
+                worker.drain();
+              }
+            }));
+    Thread.currentThread().join();
+    return 0;
+  }
+}

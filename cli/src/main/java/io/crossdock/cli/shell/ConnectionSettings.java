@@ -1,0 +1,63 @@
+package io.crossdock.cli.shell;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.crossdock.cli.CommandException;
+import io.crossdock.master.session.SessionFactory;
+import java.net.URLEncoder;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Where and as whom the shell connects, from the variables that libpq and {@code cluster env} use.
+ */
+record ConnectionSettings(String jdbcUrl, Map<String, String> credentials) {
+  static ConnectionSettings fromVariables(Map<String, String> variables) {
+    String hostList = variables.get("PGHOST");
+    if (hostList == null) {
+      String jdbcUrl = variables.get("CROSSDOCK_JDBC_URL");
+      if (jdbcUrl == null) {
+        throw new CommandException(
+            "no cluster is given: pass --directory, or set PGHOST or CROSSDOCK_JDBC_URL");
+      }
+      return new ConnectionSettings(jdbcUrl, Map.of());
+    }
+    String[] hosts = hostList.split(",");
+    String[] ports = variables.getOrDefault("PGPORT", "5432").split(",");
+    if (ports.length != 1 && ports.length != hosts.length) {
+      throw new CommandException(
+          "PGPORT has %d ports for %d hosts in PGHOST".formatted(ports.length, hosts.length));
+    }
+    String addresses =
+        IntStream.range(0, hosts.length)
+            .mapToObj(index -> hosts[index] + ":" + ports[ports.length == 1 ? 0 : index])
+            .collect(Collectors.joining(","));
+    Map<String, String> credentials = new HashMap<>();
+    credentials.put("user", variables.getOrDefault("PGUSER", System.getProperty("user.name")));
+    if (variables.containsKey("PGPASSWORD")) {
+      credentials.put("password", variables.get("PGPASSWORD"));
+    }
+    String database = variables.getOrDefault("PGDATABASE", SessionFactory.DATABASE_NAME);
+    return new ConnectionSettings(
+        "jdbc:postgresql://" + addresses + "/" + URLEncoder.encode(database, UTF_8), credentials);
+  }
+
+  Connection openConnection() throws SQLException {
+    Properties properties = new Properties();
+    properties.putAll(credentials);
+    properties.setProperty("ApplicationName", "crossdock sql");
+    properties.setProperty("preferQueryMode", "extendedForPrepared");
+    return DriverManager.getConnection(jdbcUrl, properties);
+  }
+
+  @Override
+  public String toString() {
+    return "ConnectionSettings[redacted]";
+  }
+}

@@ -1,0 +1,95 @@
+package io.crossdock.cli.shell;
+
+import java.io.PrintWriter;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+
+/** Runs statements on one connection and prints their results and errors. */
+final class StatementRunner implements AutoCloseable {
+  private final ConnectionSettings settings;
+  private final ResultPrinter printer;
+  private final PrintWriter errorOutput;
+  private final boolean showsProgress;
+  private Connection connection;
+  private volatile @Nullable Statement runningStatement;
+
+  StatementRunner(
+      ConnectionSettings settings,
+      ResultPrinter printer,
+      PrintWriter errorOutput,
+      boolean showsProgress)
+      throws SQLException {
+    this.settings = settings;
+    this.printer = printer;
+    this.errorOutput = errorOutput;
+    this.showsProgress = showsProgress;
+    this.connection = settings.openConnection();
+  }
+
+  /** Runs {@code statements} in order. Returns false at the first one that fails. */
+  boolean runStatements(List<String> statements) {
+    try {
+      if (connection.isClosed()) {
+        connection = settings.openConnection();
+        errorOutput.println("Reconnected; settings and any open transaction were lost.");
+      }
+      for (String sql : statements) {
+        runStatement(sql);
+      }
+      return true;
+    } catch (SQLException exception) {
+      ServerErrorMessage error =
+          exception instanceof PSQLException psql ? psql.getServerErrorMessage() : null;
+      errorOutput.printf(
+          "ERROR %s: %s%n",
+          exception.getSQLState(), error == null ? exception.getMessage() : error.getMessage());
+      return false;
+    }
+  }
+
+  private void runStatement(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      runningStatement = statement;
+      boolean hasRows;
+      try (ProgressBar _ = showsProgress ? ProgressBar.start(settings, sql, errorOutput) : null) {
+        hasRows = statement.execute(sql);
+      }
+      for (SQLWarning notice = statement.getWarnings();
+          notice != null;
+          notice = notice.getNextWarning()) {
+        errorOutput.println("NOTICE: " + notice.getMessage());
+      }
+      if (hasRows) {
+        printer.printResult(statement.getResultSet());
+      } else {
+        printer.printUpdateCount(statement.getLargeUpdateCount());
+      }
+    } finally {
+      runningStatement = null;
+    }
+  }
+
+  /** Any thread may call this. */
+  void cancelStatement() {
+    Statement statement = runningStatement;
+    try {
+      if (statement != null) {
+        statement.cancel();
+      }
+    } catch (SQLException exception) {
+      errorOutput.println("Cannot cancel the statement: " + exception.getMessage());
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}

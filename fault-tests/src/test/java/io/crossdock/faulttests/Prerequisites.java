@@ -1,0 +1,22 @@
+package io.crossdock.faulttests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.crossdock.bench.cluster.CommandResult;
+
+/** Skips a test whose external program is missing, except in CI, where that is a failure. */
+public final class Prerequisites {
+  private Prerequisites() {}
+
+  /** Requires that the shell command {@code probe} succeeds. */
+  public static void requireProgram(String probe, String packageName) {
+    boolean isInstalled =
+        CommandResult.runCommand(new ProcessBuilder("sh", "-c", probe), "").exitCode() == 0;
+    String message = "'" + probe + "' fails; install " + packageName;
+    if ("true".equals(System.getenv("CI"))) {
+      assertThat(isInstalled).as(message).isTrue();
+    }
+    assumeTrue(isInstalled, message);
+  }
+}

@@ -1,0 +1,2 @@
+/** The HTTP endpoints of a master. */
+package io.crossdock.frontend.http;

@@ -1,0 +1,137 @@
+package io.crossdock.frontend.postgres;
+
+import io.crossdock.master.session.Session;
+import io.crossdock.vector.QueryException;
+import java.io.IOException;
+import java.net.Socket;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One client socket: the startup exchange, then messages until the client leaves. */
+final class ClientConnection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(60);
+  private static final int PROTOCOL_MAJOR_VERSION = 3;
+  private static final int CANCEL_REQUEST_CODE = 80_877_102;
+  private static final int SSL_REQUEST_CODE = 80_877_103;
+  private static final int GSS_ENCRYPTION_REQUEST_CODE = 80_877_104;
+
+  private final PostgresServer server;
+  private final Socket socket;
+  private final MessageReader reader;
+  private final MessageWriter writer;
+  private final int connectionId;
+  private final int cancelKey = RANDOM.nextInt();
+  private final long loginDeadlineNanos = System.nanoTime() + LOGIN_TIMEOUT.toNanos();
+  private volatile @Nullable Session session;
+
+  ClientConnection(PostgresServer server, Socket socket, int connectionId) throws IOException {
+    this.server = server;
+    this.socket = socket;
+    this.connectionId = connectionId;
+    socket.setTcpNoDelay(true);
+    socket.setKeepAlive(true);
+    this.reader = new MessageReader(socket);
+    this.writer = new MessageWriter(socket.getOutputStream());
+  }
+
+  void serveClient() {
+    try (socket) {
+      try {
+        Map<String, String> parameters = readStartupParameters();
+        if (parameters != null) {
+          runSession(server.logIn(parameters, reader, writer));
+        }
+      } catch (RuntimeException exception) {
+        writer.writeError("FATAL", QueryProcessor.convertFailure(exception));
+        writer.flush();
+      }
+    } catch (IOException exception) {
+      LOGGER.debug("Connection {} ended: {}", connectionId, exception.toString());
+    }
+  }
+
+  private void runSession(Session openedSession) throws IOException {
+    session = openedSession;
+    try {
+      writer.beginMessage('R').putInt(0).endMessage();
+      writer.beginMessage('K').putInt(connectionId).putInt(cancelKey).endMessage();
+      new QueryProcessor(openedSession, reader, writer).processMessages();
+    } finally {
+      server.closeSession(openedSession);
+    }
+  }
+
+  /** Returns null after a cancel request, which has no reply. */
+  private @Nullable Map<String, String> readStartupParameters() throws IOException {
+    while (true) {
+      Message message = reader.readStartupMessage();
+      int code = message.readInt();
+      switch (code) {
+        case SSL_REQUEST_CODE, GSS_ENCRYPTION_REQUEST_CODE -> writer.refuseEncryption();
+        case CANCEL_REQUEST_CODE -> {
+          server.cancelStatement(message.readInt(), message.readInt());
+          return null;
+        }
+        default -> {
+          return parseStartupMessage(code >>> 16, code & 0xFFFF, message);
+        }
+      }
+    }
+  }
+
+  private Map<String, String> parseStartupMessage(
+      int majorVersion, int minorVersion, Message message) {
+    if (majorVersion != PROTOCOL_MAJOR_VERSION) {
+      throw QueryException.createUnsupported(
+          "protocol version " + majorVersion + "." + minorVersion);
+    }
+    Map<String, String> parameters = new LinkedHashMap<>();
+    List<String> protocolOptions = new ArrayList<>();
+    for (String name = message.readString(); !name.isEmpty(); name = message.readString()) {
+      String value = message.readString();
+      if (name.startsWith("_pq_.")) {
+        protocolOptions.add(name);
+      } else {
+        parameters.put(name, value);
+      }
+    }
+    if (minorVersion > 0 || !protocolOptions.isEmpty()) {
+      writer.beginMessage('v').putInt(PROTOCOL_MAJOR_VERSION << 16).putInt(protocolOptions.size());
+      protocolOptions.forEach(writer::putString);
+      writer.endMessage();
+    }
+    return parameters;
+  }
+
+  void cancelStatement(int offeredKey) {
+    Session currentSession = session;
+    if (currentSession != null && offeredKey == cancelKey) {
+      currentSession.cancel();
+    }
+  }
+
+  /** Ends a login that has timed out, and the statement of a client that has disappeared. */
+  void checkClient() {
+    if (session == null ? System.nanoTime() - loginDeadlineNanos > 0 : reader.isClientLost()) {
+      disconnectClient();
+    }
+  }
+
+  void disconnectClient() {
+    try {
+      socket.close();
+      cancelStatement(cancelKey);
+    } catch (IOException | RuntimeException exception) {
+      LOGGER.warn("Cannot close connection {}", connectionId, exception);
+    }
+  }
+}

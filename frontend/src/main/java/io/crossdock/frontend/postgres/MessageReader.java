@@ -1,0 +1,115 @@
+package io.crossdock.frontend.postgres;
+
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** Reads framed messages. One thread reads; another may call {@link #isClientLost}. */
+final class MessageReader {
+  static final int MAX_MESSAGE_BYTES = 16 << 20;
+  static final int MAX_LOGIN_MESSAGE_BYTES = 10_000;
+  private static final int BUFFER_BYTES = 16 << 10;
+  private static final int HEADER_BYTES = 1 + Integer.BYTES;
+  private static final byte[] TERMINATE_MESSAGE = {'X', 0, 0, 0, 4};
+
+  private final Socket socket;
+  private final DataInputStream input;
+  private final ReentrantLock inputLock = new ReentrantLock();
+  private volatile long lastMessageNanos = System.nanoTime();
+
+  MessageReader(Socket socket) throws IOException {
+    this.socket = socket;
+    this.input =
+        new DataInputStream(new BufferedInputStream(socket.getInputStream(), BUFFER_BYTES));
+  }
+
+  /** Reads a message without a type byte. */
+  Message readStartupMessage() throws IOException {
+    return new Message('\0', readBody(MAX_LOGIN_MESSAGE_BYTES));
+  }
+
+  Message readMessage(int maxBodyBytes) throws IOException {
+    inputLock.lock();
+    try {
+      return new Message((char) input.readUnsignedByte(), readBody(maxBodyBytes));
+    } finally {
+      lastMessageNanos = System.nanoTime();
+      inputLock.unlock();
+    }
+  }
+
+  private byte[] readBody(int maxBodyBytes) throws IOException {
+    int length = input.readInt();
+    if (length < Integer.BYTES) {
+      throw new QueryException(SqlState.PROTOCOL_VIOLATION, "invalid message length " + length);
+    }
+    int bodyLength = length - Integer.BYTES;
+    if (bodyLength > maxBodyBytes) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a message of %d bytes exceeds the limit of %d bytes"
+              .formatted(bodyLength, maxBodyBytes));
+    }
+    // readNBytes allocates as the bytes arrive, not what the header claims.
+    byte[] body = input.readNBytes(bodyLength);
+    if (body.length < bodyLength) {
+      throw new EOFException("the connection ended inside a message");
+    }
+    return body;
+  }
+
+  /** Returns whether a message of {@code type} for the unnamed portal has already arrived next. */
+  boolean isUnnamedPortalMessageNext(char type) throws IOException {
+    inputLock.lock();
+    try {
+      if (input.available() <= HEADER_BYTES) {
+        return false;
+      }
+      input.mark(HEADER_BYTES + 1);
+      byte[] prefix = input.readNBytes(HEADER_BYTES + 1);
+      input.reset();
+      return prefix[0] == type && prefix[HEADER_BYTES] == 0;
+    } finally {
+      inputLock.unlock();
+    }
+  }
+
+  /**
+   * Returns whether the client has closed its socket, without Terminate, while one of its messages
+   * has been in progress for a second. Consumes no input and blocks for about a millisecond.
+   */
+  boolean isClientLost() {
+    if (System.nanoTime() - lastMessageNanos < TimeUnit.SECONDS.toNanos(1)
+        || !inputLock.tryLock()) {
+      return false;
+    }
+    try {
+      input.mark(BUFFER_BYTES);
+      socket.setSoTimeout(1);
+      try {
+        byte[] pending = input.readNBytes(BUFFER_BYTES);
+        int tailOffset = Math.max(0, pending.length - HEADER_BYTES);
+        return pending.length < BUFFER_BYTES
+            && !Arrays.equals(
+                pending, tailOffset, pending.length, TERMINATE_MESSAGE, 0, HEADER_BYTES);
+      } finally {
+        socket.setSoTimeout(0);
+        input.reset();
+      }
+    } catch (SocketTimeoutException exception) {
+      return false;
+    } catch (IOException exception) {
+      return true;
+    } finally {
+      inputLock.unlock();
+    }
+  }
+}

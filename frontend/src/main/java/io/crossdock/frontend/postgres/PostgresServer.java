@@ -1,0 +1,175 @@
+package io.crossdock.frontend.postgres;
+
+import io.crossdock.master.session.Session;
+import io.crossdock.master.session.SessionFactory;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Accepts PostgreSQL clients. Each connection has one platform thread, which reads a message, runs
+ * it and writes the reply, so a statement passes through no queue.
+ */
+public final class PostgresServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PostgresServer.class);
+
+  /** Sockets beyond the session limit, for logins, refusals and cancel requests. */
+  private static final int RESERVED_SOCKET_COUNT = 200;
+
+  private static final int THREAD_STACK_BYTES = 16 << 20;
+  private static final int SUPERVISION_INTERVAL_MILLIS = 1_000;
+
+  private final ServerSocket serverSocket;
+  private final SessionFactory sessionFactory;
+  private final BooleanSupplier readiness;
+  private final int maxSessionCount;
+  private final Semaphore sessionPermits;
+  private final ScramAuthenticator authenticator;
+  private final Map<Integer, ClientConnection> connectionsById = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService supervisor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("postgres-supervisor").daemon().factory());
+
+  private PostgresServer(
+      ServerSocket serverSocket,
+      SessionFactory sessionFactory,
+      BooleanSupplier readiness,
+      int maxSessionCount) {
+    this.serverSocket = serverSocket;
+    this.sessionFactory = sessionFactory;
+    this.readiness = readiness;
+    this.maxSessionCount = maxSessionCount;
+    this.sessionPermits = new Semaphore(maxSessionCount);
+    this.authenticator = new ScramAuthenticator(sessionFactory);
+  }
+
+  /**
+   * Starts to listen.
+   *
+   * @param readiness while false, logins fail with 57P03, so that clients try their next host
+   */
+  public static PostgresServer start(
+      InetSocketAddress address,
+      SessionFactory sessionFactory,
+      BooleanSupplier readiness,
+      int maxSessionCount)
+      throws IOException {
+    ServerSocket serverSocket = new ServerSocket();
+    serverSocket.setReuseAddress(true);
+    serverSocket.bind(address, RESERVED_SOCKET_COUNT);
+    PostgresServer server =
+        new PostgresServer(serverSocket, sessionFactory, readiness, maxSessionCount);
+    server.supervisor.scheduleWithFixedDelay(
+        () -> server.connectionsById.values().forEach(ClientConnection::checkClient),
+        SUPERVISION_INTERVAL_MILLIS,
+        SUPERVISION_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
+    Thread.ofPlatform().name("postgres-acceptor").daemon().start(server::acceptConnections);
+    return server;
+  }
+
+  public int getPort() {
+    return serverSocket.getLocalPort();
+  }
+
+  private void acceptConnections() {
+    int connectionId = 0;
+    while (!serverSocket.isClosed()) {
+      try {
+        Socket socket = serverSocket.accept();
+        if (connectionsById.size() >= maxSessionCount + RESERVED_SOCKET_COUNT) {
+          socket.close();
+          continue;
+        }
+        do {
+          connectionId = connectionId == Integer.MAX_VALUE ? 1 : connectionId + 1;
+        } while (connectionsById.containsKey(connectionId));
+        startConnection(socket, connectionId);
+      } catch (IOException exception) {
+        if (!serverSocket.isClosed()) {
+          LOGGER.warn("Cannot accept a SQL connection", exception);
+          LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+        }
+      }
+    }
+  }
+
+  private void startConnection(Socket socket, int connectionId) throws IOException {
+    ClientConnection connection = new ClientConnection(this, socket, connectionId);
+    connectionsById.put(connectionId, connection);
+    Thread.ofPlatform()
+        .name("postgres-" + connectionId)
+        .daemon()
+        .stackSize(THREAD_STACK_BYTES)
+        .start(() -> {
+          try {
+            connection.serveClient();
+          } finally {
+            connectionsById.remove(connectionId);
+          }
+        });
+  }
+
+  /** Authenticates a client and opens its session, which {@link #closeSession} must end. */
+  Session logIn(Map<String, String> parameters, MessageReader reader, MessageWriter writer)
+      throws IOException {
+    String userName = parameters.getOrDefault("user", "");
+    if (userName.isEmpty()) {
+      throw new QueryException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the startup message has no user name");
+    }
+    if (!readiness.getAsBoolean()) {
+      throw new QueryException(
+          SqlState.CANNOT_CONNECT_NOW, "this master is starting up or has no quorum");
+    }
+    authenticator.authenticateUser(userName, reader, writer);
+    if (!sessionPermits.tryAcquire()) {
+      throw new QueryException(
+          SqlState.TOO_MANY_CONNECTIONS,
+          "this master already has %d connections".formatted(maxSessionCount));
+    }
+    try {
+      return sessionFactory.openSession(userName, parameters);
+    } catch (RuntimeException exception) {
+      sessionPermits.release();
+      throw exception;
+    }
+  }
+
+  void closeSession(Session session) {
+    sessionPermits.release();
+    session.close();
+  }
+
+  void cancelStatement(int connectionId, int cancelKey) {
+    ClientConnection connection = connectionsById.get(connectionId);
+    if (connection != null) {
+      connection.cancelStatement(cancelKey);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      serverSocket.close();
+    } catch (IOException exception) {
+      LOGGER.warn("Cannot close the SQL port", exception);
+    }
+    supervisor.shutdownNow();
+    connectionsById.values().forEach(ClientConnection::disconnectClient);
+  }
+}

@@ -1,0 +1,346 @@
+package io.crossdock.frontend.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.master.session.ResultColumn;
+import io.crossdock.master.session.Session;
+import io.crossdock.master.session.TransactionStatus;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The simple and extended query protocols of an authenticated connection. */
+final class QueryProcessor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryProcessor.class);
+  private static final String UNNAMED = "";
+  private static final int MAX_STATEMENT_COUNT = 10_000;
+  private static final int MAX_PORTAL_COUNT = 1_000;
+
+  private final Session session;
+  private final MessageReader reader;
+  private final MessageWriter writer;
+  private final Map<String, ClientStatement> statements = new HashMap<>();
+  private final Map<String, Portal> portals = new HashMap<>();
+  private final Map<String, String> reportedSettings = new HashMap<>();
+  private boolean isSkippingUntilSync;
+
+  QueryProcessor(Session session, MessageReader reader, MessageWriter writer) {
+    this.session = session;
+    this.reader = reader;
+    this.writer = writer;
+  }
+
+  /** Returns at Terminate. An exception from this method is fatal to the connection. */
+  void processMessages() throws IOException {
+    try {
+      writeReadyForQuery();
+      while (true) {
+        Message message = reader.readMessage(MessageReader.MAX_MESSAGE_BYTES);
+        char type = message.getType();
+        if (type == 'X') {
+          return;
+        }
+        if ("QPBDECSHFdcf".indexOf(type) < 0) {
+          throw new QueryException(
+              SqlState.PROTOCOL_VIOLATION, "invalid message type " + (int) type);
+        }
+        if (!isSkippingUntilSync || type == 'S') {
+          processMessage(message);
+        }
+      }
+    } finally {
+      closePortals();
+    }
+  }
+
+  private void processMessage(Message message) throws IOException {
+    try {
+      switch (message.getType()) {
+        case 'Q' -> runSimpleQuery(message.readString());
+        case 'P' -> parseStatement(message);
+        case 'B' -> bindPortal(message);
+        case 'D' -> describeObject(message);
+        case 'E' -> executePortal(message);
+        case 'C' -> closeObject(message);
+        case 'S' -> endImplicitTransaction();
+        case 'H' -> writer.flush();
+        case 'F' -> throw QueryException.createUnsupported("the function call protocol");
+        default -> {} // Like PostgreSQL, ignore COPY messages outside COPY.
+      }
+    } catch (RuntimeException | StackOverflowError failure) {
+      session.failTransaction();
+      writeNotices();
+      writer.writeError("ERROR", convertFailure(failure));
+      writer.flush();
+      isSkippingUntilSync = true;
+    }
+    if ("QSF".indexOf(message.getType()) >= 0) {
+      if (isSkippingUntilSync) {
+        isSkippingUntilSync = false;
+        endImplicitTransaction();
+      }
+      writeReadyForQuery();
+    }
+    writer.flushIfFull();
+  }
+
+  static QueryException convertFailure(Throwable failure) {
+    if (failure instanceof StackOverflowError) {
+      return new QueryException(
+          SqlState.STATEMENT_TOO_COMPLEX, "the statement is nested too deeply");
+    }
+    QueryException error = QueryException.from(failure);
+    if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+      LOGGER.error("A statement failed with an internal error", failure);
+    }
+    return error;
+  }
+
+  private void runSimpleQuery(String sql) throws IOException {
+    statements.remove(UNNAMED);
+    closePortal(UNNAMED);
+    List<ParsedStatement> parsedStatements = session.parse(sql);
+    if (parsedStatements.isEmpty()) {
+      writer.writeEmptyMessage('I');
+    }
+    for (int index = 0; index < parsedStatements.size(); index++) {
+      String commandTag;
+      ClientStatement statement =
+          new ClientStatement(session, parsedStatements.get(index), List.of());
+      try (Portal portal = new Portal(statement, List.of(), FormatCodes.ALL_TEXT)) {
+        List<ResultColumn> columns = portal.openResult().getColumns();
+        if (columns != null) {
+          RowEncoder.writeDescription(columns, FormatCodes.ALL_TEXT, writer);
+        }
+        commandTag = portal.writeRows(0, session.getTimeZone(), writer);
+      }
+      if (index == parsedStatements.size() - 1) {
+        // A failed commit must replace the last CommandComplete.
+        endImplicitTransaction();
+      }
+      writeCommandComplete(requireNonNull(commandTag));
+    }
+  }
+
+  private void parseStatement(Message message) throws IOException {
+    String name = message.readString();
+    String sql = message.readString();
+    List<Integer> declaredOids =
+        Stream.generate(message::readInt).limit(message.readUnsignedShort()).toList();
+    if (name.equals(UNNAMED)) {
+      statements.remove(UNNAMED);
+    } else if (statements.containsKey(name)) {
+      throw new QueryException(
+          SqlState.DUPLICATE_PREPARED_STATEMENT,
+          "prepared statement \"" + name + "\" already exists");
+    }
+    checkLimit(statements.size(), MAX_STATEMENT_COUNT, "prepared statements");
+    List<ParsedStatement> parsedStatements = session.parse(sql);
+    if (parsedStatements.size() > 1) {
+      throw new QueryException(
+          SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+    }
+    ClientStatement statement =
+        new ClientStatement(
+            session, parsedStatements.isEmpty() ? null : parsedStatements.getFirst(), declaredOids);
+    // Drivers send a one-off query as Parse, Bind, Describe and Execute in one packet. Leaving its
+    // types unresolved until Execute plans it once instead of twice.
+    boolean isOneOffQuery =
+        name.equals(UNNAMED)
+            && !statement.hasParameters()
+            && reader.isUnnamedPortalMessageNext('B');
+    if (!statement.isEmpty() && !isOneOffQuery) {
+      statement.resolveTypes();
+    }
+    statements.put(name, statement);
+    writer.writeEmptyMessage('1');
+  }
+
+  private void bindPortal(Message message) {
+    String name = message.readString();
+    ClientStatement statement = getStatement(message.readString());
+    if (name.equals(UNNAMED)) {
+      closePortal(UNNAMED);
+    } else if (portals.containsKey(name)) {
+      throw new QueryException(SqlState.DUPLICATE_CURSOR, "portal \"" + name + "\" already exists");
+    }
+    checkLimit(portals.size(), MAX_PORTAL_COUNT, "portals");
+    List<Literal> parameters = readParameters(message, statement.getParameterTypes());
+    portals.put(name, new Portal(statement, parameters, FormatCodes.readFrom(message)));
+    writer.writeEmptyMessage('2');
+  }
+
+  private List<Literal> readParameters(Message message, List<DataType> types) {
+    FormatCodes formats = FormatCodes.readFrom(message);
+    int valueCount = message.readUnsignedShort();
+    if (valueCount != types.size()) {
+      throw new QueryException(
+          SqlState.PROTOCOL_VIOLATION,
+          "the Bind message supplies %d parameters, but the statement requires %d"
+              .formatted(valueCount, types.size()));
+    }
+    formats.checkValueCount(valueCount, "parameters");
+    List<Literal> parameters = new ArrayList<>();
+    for (DataType type : types) {
+      int length = message.readInt();
+      parameters.add(
+          length == -1
+              ? new Literal(type, ScalarValue.ofNull())
+              : ParameterDecoder.decodeParameter(
+                  type,
+                  message.readBytes(length),
+                  formats.isBinary(parameters.size()),
+                  session.getTimeZone()));
+    }
+    return parameters;
+  }
+
+  private void describeObject(Message message) throws IOException {
+    boolean isStatement = readIsStatement(message);
+    String name = message.readString();
+    if (isStatement) {
+      ClientStatement statement = getStatement(name);
+      List<ResultColumn> columns = statement.getResultColumns();
+      int parameterCount = statement.getParameterTypes().size();
+      writer.beginMessage('t').putShort(parameterCount);
+      IntStream.range(0, parameterCount)
+          .forEach(index -> writer.putInt(statement.getParameterOid(index)));
+      writer.endMessage();
+      RowEncoder.writeDescription(columns, FormatCodes.ALL_TEXT, writer);
+      return;
+    }
+    Portal portal = getPortal(name);
+    boolean startsExecution =
+        name.equals(UNNAMED)
+            && !portal.getStatement().isEmpty()
+            && reader.isUnnamedPortalMessageNext('E');
+    RowEncoder.writeDescription(
+        startsExecution
+            ? portal.openResult().getColumns()
+            : portal.getStatement().getResultColumns(),
+        portal.getResultFormats(),
+        writer);
+  }
+
+  private void executePortal(Message message) throws IOException {
+    Portal portal = getPortal(message.readString());
+    int maxRowCount = message.readInt();
+    if (portal.getStatement().isEmpty()) {
+      writer.writeEmptyMessage('I');
+      return;
+    }
+    String commandTag = portal.writeRows(maxRowCount, session.getTimeZone(), writer);
+    if (commandTag == null) {
+      writer.writeEmptyMessage('s');
+    } else {
+      writeCommandComplete(commandTag);
+    }
+  }
+
+  private void closeObject(Message message) {
+    if (readIsStatement(message)) {
+      statements.remove(message.readString());
+    } else {
+      closePortal(message.readString());
+    }
+    writer.writeEmptyMessage('3');
+  }
+
+  private static boolean readIsStatement(Message message) {
+    char objectType = message.readChar();
+    if (objectType != 'S' && objectType != 'P') {
+      throw new QueryException(
+          SqlState.PROTOCOL_VIOLATION,
+          "invalid object type " + (int) objectType + "; expected S or P");
+    }
+    return objectType == 'S';
+  }
+
+  /** Portals last as long as their transaction. */
+  private void endImplicitTransaction() {
+    if (session.getTransactionStatus() != TransactionStatus.IN_TRANSACTION) {
+      closePortals();
+    }
+    session.sync();
+  }
+
+  private void writeCommandComplete(String commandTag) {
+    if (commandTag.equals("DEALLOCATE ALL") || commandTag.equals("DISCARD ALL")) {
+      statements.clear();
+    }
+    writeNotices();
+    writer.beginMessage('C').putString(commandTag).endMessage();
+  }
+
+  private void writeNotices() {
+    session.drainNotices().forEach(writer::writeNotice);
+  }
+
+  private void writeReadyForQuery() throws IOException {
+    session
+        .getReportedSettings()
+        .forEach((name, value) -> {
+          if (!value.equals(reportedSettings.put(name, value))) {
+            writer.beginMessage('S').putString(name).putString(value).endMessage();
+          }
+        });
+    char status =
+        switch (session.getTransactionStatus()) {
+          case IDLE -> 'I';
+          case IN_TRANSACTION -> 'T';
+          case FAILED -> 'E';
+        };
+    writer.beginMessage('Z').putByte(status).endMessage();
+    writer.flush();
+  }
+
+  private ClientStatement getStatement(String name) {
+    ClientStatement statement = statements.get(name);
+    if (statement == null) {
+      throw new QueryException(
+          SqlState.INVALID_SQL_STATEMENT_NAME,
+          "prepared statement \"" + name + "\" does not exist");
+    }
+    return statement;
+  }
+
+  private Portal getPortal(String name) {
+    Portal portal = portals.get(name);
+    if (portal == null) {
+      throw new QueryException(
+          SqlState.INVALID_CURSOR_NAME, "portal \"" + name + "\" does not exist");
+    }
+    return portal;
+  }
+
+  private void closePortal(String name) {
+    Portal portal = portals.remove(name);
+    if (portal != null) {
+      portal.close();
+    }
+  }
+
+  private void closePortals() {
+    List.copyOf(portals.keySet()).forEach(this::closePortal);
+  }
+
+  private static void checkLimit(int count, int limit, String objectDescription) {
+    if (count >= limit) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a connection can have at most %d %s".formatted(limit, objectDescription));
+    }
+  }
+}

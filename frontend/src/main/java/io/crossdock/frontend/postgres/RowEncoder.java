@@ -1,0 +1,151 @@
+package io.crossdock.frontend.postgres;
+
+import io.crossdock.master.session.ResultColumn;
+import io.crossdock.vector.ArrayVector;
+import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.Int128Vector;
+import io.crossdock.vector.Intervals;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowVector;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.TextBuffer;
+import io.crossdock.vector.text.ValueText;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes RowDescription and DataRow messages, with each column in text or binary format. */
+final class RowEncoder {
+  private static final int NULL_LENGTH = -1;
+
+  private final MessageWriter writer;
+  private final FormatCodes formats;
+  private final ZoneId timeZone;
+  private final TextBuffer textBuffer = new TextBuffer();
+
+  RowEncoder(MessageWriter writer, FormatCodes formats, ZoneId timeZone) {
+    this.writer = writer;
+    this.formats = formats;
+    this.timeZone = timeZone;
+  }
+
+  /** Writes NoData if {@code columns} is null. */
+  static void writeDescription(
+      @Nullable List<ResultColumn> columns, FormatCodes formats, MessageWriter writer) {
+    if (columns == null) {
+      writer.writeEmptyMessage('n');
+      return;
+    }
+    formats.checkValueCount(columns.size(), "result columns");
+    writer.beginMessage('T').putShort(columns.size());
+    for (int index = 0; index < columns.size(); index++) {
+      DataType type = columns.get(index).type();
+      // The table OID and the column number are 0: a column is not traced to its table.
+      writer.putString(columns.get(index).name()).putInt(0).putShort(0);
+      writer.putInt(PostgresType.getOid(type)).putShort(PostgresType.getLength(type));
+      writer.putInt(PostgresType.getModifier(type)).putShort(formats.isBinary(index) ? 1 : 0);
+    }
+    writer.endMessage();
+  }
+
+  void writeRow(RowBatch batch, int row) {
+    writer.beginMessage('D').putShort(batch.getColumnCount());
+    for (int index = 0; index < batch.getColumnCount(); index++) {
+      writeValue(batch.getColumn(index), row, formats.isBinary(index));
+    }
+    writer.endMessage();
+  }
+
+  private void writeValue(ColumnVector column, int row, boolean isBinary) {
+    if (column.isNull(row)) {
+      writer.putInt(NULL_LENGTH);
+      return;
+    }
+    int valueOffset = writer.beginValue();
+    if (isBinary || column.getType().kind() == TypeKind.TEXT) {
+      writeBinary(column.getBase(), column.getBaseIndex(row));
+    } else {
+      writeText(column, row);
+    }
+    writer.endValue(valueOffset);
+  }
+
+  private void writeText(ColumnVector column, int row) {
+    textBuffer.clear();
+    ValueText.appendText(column, row, timeZone, textBuffer);
+    writer.putBytes(textBuffer.getData(), 0, textBuffer.getSize());
+  }
+
+  private void writeBinary(FlatVector vector, int row) {
+    DataType type = vector.getType();
+    switch (type.kind()) {
+      case BOOLEAN -> writer.putByte(vector.getBoolean(row) ? 1 : 0);
+      case SMALLINT -> writer.putShort(vector.getInt(row));
+      case INTEGER -> writer.putInt(vector.getInt(row));
+      case BIGINT, TIME -> writer.putLong(vector.getLong(row));
+      case REAL -> writer.putInt(Float.floatToIntBits((float) vector.getDouble(row)));
+      case DOUBLE -> writer.putLong(Double.doubleToLongBits(vector.getDouble(row)));
+      case NUMERIC ->
+          BinaryNumeric.writeNumber(ScalarValue.readRow(vector, row).toBigDecimal(type), writer);
+      case DATE -> writer.putInt(vector.getInt(row) - PostgresEpoch.DAYS);
+      case TIMESTAMP, TIMESTAMPTZ -> writer.putLong(vector.getLong(row) - PostgresEpoch.MICROS);
+      case TEXT, BYTEA, JSON -> {
+        BytesVector bytes = (BytesVector) vector;
+        writer.putBytes(bytes.getData(), bytes.getStarts()[row], bytes.getLengths()[row]);
+      }
+      case UUID -> {
+        Int128Vector uuids = (Int128Vector) vector;
+        writer.putLong(uuids.getHighs()[row]).putLong(uuids.getLows()[row]);
+      }
+      case INTERVAL -> {
+        Int128Vector intervals = (Int128Vector) vector;
+        long high = intervals.getHighs()[row];
+        writer
+            .putLong(intervals.getLows()[row])
+            .putInt(Intervals.getDays(high))
+            .putInt(Intervals.getMonths(high));
+      }
+      case ROW -> writeBinaryRecord((RowVector) vector, row);
+      case ARRAY, MAP, UNKNOWN -> {
+        if (PostgresType.isSentAsText(type)) {
+          writeText(vector, row);
+        } else {
+          writeBinaryArray((ArrayVector) vector, row);
+        }
+      }
+    }
+  }
+
+  private void writeBinaryRecord(RowVector rows, int row) {
+    writer.putInt(rows.getFields().size());
+    for (FlatVector field : rows.getFields()) {
+      writer.putInt(PostgresType.getOid(field.getType()));
+      writeValue(field, row, true);
+    }
+  }
+
+  private void writeBinaryArray(ArrayVector arrays, int row) {
+    FlatVector elements = arrays.getElements();
+    int start = arrays.getStarts()[row];
+    int length = arrays.getLengths()[row];
+    boolean hasNull = IntStream.range(start, start + length).anyMatch(elements::isNull);
+    int dimensionCount = length == 0 ? 0 : 1;
+    writer
+        .putInt(dimensionCount)
+        .putInt(hasNull ? 1 : 0)
+        .putInt(PostgresType.getOid(elements.getType()));
+    if (length > 0) {
+      int lowerBound = 1;
+      writer.putInt(length).putInt(lowerBound);
+    }
+    for (int index = start; index < start + length; index++) {
+      writeValue(elements, index, true);
+    }
+  }
+}
