@@ -13,7 +13,9 @@ final class CountAccumulator extends AbstractAccumulator {
   @Override
   public void addRows(int[] groupIds, List<? extends ColumnVector> arguments, int rowCount) {
     long[] totals = counts;
-    if (!mayHaveNulls(arguments)) {
+    if (!mayHaveNulls(arguments) && getGroupCount() == 1) {
+      totals[0] += rowCount;
+    } else if (!mayHaveNulls(arguments)) {
       for (int row = 0; row < rowCount; row++) {
         totals[groupIds[row]]++;
       }

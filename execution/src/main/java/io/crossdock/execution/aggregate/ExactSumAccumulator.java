@@ -17,22 +17,26 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The exact sum of integers or decimals. A group's total is a 64-bit sum plus a 128-bit carry in
- * units of 2^62. The carries are allocated at the first overflow, so the usual cost is 8 bytes and
- * one addition. No intermediate sum can overflow, whatever the order.
+ * The exact sum of integers or decimals. A group's total is a 62-bit sum plus a 128-bit carry in
+ * units of 2^60. While a bound on the magnitude of all sums shows that none can overflow, a row
+ * costs one unchecked addition; the carries are allocated when one is needed. No order of rows
+ * overflows the total.
  *
  * <p>The state is the sum, NULL for no rows, and the carry. It omits the carry of INT input, which
  * takes 2^32 rows to overflow.
  */
 final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumulator {
-  /** The sum of a group without rows. An addition that would produce it carries instead. */
-  private static final long EMPTY = Long.MIN_VALUE;
-
-  private static final int CARRY_SHIFT = 62;
+  private static final int CARRY_SHIFT = 60;
   private static final long LOW_MASK = (1L << CARRY_SHIFT) - 1;
+  private static final int SUM_BITS = 61;
 
   private final int scale;
+
+  /** Twice the sum plus one, or 0 for a group without rows. */
   private long[] sums = new long[0];
+
+  /** At least the magnitude of every sum. */
+  private double sumBound;
 
   /** The high and low word of each group's carry. */
   private long @Nullable [] carries;
@@ -67,20 +71,38 @@ final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumu
   }
 
   void addValues(int[] groupIds, long[] values, int count) {
-    long[] totals = sums;
+    long magnitudeBits = 0;
     for (int row = 0; row < count; row++) {
-      int groupId = groupIds[row];
+      magnitudeBits |= values[row] ^ (values[row] >> 63);
+    }
+    sumBound += ((double) magnitudeBits + 1) * count;
+    long[] totals = sums;
+    if (sumBound >= (double) (1L << CARRY_SHIFT)) {
+      addLargeValues(groupIds, values, count);
+    } else if (getGroupCount() == 1 && count > 0) {
+      long sum = 0;
+      for (int row = 0; row < count; row++) {
+        sum += values[row];
+      }
+      totals[0] = (totals[0] + 2 * sum) | 1;
+    } else {
+      for (int row = 0; row < count; row++) {
+        totals[groupIds[row]] = (totals[groupIds[row]] + 2 * values[row]) | 1;
+      }
+    }
+  }
+
+  private void addLargeValues(int[] groupIds, long[] values, int count) {
+    for (int row = 0; row < count; row++) {
       long value = values[row];
-      long stored = totals[groupId];
-      // EMPTY becomes 0 without a branch, which new groups would make unpredictable.
-      long sum = stored ^ (stored & -stored & EMPTY);
+      long sum = sums[groupIds[row]] >> 1;
       long total = sum + value;
-      if (((sum ^ total) & (value ^ total)) < 0 || total == EMPTY) {
+      if (value >> SUM_BITS != value >> 63 || total >> SUM_BITS != total >> 63) {
         total = (sum & LOW_MASK) + (value & LOW_MASK);
         long carry = (sum >> CARRY_SHIFT) + (value >> CARRY_SHIFT);
-        addCarry(groupId, carry >> 63, carry);
+        addCarry(groupIds[row], carry >> 63, carry);
       }
-      totals[groupId] = total;
+      sums[groupIds[row]] = 2 * total + 1;
     }
   }
 
@@ -191,8 +213,14 @@ final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumu
   private void readSums(int[] groupIds, int count, FlatVector vector, long[] output) {
     for (int i = 0; i < count; i++) {
       output[i] = sums[groupIds[i]];
-      if (output[i] == EMPTY) {
-        output[i] = 0;
+    }
+    long commonBits = 1;
+    for (int i = 0; i < count; i++) {
+      commonBits &= output[i];
+      output[i] >>= 1;
+    }
+    for (int i = 0; commonBits == 0 && i < count; i++) {
+      if (isEmpty(groupIds[i])) {
         vector.setNull(i);
       }
     }
@@ -207,17 +235,17 @@ final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumu
               .divide(
                   BigDecimal.valueOf(rowCount), results.getType().scale(), RoundingMode.HALF_UP));
     } else {
-      Decimals.appendQuotient(results, sums[groupId] >> 63, sums[groupId], scale, rowCount);
+      Decimals.appendQuotient(results, sums[groupId] >> 63, sums[groupId] >> 1, scale, rowCount);
     }
   }
 
   boolean isEmpty(int groupId) {
-    return sums[groupId] == EMPTY;
+    return sums[groupId] == 0;
   }
 
   /** Returns the unscaled total of a non-empty group. */
   BigInteger getTotal(int groupId) {
-    BigInteger sum = BigInteger.valueOf(sums[groupId]);
+    BigInteger sum = BigInteger.valueOf(sums[groupId] >> 1);
     return hasCarry(groupId) ? getCarry(groupId).shiftLeft(CARRY_SHIFT).add(sum) : sum;
   }
 
@@ -234,6 +262,7 @@ final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumu
   public void clear() {
     super.clear();
     carries = null;
+    sumBound = 0;
   }
 
   @Override
@@ -251,6 +280,6 @@ final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumu
 
   @Override
   void initializeGroups(int start, int end) {
-    Arrays.fill(sums, start, end, EMPTY);
+    Arrays.fill(sums, start, end, 0);
   }
 }

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * so this also serves the functions that cannot be merged.
  */
 public final class HashAggregationOperator implements Operator {
-  private static final long MAX_TABLE_BYTES = 24 << 20;
-  private static final int PARTITION_COUNT = 32;
+  private static final long MAX_TABLE_BYTES = 8 << 20;
+  private static final int PARTITION_COUNT = 64;
   private static final int MAX_DEPTH = 6;
 
   /** Partitions, of which those from {@code nextPartition} have not been aggregated. */

@@ -105,7 +105,7 @@ public final class GroupTable {
       newCount = addCodes(lookup.codes, rowCount, groupIds, lookup.rows);
     } else {
       computeHashes(lookup, keyColumns, rowCount);
-      newCount = index.addHashes(lookup.hashes, rowCount, groupIds, lookup.rows, getGroupCount());
+      newCount = index.addHashes(lookup, rowCount, groupIds, getGroupCount());
     }
     if (newCount == rowCount) {
       keys.appendBatch(new RowBatch(keyColumns, rowCount));
@@ -185,7 +185,7 @@ public final class GroupTable {
       return;
     }
     computeHashes(state, keyColumns, rowCount);
-    index.findHashes(state.hashes, rowCount, groupIds, state.rows);
+    index.findHashes(state, rowCount, groupIds);
     if (mode == Mode.HASHED) {
       resolveCollisions(state, keyColumns, rowCount, groupIds, false);
     } else {
@@ -311,10 +311,24 @@ public final class GroupTable {
   }
 
   private int addCodes(long[] codes, int rowCount, int[] groupIds, int[] newRows) {
+    findCodes(codes, rowCount, groupIds);
+    int sign = 0;
+    for (int row = 0; row < rowCount; row++) {
+      sign |= groupIds[row];
+    }
+    if (sign >= 0) {
+      return 0;
+    }
+    int pendingCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      newRows[pendingCount] = row;
+      pendingCount += groupIds[row] >>> 31;
+    }
     int[] groups = groupsByCode;
     int groupCount = getGroupCount();
     int newCount = 0;
-    for (int row = 0; row < rowCount; row++) {
+    for (int i = 0; i < pendingCount; i++) {
+      int row = newRows[i];
       int position = (int) codes[row] + 1;
       if (groups[position] == 0) {
         newRows[newCount++] = row;

@@ -74,21 +74,34 @@ final class HashIndex {
   }
 
   /** Sets each id to that of the first entry with the tag of its hash, or to -1. */
-  void findHashes(long[] hashes, int count, int[] ids, int[] pendingRows) {
-    long[] table = slots;
-    int bits = idBits;
-    int mask = table.length - 1;
+  void findHashes(KeyLookup batch, int count, int[] ids) {
+    long[] hashes = batch.hashes;
+    long[] homeSlots = batch.homeSlots;
+    int[] pendingRows = batch.rows;
+    matchHomeSlots(hashes, count, homeSlots, ids);
+    int mask = slots.length - 1;
     int pendingCount = 0;
     for (int row = 0; row < count; row++) {
-      long slot = table[(int) (hashes[row] >>> -bits)];
-      int mismatchMask = (int) (-((slot ^ hashes[row]) >>> bits) >> 63);
-      int idPlusOne = (int) slot & mask;
-      ids[row] = (idPlusOne - 1) | mismatchMask;
       pendingRows[pendingCount] = row;
-      pendingCount += (mismatchMask & -idPlusOne) >>> 31;
+      pendingCount += (ids[row] & -((int) homeSlots[row] & mask)) >>> 31;
     }
     for (int distance = 1; pendingCount > 0; distance++) {
       pendingCount = probeNextSlots(hashes, distance, ids, pendingRows, pendingCount);
+    }
+  }
+
+  private void matchHomeSlots(long[] hashes, int count, long[] homeSlots, int[] ids) {
+    long[] table = slots;
+    int bits = idBits;
+    long mask = table.length - 1L;
+    // The shorter this loop is, the more of its cache misses fit in the processor's reorder buffer.
+    for (int row = 0; row < count; row++) {
+      homeSlots[row] = table[(int) (hashes[row] >>> -bits)];
+    }
+    for (int row = 0; row < count; row++) {
+      ids[row] =
+          (int)
+              (((homeSlots[row] & mask) - 1) | (-((homeSlots[row] ^ hashes[row]) >>> bits) >> 63));
     }
   }
 
@@ -113,22 +126,18 @@ final class HashIndex {
    * Like {@link #findHashes}, but adds an entry for each absent tag, with ids from {@code
    * entryCount}.
    *
-   * @return the number of added entries, whose rows start {@code newRows}
+   * @return the number of added entries, whose rows start {@code batch.rows}
    */
-  int addHashes(long[] hashes, int count, int[] ids, int[] newRows, int entryCount) {
-    long[] table = slots;
-    int bits = idBits;
-    int mask = table.length - 1;
+  int addHashes(KeyLookup batch, int count, int[] ids, int entryCount) {
+    matchHomeSlots(batch.hashes, count, batch.homeSlots, ids);
+    int[] pendingRows = batch.rows;
     int pendingCount = 0;
     for (int row = 0; row < count; row++) {
-      long slot = table[(int) (hashes[row] >>> -bits)];
-      int id = (((int) slot & mask) - 1) | (int) (-((slot ^ hashes[row]) >>> bits) >> 63);
-      ids[row] = id;
-      newRows[pendingCount] = row;
-      pendingCount += id >>> 31;
+      pendingRows[pendingCount] = row;
+      pendingCount += ids[row] >>> 31;
     }
     ensureCapacity(entryCount + pendingCount);
-    return addPendingHashes(hashes, pendingCount, ids, newRows, entryCount);
+    return addPendingHashes(batch.hashes, pendingCount, ids, pendingRows, entryCount);
   }
 
   private int addPendingHashes(

@@ -23,6 +23,7 @@ public final class KeyLookup {
   /** The hashes of the current batch, and before that the values of one of its columns. */
   long[] hashes = new long[0];
 
+  long[] homeSlots = new long[0];
   int[] rows = new int[0];
 
   KeyLookup(GroupTable table, int columnCount) {
@@ -41,6 +42,7 @@ public final class KeyLookup {
       rows = new int[capacity];
       codes = new long[capacity];
       hashes = new long[capacity];
+      homeSlots = new long[capacity];
       nulls = new boolean[capacity];
     }
   }
@@ -99,7 +101,7 @@ public final class KeyLookup {
   }
 
   long getRetainedBytes() {
-    return rows.length * (2L * Long.BYTES + Integer.BYTES + 1);
+    return rows.length * (3L * Long.BYTES + Integer.BYTES + 1);
   }
 
   private long[] readValues(int index, ColumnVector column, int rowCount, boolean addsValues) {
