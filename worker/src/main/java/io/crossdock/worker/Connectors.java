@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.connectors.parquet.ParquetConnector;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.SeriesSource;
@@ -18,14 +19,16 @@ import java.util.function.Consumer;
 /**
  * Creates the operators that read and write data outside the engine. One per worker; thread-safe.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Connectors {
-  @SuppressWarnings("UnusedVariable")
+  private final ParquetConnector parquet;
+
   Connectors(
       BlobStore blobStore,
       IoScheduler ioScheduler,
       MemoryPool memoryPool,
-      boolean isColumnCacheEnabled) {}
+      boolean isColumnCacheEnabled) {
+    parquet = new ParquetConnector(blobStore, ioScheduler, memoryPool, isColumnCacheEnabled);
+  }
 
   /**
    * Returns a scan of {@code splits}, which may apply {@code runtimeFilters} to its output columns.
@@ -38,7 +41,11 @@ public final class Connectors {
     return switch (scan.source()) {
       case ScanSource.Series _ -> SeriesSource.create(scan, splits, context.getEvaluationContext());
       case ScanSource.IcebergTable _, ScanSource.ParquetFiles _ ->
-          throw QueryException.createUnsupported("Parquet scans");
+          parquet.createScan(
+              scan,
+              splits.stream().map(split -> ((Split.File) split).file()).toList(),
+              runtimeFilters,
+              context);
       case ScanSource.Kafka _ -> throw QueryException.createUnsupported("Kafka scans");
     };
   }
@@ -48,6 +55,6 @@ public final class Connectors {
    */
   public Operator createTableWrite(
       PlanNode.TableWrite write, TaskContext context, Consumer<WrittenFile> fileListener) {
-    throw QueryException.createUnsupported("table writes");
+    return parquet.createTableWrite(write, context, fileListener);
   }
 }

@@ -1,0 +1,205 @@
+package io.crossdock.connectors.parquet;
+
+import io.crossdock.parquet.pruning.ColumnBounds;
+import io.crossdock.parquet.pruning.StatisticsFilter.Match;
+import io.crossdock.plan.PlanNode.ScanColumn;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowSelector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.PeekableIntIterator;
+
+/**
+ * Filters the blocks of a row group one step at a time. A column is read when it is first needed,
+ * and only for the rows that are left then, so a page without such rows is never decompressed.
+ */
+final class BlockScanner {
+  private static final int TRANSCODED_BLOCKS_PER_CALL = 16;
+
+  /** The steps are reordered after this many blocks of each row group. */
+  private static final int SAMPLE_BLOCK_COUNT = 2;
+
+  private final List<ColumnSource> sources = new ArrayList<>();
+  private final int[] outputIndexes;
+  private final RowSelector selector;
+
+  // The state of the current block. A generation is the set of rows that is left after a step.
+  private final @Nullable ColumnVector[] readVectors;
+  private final int[] readGenerations;
+
+  /** For each earlier generation, the index in its vectors of each row that is left. */
+  private final int[][] rowsByGeneration;
+
+  private final boolean[] hasVectors;
+  private int generation;
+  private int rowCount;
+  private int block;
+
+  /** The offsets in the block of the rows that are left, if that is not all of them. */
+  private final int[] selection = new int[RowBatch.MAX_ROW_COUNT];
+
+  private boolean hasSelection;
+  private int scannedBlockCount;
+
+  BlockScanner(List<ScanColumn> columns, int[] outputIndexes, int stepCount) {
+    for (ScanColumn column : columns) {
+      sources.add(new ColumnSource(sources.size(), column.source()));
+    }
+    this.outputIndexes = outputIndexes;
+    this.selector =
+        new RowSelector(columns.stream().map(column -> column.source().type()).toList());
+    this.readVectors = new ColumnVector[columns.size()];
+    this.readGenerations = new int[columns.size()];
+    this.rowsByGeneration = new int[stepCount][RowBatch.MAX_ROW_COUNT];
+    this.hasVectors = new boolean[stepCount + 1];
+  }
+
+  void openRowGroup(RowGroupPlan plan) {
+    try {
+      plan.usedColumns.stream().forEach(index -> sources.get(index).openRowGroup(plan));
+    } catch (RuntimeException failure) {
+      throw plan.file.describeFailure(failure);
+    }
+    scannedBlockCount = 0;
+    reorderSteps(plan);
+    plan.steps.forEach(FilterStep::decayMeasurements);
+  }
+
+  private static void reorderSteps(RowGroupPlan plan) {
+    plan.steps.sort(Comparator.comparingDouble(FilterStep::getRank));
+  }
+
+  /**
+   * Does a bounded part of the work to cache the first admitted column, which it removes when done.
+   */
+  void fillCache(RowGroupPlan plan, FileCache cache) {
+    Map.Entry<Integer, RowGroupPlan.ColumnKey> admitted =
+        plan.admittedColumns.entrySet().iterator().next();
+    CachedColumn column;
+    try {
+      column = sources.get(admitted.getKey()).transcodeBlocks(plan, TRANSCODED_BLOCKS_PER_CALL);
+    } catch (RuntimeException failure) {
+      throw plan.file.describeFailure(failure);
+    }
+    if (column != null) {
+      cache.putValue(admitted.getValue(), column, column.sizeBytes());
+      plan.admittedColumns.remove(admitted.getKey());
+    }
+  }
+
+  /** Returns the output rows of a block, valid until the next call, or null if it has none. */
+  @Nullable RowBatch scanBlock(RowGroupPlan plan, int blockIndex) {
+    block = blockIndex;
+    generation = 0;
+    Arrays.fill(readVectors, null);
+    Arrays.fill(hasVectors, false);
+    selectLiveRows(plan);
+    for (int i = 0; i < plan.steps.size() && rowCount > 0; i++) {
+      FilterStep step = plan.steps.get(i);
+      Match match = evaluateBlockBounds(step);
+      if (match == Match.NONE) {
+        return null;
+      }
+      if (match == Match.SOME && step.isWorthRunning()) {
+        applyStep(plan, step);
+      }
+    }
+    if (++scannedBlockCount == SAMPLE_BLOCK_COUNT) {
+      reorderSteps(plan);
+    }
+    return rowCount == 0 ? null : readColumns(plan, outputIndexes);
+  }
+
+  private Match evaluateBlockBounds(FilterStep step) {
+    boolean hasBounds =
+        step.columnIndexes.length == 1
+            && sources.get(step.columnIndexes[0]).getBlockBounds(block) != ColumnBounds.UNKNOWN;
+    return hasBounds
+        ? step.evaluateBounds(index -> sources.get(index).getBlockBounds(block))
+        : Match.SOME;
+  }
+
+  private void selectLiveRows(RowGroupPlan plan) {
+    rowCount = plan.getBlockRowCount(block);
+    hasSelection = false;
+    long firstRow = plan.rowGroup.firstRow() + (long) block * RowBatch.MAX_ROW_COUNT;
+    if (plan.file.deletedRows.isEmpty() || firstRow >= 1L << Integer.SIZE) {
+      return;
+    }
+    PeekableIntIterator deletedRows = plan.file.deletedRows.getIntIterator();
+    deletedRows.advanceIfNeeded((int) firstRow);
+    int liveCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      long nextDeletedRow =
+          deletedRows.hasNext() ? Integer.toUnsignedLong(deletedRows.next()) - firstRow : rowCount;
+      for (; row < Math.min(nextDeletedRow, rowCount); row++) {
+        selection[liveCount++] = row;
+      }
+    }
+    hasSelection = liveCount < rowCount;
+    rowCount = liveCount;
+  }
+
+  private void applyStep(RowGroupPlan plan, FilterStep step) {
+    long startNanos = System.nanoTime();
+    int[] passedRows = rowsByGeneration[generation];
+    int passedCount = step.selectRows(readColumns(plan, step.columnIndexes), passedRows);
+    step.recordRun(rowCount, passedCount, System.nanoTime() - startNanos);
+    if (passedCount == rowCount) {
+      return;
+    }
+    for (int earlier = 0; earlier < generation; earlier++) {
+      if (hasVectors[earlier]) {
+        keepRows(rowsByGeneration[earlier], passedRows, passedCount);
+      }
+    }
+    if (hasSelection) {
+      keepRows(selection, passedRows, passedCount);
+    } else {
+      System.arraycopy(passedRows, 0, selection, 0, passedCount);
+    }
+    hasSelection = true;
+    rowCount = passedCount;
+    generation++;
+  }
+
+  private static void keepRows(int[] rows, int[] ascendingIndexes, int count) {
+    for (int i = 0; i < count; i++) {
+      rows[i] = rows[ascendingIndexes[i]];
+    }
+  }
+
+  /** Returns the rows that are left of the columns at {@code columnIndexes}. */
+  private RowBatch readColumns(RowGroupPlan plan, int[] columnIndexes) {
+    ColumnVector[] vectors = new ColumnVector[columnIndexes.length];
+    for (int i = 0; i < vectors.length; i++) {
+      int index = columnIndexes[i];
+      ColumnVector vector = readVectors[index];
+      if (vector == null) {
+        try {
+          vector = sources.get(index).readRows(block, hasSelection ? selection : null, rowCount);
+        } catch (RuntimeException failure) {
+          throw plan.file.describeFailure(failure);
+        }
+        readVectors[index] = vector;
+        readGenerations[index] = generation;
+        hasVectors[generation] = true;
+      }
+      vectors[i] =
+          readGenerations[index] == generation
+              ? vector
+              : selector.selectRows(
+                  index, vector, rowsByGeneration[readGenerations[index]], rowCount);
+    }
+    return RowBatch.of(rowCount, vectors);
+  }
+
+  long getRetainedBytes() {
+    return sources.stream().mapToLong(ColumnSource::getRetainedBytes).sum();
+  }
+}

@@ -1,0 +1,151 @@
+package io.crossdock.connectors.parquet;
+
+import io.crossdock.parquet.format.ByteSink;
+import io.crossdock.parquet.write.ParquetEncoder;
+import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.BlobWriter;
+import io.crossdock.storage.IoClass;
+import io.crossdock.storage.IoScheduler;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one data file with a unique name. One thread calls it at a time, and no method blocks:
+ * rows are encoded on that thread, and finished row groups are written in order on I/O threads.
+ */
+public final class DataFileWriter implements AutoCloseable {
+  private final String path;
+  private final List<ScalarValue> partitionValues;
+  private final BlobStore blobStore;
+  private final IoScheduler ioScheduler;
+  private final IoClass ioClass;
+  private final ParquetEncoder encoder;
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> previousWrite = lastWrite;
+  private volatile boolean isClosed;
+
+  /** Used only by the chain of writes. */
+  private @Nullable BlobWriter blobWriter;
+
+  public DataFileWriter(
+      WriteTarget target,
+      List<ScalarValue> partitionValues,
+      BlobStore blobStore,
+      IoScheduler ioScheduler,
+      IoClass ioClass) {
+    this.path = target.directory() + "/" + UUID.randomUUID() + ".parquet";
+    this.partitionValues = partitionValues;
+    this.blobStore = blobStore;
+    this.ioScheduler = ioScheduler;
+    this.ioClass = ioClass;
+    this.encoder = new ParquetEncoder(target.columns(), target.compression());
+  }
+
+  public String getPath() {
+    return path;
+  }
+
+  /** Returns the number of appended rows, which is the position of the next one. */
+  public long getRowCount() {
+    return encoder.getRowCount();
+  }
+
+  /** Returns the size of the finished row groups. */
+  public long getSizeBytes() {
+    return encoder.getOutputBytes();
+  }
+
+  public long getRetainedBytes() {
+    return encoder.getRetainedBytes() + queuedBytes.get();
+  }
+
+  public void appendBatch(RowBatch batch) {
+    encoder.appendBatch(batch);
+    List<ByteSink> parts = encoder.takeOutput();
+    if (!parts.isEmpty()) {
+      queueWrite(parts, false);
+    }
+  }
+
+  /**
+   * Returns a future to await before more rows are appended, or null. It fails if a write failed.
+   */
+  public @Nullable CompletableFuture<?> getBlockedFuture() {
+    return previousWrite.state() == CompletableFuture.State.SUCCESS ? null : previousWrite;
+  }
+
+  /** Ends the file. The future completes when the file is durable. */
+  public CompletableFuture<WrittenFile> finish() {
+    encoder.finishFile();
+    queueWrite(encoder.takeOutput(), true);
+    WrittenFile file =
+        new WrittenFile(
+            path,
+            encoder.getOutputBytes(),
+            encoder.getRowCount(),
+            partitionValues,
+            encoder.getSplitOffsets(),
+            encoder.getColumnMetrics());
+    return lastWrite.thenApply(_ -> file);
+  }
+
+  private void queueWrite(List<ByteSink> parts, boolean isLast) {
+    long byteCount = parts.stream().mapToLong(part -> part.getBytes().length).sum();
+    queuedBytes.addAndGet(byteCount);
+    previousWrite = lastWrite;
+    lastWrite =
+        lastWrite.thenCompose(_ ->
+            ioScheduler.run(
+                ioClass,
+                () -> {
+                  writeParts(parts, isLast);
+                  queuedBytes.addAndGet(-byteCount);
+                }));
+  }
+
+  private void writeParts(List<ByteSink> parts, boolean isLast) {
+    try {
+      if (isClosed) {
+        throw new IOException("the writer was closed");
+      }
+      if (blobWriter == null) {
+        blobWriter = blobStore.createWriter(path);
+      }
+      for (ByteSink part : parts) {
+        blobWriter.write(part.getBytes(), 0, part.getSize());
+      }
+      if (isLast) {
+        blobWriter.commit();
+        blobWriter.close();
+        blobWriter = null;
+      }
+    } catch (IOException failure) {
+      throw new QueryException(
+          SqlState.IO_ERROR, "could not write file %s: %s".formatted(path, failure), failure);
+    }
+  }
+
+  /** Discards the file unless it is durable already. */
+  @Override
+  public void close() {
+    isClosed = true;
+    lastWrite.whenComplete((_, _) -> {
+      BlobWriter unfinished = blobWriter;
+      blobWriter = null;
+      if (unfinished != null) {
+        ioScheduler.run(ioClass, unfinished::close);
+      }
+    });
+  }
+}

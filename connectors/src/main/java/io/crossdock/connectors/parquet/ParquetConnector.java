@@ -1,0 +1,84 @@
+package io.crossdock.connectors.parquet;
+
+import io.crossdock.execution.join.RuntimeFilter;
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.IoClass;
+import io.crossdock.storage.IoScheduler;
+import io.crossdock.vector.WorkloadClass;
+import io.crossdock.vector.memory.MemoryPool;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Creates a worker's Parquet scans and table writes, and owns the cache that they share.
+ * Thread-safe.
+ */
+public final class ParquetConnector {
+  private static final long MAX_READ_AHEAD_BYTES = 16 << 20;
+  private static final int READ_AHEAD_POOL_DIVISOR = 128;
+
+  private final BlobStore blobStore;
+  private final IoScheduler ioScheduler;
+  private final FileCache cache;
+  private final boolean isColumnCacheEnabled;
+  private final long maxReadAheadBytes;
+
+  /**
+   * Footers, indexes and Bloom filters are cached even if {@code isColumnCacheEnabled} is false.
+   */
+  public ParquetConnector(
+      BlobStore blobStore,
+      IoScheduler ioScheduler,
+      MemoryPool memoryPool,
+      boolean isColumnCacheEnabled) {
+    this.blobStore = blobStore;
+    this.ioScheduler = ioScheduler;
+    this.cache = new FileCache(memoryPool);
+    this.isColumnCacheEnabled = isColumnCacheEnabled;
+    this.maxReadAheadBytes =
+        Math.clamp(
+            memoryPool.getCapacityBytes() / READ_AHEAD_POOL_DIVISOR, 1, MAX_READ_AHEAD_BYTES);
+  }
+
+  public SourceOperator createScan(
+      PlanNode.TableScan scan,
+      List<FileSplit> splits,
+      List<RuntimeFilter> runtimeFilters,
+      OperatorContext context) {
+    // Most batch input is read once, so a batch job caches only what was requested before.
+    int minRequestCount = context.getWorkloadClass() == WorkloadClass.BATCH ? 2 : 1;
+    ScanOperator.Settings settings =
+        new ScanOperator.Settings(
+            isColumnCacheEnabled ? minRequestCount : RowGroupPlanner.NEVER_ADMIT,
+            maxReadAheadBytes);
+    return new ScanOperator(
+        scan,
+        splits,
+        runtimeFilters,
+        context,
+        new FileLoader(blobStore, ioScheduler, getIoClass(context), cache),
+        cache,
+        settings);
+  }
+
+  /** Returns an operator that passes its files to {@code fileConsumer} before it finishes. */
+  public Operator createTableWrite(
+      PlanNode.TableWrite write, OperatorContext context, Consumer<WrittenFile> fileConsumer) {
+    // The plan supplies the rows of each partition together, so one open file suffices.
+    return new TableWriteOperator(
+        write,
+        new TableWriter(write.target(), blobStore, ioScheduler, getIoClass(context), 1),
+        context,
+        fileConsumer);
+  }
+
+  private static IoClass getIoClass(OperatorContext context) {
+    return context.getWorkloadClass() == WorkloadClass.BATCH ? IoClass.BATCH : IoClass.QUERY;
+  }
+}

@@ -1,0 +1,64 @@
+package io.crossdock.connectors.parquet;
+
+import io.crossdock.parquet.format.LeafColumn;
+import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
+import io.crossdock.parquet.read.PageRun;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a scan reads of one row group, and from where. {@link RowGroupPlanner} fills it, partly on
+ * I/O threads; the task's thread uses it once {@link #readiness} is complete.
+ */
+final class RowGroupPlan {
+  /** The cache key of a column chunk, as the SQL type that it was decoded to. */
+  record ColumnKey(FileLoader.FileKey file, int rowGroupIndex, int leafIndex, DataType type) {}
+
+  final ScanFile file;
+  final RowGroupMetadata rowGroup;
+
+  /** The steps that the statistics of the row group do not decide. */
+  final List<FilterStep> steps;
+
+  /** The scan columns that the steps or the outputs use. */
+  final BitSet usedColumns = new BitSet();
+
+  /** The blocks of {@link RowBatch#MAX_ROW_COUNT} rows that can have matching rows. */
+  final BitSet blocks = new BitSet();
+
+  final Map<Integer, CachedColumn> cachedColumns = new HashMap<>();
+
+  /** The columns to decode whole and add to the cache, by index. */
+  final Map<Integer, ColumnKey> admittedColumns = new HashMap<>();
+
+  /** The other stored columns, which are decoded only for the rows that need them. */
+  final List<Integer> streamedColumns = new ArrayList<>();
+
+  final Map<LeafColumn, List<PageRun>> pageRuns = new HashMap<>();
+
+  /** An upper bound on the bytes to read. */
+  long readBytes;
+
+  CompletableFuture<?> readiness = CompletableFuture.completedFuture(null);
+
+  RowGroupPlan(ScanFile file, RowGroupMetadata rowGroup, List<FilterStep> steps) {
+    this.file = file;
+    this.rowGroup = rowGroup;
+    this.steps = steps;
+    blocks.set(0, getBlockCount());
+  }
+
+  int getBlockCount() {
+    return Math.ceilDiv(rowGroup.rowCount(), RowBatch.MAX_ROW_COUNT);
+  }
+
+  int getBlockRowCount(int block) {
+    return Math.min(RowBatch.MAX_ROW_COUNT, rowGroup.rowCount() - block * RowBatch.MAX_ROW_COUNT);
+  }
+}

@@ -1,0 +1,260 @@
+package io.crossdock.connectors.parquet;
+
+import io.crossdock.parquet.format.LeafColumn;
+import io.crossdock.parquet.format.ParquetField;
+import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
+import io.crossdock.parquet.format.PlainValues;
+import io.crossdock.parquet.format.XxHash64;
+import io.crossdock.parquet.pruning.ByteRange;
+import io.crossdock.parquet.pruning.ColumnBounds;
+import io.crossdock.parquet.pruning.PageIndex;
+import io.crossdock.parquet.pruning.StatisticsFilter;
+import io.crossdock.parquet.pruning.StatisticsFilter.EqualityConstraint;
+import io.crossdock.parquet.pruning.StatisticsFilter.Match;
+import io.crossdock.plan.PlanNode.ScanColumn;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.TypeKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reduces a row group to the bytes that a scan needs, from the cheapest test to the most expensive:
+ * chunk statistics, the column cache, Bloom filters, and the page index.
+ */
+final class RowGroupPlanner {
+  /** With more values, a Bloom filter nearly always gives a false positive. */
+  private static final int MAX_BLOOM_VALUE_COUNT = 32;
+
+  private static final int MAX_BLOOM_FILTER_BYTES = 8 << 20;
+
+  /** Below this size, the request for the page index costs more than it can save. */
+  private static final int MIN_PAGE_PRUNING_BYTES = 64 << 10;
+
+  /** Disables the column cache as the value of {@code minRequestCount}. */
+  static final int NEVER_ADMIT = Integer.MAX_VALUE;
+
+  private final List<ScanColumn> columns;
+  private final int[] outputIndexes;
+  private final List<FilterStep> steps;
+  private final FileLoader loader;
+  private final FileCache cache;
+  private final int minRequestCount;
+
+  /** A column chunk enters the cache from its {@code minRequestCount}-th recent request on. */
+  RowGroupPlanner(
+      List<ScanColumn> columns,
+      int[] outputIndexes,
+      List<FilterStep> steps,
+      FileLoader loader,
+      FileCache cache,
+      int minRequestCount) {
+    this.columns = columns;
+    this.outputIndexes = outputIndexes;
+    this.steps = steps;
+    this.loader = loader;
+    this.cache = cache;
+    this.minRequestCount = minRequestCount;
+  }
+
+  /** Returns null if the statistics exclude the row group, and otherwise starts its reads. */
+  @Nullable RowGroupPlan planRowGroup(ScanFile file, RowGroupMetadata rowGroup) {
+    List<FilterStep> remainingSteps = new ArrayList<>();
+    Map<Integer, ColumnBounds> bounds = new HashMap<>();
+    for (FilterStep step : steps) {
+      Match match =
+          step.evaluateBounds(
+              index -> bounds.computeIfAbsent(index, _ -> file.getChunkBounds(rowGroup, index)));
+      if (match == Match.NONE) {
+        return null;
+      }
+      if (match == Match.SOME) {
+        remainingSteps.add(step);
+      }
+    }
+    RowGroupPlan plan = new RowGroupPlan(file, rowGroup, remainingSteps);
+    for (int index : outputIndexes) {
+      plan.usedColumns.set(index);
+    }
+    for (FilterStep step : remainingSteps) {
+      for (int index : step.columnIndexes) {
+        plan.usedColumns.set(index);
+      }
+    }
+    plan.usedColumns.stream().forEach(index -> chooseSource(plan, index));
+    plan.readiness =
+        testBloomFilters(plan)
+            .thenCompose(mayMatch -> {
+              if (!mayMatch) {
+                plan.blocks.clear();
+              }
+              return mayMatch && usesPageIndex(plan)
+                  ? file.loadPageIndex(loader)
+                  : CompletableFuture.completedFuture(PageIndex.EMPTY);
+            })
+            .thenCompose(pageIndex -> {
+              if (pageIndex != PageIndex.EMPTY) {
+                pruneBlocks(plan, pageIndex);
+              }
+              return readPages(plan, pageIndex);
+            });
+    return plan;
+  }
+
+  private void chooseSource(RowGroupPlan plan, int columnIndex) {
+    ParquetField field = plan.file.findField(columnIndex);
+    if (field == null) {
+      return;
+    }
+    LeafColumn leaf = field.leaf();
+    boolean isAdmitted = false;
+    if (leaf != null && minRequestCount != NEVER_ADMIT) {
+      RowGroupPlan.ColumnKey key =
+          new RowGroupPlan.ColumnKey(
+              plan.file.key, plan.rowGroup.index(), leaf.index(), getType(columnIndex));
+      CachedColumn cached = cache.findValue(key, CachedColumn.class);
+      if (cached != null) {
+        plan.cachedColumns.put(columnIndex, cached);
+        return;
+      }
+      long estimatedBytes =
+          plan.rowGroup.getChunk(leaf).total_uncompressed_size + 4L * plan.rowGroup.rowCount();
+      isAdmitted = cache.shouldAdmit(key, estimatedBytes, minRequestCount);
+      if (isAdmitted) {
+        plan.admittedColumns.put(columnIndex, key);
+      }
+    }
+    if (!isAdmitted) {
+      plan.streamedColumns.add(columnIndex);
+    }
+    field
+        .getLeaves()
+        .forEach(stored -> plan.readBytes += plan.rowGroup.getChunk(stored).total_compressed_size);
+  }
+
+  private DataType getType(int columnIndex) {
+    return columns.get(columnIndex).source().type();
+  }
+
+  /** Gives false if a Bloom filter has none of the values that an equality requires. */
+  private CompletableFuture<Boolean> testBloomFilters(RowGroupPlan plan) {
+    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
+    for (FilterStep step : plan.steps) {
+      EqualityConstraint constraint = StatisticsFilter.findEqualityConstraint(step.predicate);
+      LeafColumn leaf = constraint == null ? null : plan.file.findLeaf(step.columnIndexes[0]);
+      if (constraint == null
+          || leaf == null
+          || constraint.values().size() > MAX_BLOOM_VALUE_COUNT
+          || !hasUniqueEncoding(leaf, constraint.column().type())) {
+        continue;
+      }
+      ColumnMetaData chunk = plan.rowGroup.getChunk(leaf);
+      if (chunk.bloom_filter_offset > 0
+          && chunk.bloom_filter_length > 0
+          && chunk.bloom_filter_length <= MAX_BLOOM_FILTER_BYTES) {
+        result =
+            result.thenCombine(
+                loader.loadBloomFilter(
+                    plan.file.key, chunk.bloom_filter_offset, chunk.bloom_filter_length),
+                (mayMatch, filter) ->
+                    mayMatch
+                        && constraint.values().stream()
+                            .anyMatch(value -> filter.mayContain(hashValue(leaf, value))));
+      }
+    }
+    return result;
+  }
+
+  /**
+   * Returns true if equal values of the SQL type have equal stored bytes, which can be computed.
+   */
+  private static boolean hasUniqueEncoding(LeafColumn leaf, DataType type) {
+    if (leaf.representation() != LeafColumn.Representation.STANDARD) {
+      return false;
+    }
+    return leaf.storageType() == Type.INT32
+        || leaf.storageType() == Type.INT64
+        || type.kind() == TypeKind.TEXT
+        || type.kind() == TypeKind.BYTEA
+        || type.kind() == TypeKind.UUID;
+  }
+
+  private static long hashValue(LeafColumn leaf, ScalarValue value) {
+    byte[] bytes = PlainValues.encodeValue(leaf, value);
+    return XxHash64.hashBytes(bytes, 0, bytes.length);
+  }
+
+  private static boolean usesPageIndex(RowGroupPlan plan) {
+    if (plan.streamedColumns.isEmpty()
+        || plan.readBytes < MIN_PAGE_PRUNING_BYTES
+        || plan.getBlockCount() < 2) {
+      return false;
+    }
+    for (FilterStep step : plan.steps) {
+      for (int index : step.columnIndexes) {
+        LeafColumn leaf = plan.file.findLeaf(index);
+        if (leaf != null && plan.rowGroup.chunks().get(leaf.index()).column_index_length > 0) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void pruneBlocks(RowGroupPlan plan, PageIndex pageIndex) {
+    Map<Integer, @Nullable List<ColumnBounds>> blockBounds = new HashMap<>();
+    for (FilterStep step : plan.steps) {
+      for (int index : step.columnIndexes) {
+        LeafColumn leaf = plan.file.findLeaf(index);
+        if (leaf != null && !blockBounds.containsKey(index)) {
+          blockBounds.put(
+              index,
+              pageIndex.findBlockBounds(
+                  plan.rowGroup, leaf, getType(index), plan.file.footer.hasColumnOrders()));
+        }
+      }
+      for (int block : plan.blocks.stream().toArray()) {
+        Match match =
+            step.evaluateBounds(index -> {
+              List<ColumnBounds> bounds = blockBounds.get(index);
+              return bounds == null ? ColumnBounds.UNKNOWN : bounds.get(block);
+            });
+        plan.blocks.set(block, match != Match.NONE);
+      }
+    }
+  }
+
+  private CompletableFuture<Void> readPages(RowGroupPlan plan, PageIndex pageIndex) {
+    if (plan.blocks.isEmpty() || plan.readBytes == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    boolean isPruned = plan.blocks.cardinality() < plan.getBlockCount();
+    Map<LeafColumn, List<ByteRange>> ranges = new HashMap<>();
+    for (int index : plan.streamedColumns) {
+      ParquetField field = Objects.requireNonNull(plan.file.findField(index));
+      for (LeafColumn leaf : field.getLeaves()) {
+        ranges.put(
+            leaf,
+            isPruned && field.leaf() != null
+                ? pageIndex.selectPages(plan.rowGroup, leaf, plan.blocks)
+                : List.of(ByteRange.ofChunk(plan.rowGroup.getChunk(leaf))));
+      }
+    }
+    for (int index : plan.admittedColumns.keySet()) {
+      LeafColumn leaf = Objects.requireNonNull(plan.file.findLeaf(index));
+      ranges.put(leaf, List.of(ByteRange.ofChunk(plan.rowGroup.getChunk(leaf))));
+    }
+    return loader
+        .readPages(plan.file.key, ranges.values().stream().flatMap(List::stream).toList())
+        .thenAccept(runs ->
+            ranges.forEach((leaf, leafRanges) ->
+                plan.pageRuns.put(leaf, leafRanges.stream().map(runs::get).toList())));
+  }
+}

@@ -1,0 +1,100 @@
+package io.crossdock.connectors.parquet;
+
+import io.crossdock.connectors.parquet.FileLoader.FileKey;
+import io.crossdock.parquet.format.LeafColumn;
+import io.crossdock.parquet.format.ParquetField;
+import io.crossdock.parquet.format.ParquetFooter;
+import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
+import io.crossdock.parquet.format.ParquetFormatException;
+import io.crossdock.parquet.pruning.ColumnBounds;
+import io.crossdock.parquet.pruning.PageIndex;
+import io.crossdock.parquet.read.FieldReader;
+import io.crossdock.parquet.read.StatisticsDecoder;
+import io.crossdock.plan.PlanNode.ScanColumn;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.QueryException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** A file whose fields are matched to the columns of a scan, which are addressed by index. */
+final class ScanFile {
+  final FileKey key;
+  final ParquetFooter footer;
+
+  /** The deleted rows; never modified. */
+  final RoaringBitmap deletedRows;
+
+  private final List<ScanColumn> columns;
+  private final @Nullable ParquetField[] fields;
+  private final @Nullable StatisticsDecoder[] statisticsDecoders;
+  private @Nullable CompletableFuture<PageIndex> pageIndex;
+
+  ScanFile(FileKey key, ParquetFooter footer, RoaringBitmap deletedRows, List<ScanColumn> columns) {
+    this.key = key;
+    this.footer = footer;
+    this.deletedRows = deletedRows;
+    this.columns = columns;
+    this.fields = new ParquetField[columns.size()];
+    this.statisticsDecoders = new StatisticsDecoder[columns.size()];
+    for (int i = 0; i < fields.length; i++) {
+      TableColumn source = columns.get(i).source();
+      fields[i] =
+          isMetadataColumn(source) ? null : ParquetFooter.findField(footer.fields(), source);
+    }
+  }
+
+  private static boolean isMetadataColumn(TableColumn column) {
+    return column.fieldId() == TableColumn.FILE_PATH.fieldId()
+        || column.fieldId() == TableColumn.ROW_POSITION.fieldId();
+  }
+
+  /**
+   * Returns null for a metadata column, and for a column that was added after the file was written.
+   */
+  @Nullable ParquetField findField(int columnIndex) {
+    return fields[columnIndex];
+  }
+
+  /** Returns null unless the file stores the column and it is flat. */
+  @Nullable LeafColumn findLeaf(int columnIndex) {
+    ParquetField field = fields[columnIndex];
+    return field == null ? null : field.leaf();
+  }
+
+  /** Called on the task's thread only. */
+  ColumnBounds getChunkBounds(RowGroupMetadata rowGroup, int columnIndex) {
+    TableColumn source = columns.get(columnIndex).source();
+    ParquetField field = fields[columnIndex];
+    if (field == null) {
+      return isMetadataColumn(source) ? ColumnBounds.UNKNOWN : ColumnBounds.ONLY_NULLS;
+    }
+    if (source.type().isNested()) {
+      return ColumnBounds.UNKNOWN;
+    }
+    StatisticsDecoder decoder = statisticsDecoders[columnIndex];
+    if (decoder == null) {
+      try {
+        FieldReader.checkShape(field, source);
+        decoder =
+            new StatisticsDecoder(field.requireLeaf(), source.type(), footer.hasColumnOrders());
+      } catch (QueryException failure) {
+        throw describeFailure(failure);
+      }
+      statisticsDecoders[columnIndex] = decoder;
+    }
+    return decoder.decodeChunkBounds(rowGroup.getChunk(field.requireLeaf()));
+  }
+
+  synchronized CompletableFuture<PageIndex> loadPageIndex(FileLoader loader) {
+    if (pageIndex == null) {
+      pageIndex = loader.loadPageIndex(key, footer);
+    }
+    return pageIndex;
+  }
+
+  QueryException describeFailure(RuntimeException failure) {
+    return ParquetFormatException.describeFailure(key.path(), failure);
+  }
+}

@@ -1,0 +1,86 @@
+package io.crossdock.connectors.parquet;
+
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.memory.MemoryReservation;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes its input to data files, and reports them once all are durable. */
+final class TableWriteOperator implements Operator {
+  /** The reservation moves in these steps, so that most batches do not take the pool's lock. */
+  private static final long RESERVATION_STEP_BYTES = 1 << 20;
+
+  private final TableWriter writer;
+  private final int[] columnIndexes;
+  private final OperatorContext context;
+  private final MemoryReservation reservation;
+  private final Consumer<WrittenFile> fileConsumer;
+  private @Nullable CompletableFuture<List<WrittenFile>> result;
+  private boolean isFinished;
+
+  TableWriteOperator(
+      PlanNode.TableWrite write,
+      TableWriter writer,
+      OperatorContext context,
+      Consumer<WrittenFile> fileConsumer) {
+    this.writer = writer;
+    this.columnIndexes =
+        write.columns().stream().mapToInt(write.input().getOutputColumns()::indexOf).toArray();
+    this.context = context;
+    this.reservation = context.createReservation();
+    this.fileConsumer = fileConsumer;
+  }
+
+  @Override
+  public boolean needsInput() {
+    return result == null && writer.getBlockedFuture() == null;
+  }
+
+  @Override
+  public void addInput(RowBatch batch) {
+    writer.appendBatch(batch.selectColumns(columnIndexes));
+    reservation.forceResize(
+        Math.ceilDiv(writer.getRetainedBytes(), RESERVATION_STEP_BYTES) * RESERVATION_STEP_BYTES);
+  }
+
+  @Override
+  public void finishInput() {
+    result = writer.finish();
+  }
+
+  @Override
+  public @Nullable RowBatch pollOutput() {
+    if (result != null && result.isDone() && !isFinished) {
+      List<WrittenFile> files = result.join();
+      files.forEach(fileConsumer);
+      context.addMetric("written_bytes", files.stream().mapToLong(WrittenFile::sizeBytes).sum());
+      isFinished = true;
+    }
+    return null;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return isFinished;
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> getBlockingFuture() {
+    if (result == null) {
+      return writer.getBlockedFuture();
+    }
+    return result.isDone() ? null : result;
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+    reservation.close();
+  }
+}

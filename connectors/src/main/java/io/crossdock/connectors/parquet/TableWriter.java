@@ -1,0 +1,196 @@
+package io.crossdock.connectors.parquet;
+
+import io.crossdock.plan.table.PartitionTransforms;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.plan.table.WriteTarget.PartitionField;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.IoClass;
+import io.crossdock.storage.IoScheduler;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowSelector;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.ValueOrder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes rows to the data files of a table: it separates partitions, and starts a new file at the
+ * target size. One thread calls it at a time, and no method blocks.
+ */
+public final class TableWriter implements AutoCloseable {
+  private static final int DEFAULT_MAX_OPEN_FILE_COUNT = 32;
+  private static final int MAX_FINISHING_FILE_COUNT = 4;
+
+  private record FinishingFile(DataFileWriter writer, CompletableFuture<WrittenFile> result) {}
+
+  private final WriteTarget target;
+  private final BlobStore blobStore;
+  private final IoScheduler ioScheduler;
+  private final IoClass ioClass;
+  private final int maxOpenFileCount;
+  private final List<FlatVector> partitionColumns;
+  private final RowSelector selector;
+
+  /** In the order of last use. */
+  private final SequencedMap<List<ScalarValue>, DataFileWriter> openFiles =
+      new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Deque<FinishingFile> finishingFiles = new ArrayDeque<>();
+  private final List<CompletableFuture<WrittenFile>> results = new ArrayList<>();
+
+  /** Creates a writer for rows whose partitions are interleaved. */
+  public TableWriter(
+      WriteTarget target, BlobStore blobStore, IoScheduler ioScheduler, IoClass ioClass) {
+    this(target, blobStore, ioScheduler, ioClass, DEFAULT_MAX_OPEN_FILE_COUNT);
+  }
+
+  /** Beyond {@code maxOpenFileCount} partitions, the least recently used file is finished. */
+  TableWriter(
+      WriteTarget target,
+      BlobStore blobStore,
+      IoScheduler ioScheduler,
+      IoClass ioClass,
+      int maxOpenFileCount) {
+    this.target = target;
+    this.blobStore = blobStore;
+    this.ioScheduler = ioScheduler;
+    this.ioClass = ioClass;
+    this.maxOpenFileCount = maxOpenFileCount;
+    this.partitionColumns =
+        target.partitionFields().stream()
+            .map(field ->
+                FlatVector.create(
+                    PartitionTransforms.getResultType(
+                        field.transform(), target.columns().get(field.columnIndex()).type())))
+            .toList();
+    this.selector = new RowSelector(target.columns().stream().map(TableColumn::type).toList());
+  }
+
+  public void appendBatch(RowBatch batch) {
+    if (partitionColumns.isEmpty()) {
+      appendToPartition(List.of(), batch);
+      return;
+    }
+    groupByPartition(batch)
+        .forEach((partition, rows) ->
+            appendToPartition(
+                partition,
+                rows.getSize() == batch.rowCount()
+                    ? batch
+                    : selector.selectRows(batch, rows.getValues(), rows.getSize())));
+  }
+
+  /**
+   * Returns the rows of each partition. A key is built only where it differs from the previous
+   * row's.
+   */
+  private Map<List<ScalarValue>, IntVector> groupByPartition(RowBatch batch) {
+    for (int i = 0; i < partitionColumns.size(); i++) {
+      PartitionField field = target.partitionFields().get(i);
+      PartitionTransforms.applyTransform(
+          field.transform(),
+          field.parameter(),
+          batch.getColumn(field.columnIndex()),
+          batch.rowCount(),
+          partitionColumns.get(i));
+    }
+    Map<List<ScalarValue>, IntVector> rowsByPartition = new LinkedHashMap<>();
+    IntVector rows = null;
+    for (int row = 0; row < batch.rowCount(); row++) {
+      if (rows == null || !isInPreviousPartition(row)) {
+        List<ScalarValue> partition = new ArrayList<>(partitionColumns.size());
+        for (FlatVector column : partitionColumns) {
+          partition.add(ScalarValue.readRow(column, row));
+        }
+        rows = rowsByPartition.computeIfAbsent(partition, _ -> new IntVector(DataType.INTEGER));
+      }
+      rows.appendInt(row);
+    }
+    return rowsByPartition;
+  }
+
+  private boolean isInPreviousPartition(int row) {
+    for (FlatVector column : partitionColumns) {
+      if (ValueOrder.compareRows(column, row, column, row - 1) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void appendToPartition(List<ScalarValue> partition, RowBatch rows) {
+    if (rows.rowCount() == 0) {
+      return;
+    }
+    DataFileWriter writer = openFiles.get(partition);
+    if (writer == null) {
+      if (openFiles.size() == maxOpenFileCount) {
+        finishFile(openFiles.pollFirstEntry().getValue());
+      }
+      writer = new DataFileWriter(target, partition, blobStore, ioScheduler, ioClass);
+      openFiles.put(partition, writer);
+    }
+    writer.appendBatch(rows);
+    if (writer.getSizeBytes() >= target.targetFileSizeBytes()) {
+      openFiles.remove(partition);
+      finishFile(writer);
+    }
+  }
+
+  private void finishFile(DataFileWriter writer) {
+    CompletableFuture<WrittenFile> result = writer.finish();
+    finishingFiles.add(new FinishingFile(writer, result));
+    results.add(result);
+  }
+
+  /**
+   * Returns a future to await before more rows are appended, or null. It fails if a write failed.
+   */
+  public @Nullable CompletableFuture<?> getBlockedFuture() {
+    finishingFiles.removeIf(file -> file.result().state() == CompletableFuture.State.SUCCESS);
+    if (finishingFiles.size() > MAX_FINISHING_FILE_COUNT) {
+      return finishingFiles.getFirst().result();
+    }
+    for (DataFileWriter writer : openFiles.values()) {
+      CompletableFuture<?> future = writer.getBlockedFuture();
+      if (future != null) {
+        return future;
+      }
+    }
+    return null;
+  }
+
+  public long getRetainedBytes() {
+    return openFiles.values().stream().mapToLong(DataFileWriter::getRetainedBytes).sum()
+        + finishingFiles.stream().mapToLong(file -> file.writer().getRetainedBytes()).sum();
+  }
+
+  /** Ends all files. The future completes when they are durable. */
+  public CompletableFuture<List<WrittenFile>> finish() {
+    while (!openFiles.isEmpty()) {
+      finishFile(openFiles.pollFirstEntry().getValue());
+    }
+    List<CompletableFuture<WrittenFile>> files = List.copyOf(results);
+    return CompletableFuture.allOf(files.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> files.stream().map(CompletableFuture::resultNow).toList());
+  }
+
+  /** Discards the files that are not durable yet. */
+  @Override
+  public void close() {
+    openFiles.values().forEach(DataFileWriter::close);
+    finishingFiles.forEach(file -> file.writer().close());
+  }
+}

@@ -1,0 +1,255 @@
+package io.crossdock.parquet.write;
+
+import io.crossdock.parquet.format.BloomFilter;
+import io.crossdock.parquet.format.ByteSink;
+import io.crossdock.parquet.format.LeafColumn;
+import io.crossdock.parquet.format.ParquetField;
+import io.crossdock.parquet.format.ParquetFooter;
+import io.crossdock.parquet.format.SchemaParser;
+import io.crossdock.parquet.write.ChunkBuilder.EncodedChunk;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WriteTarget.Compression;
+import io.crossdock.plan.table.WrittenFile.ColumnMetrics;
+import io.crossdock.vector.RowBatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnIndex;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.OffsetIndex;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes one Parquet file, and hands out its bytes a row group at a time. Not thread-safe. Each
+ * row group is followed by its Bloom filters; the page indexes precede the footer.
+ */
+public final class ParquetEncoder {
+  static final int ROW_GROUP_ROW_COUNT = 1 << 17;
+
+  private static final int MAX_ROW_GROUP_BYTES = 16 << 20;
+  private static final int PAGE_ROW_COUNT = 2 * RowBatch.MAX_ROW_COUNT;
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final String CREATED_BY = "crossdock version 0.1.0 (build release)";
+
+  private record ChunkIndexes(
+      ColumnChunk chunk, @Nullable ColumnIndex columnIndex, OffsetIndex offsetIndex) {}
+
+  private final List<SchemaElement> schema;
+  private final List<ParquetField> fields;
+  private final PageBuffers buffers = new PageBuffers();
+  private final List<LeafWriter> leafWriters = new ArrayList<>();
+  private final List<FieldWriter> fieldWriters;
+  private final List<RowGroup> rowGroups = new ArrayList<>();
+  private final List<ChunkIndexes> indexes = new ArrayList<>();
+  private List<ByteSink> output = new ArrayList<>();
+  private long outputBytes;
+  private long rowCount;
+  private int rowGroupRowCount;
+
+  public ParquetEncoder(List<TableColumn> columns, Compression compression) {
+    SchemaBuilder builder = new SchemaBuilder(columns);
+    schema = builder.getElements();
+    fields = SchemaParser.parseSchema(schema);
+    CompressionCodec codec =
+        switch (compression) {
+          case NONE -> CompressionCodec.UNCOMPRESSED;
+          case ZSTD -> CompressionCodec.ZSTD;
+          case LZ4 -> CompressionCodec.LZ4_RAW;
+          case SNAPPY -> CompressionCodec.SNAPPY;
+          case GZIP -> CompressionCodec.GZIP;
+        };
+    for (ParquetField field : fields) {
+      for (LeafColumn stored : field.getLeaves()) {
+        // The declared type replaces the parsed one, which does not tell an interval from bytes.
+        SchemaBuilder.Leaf declared = builder.getLeaves().get(stored.index());
+        LeafColumn leaf =
+            new LeafColumn(
+                stored.index(),
+                stored.storageType(),
+                stored.typeLength(),
+                declared.type(),
+                stored.representation(),
+                stored.maxDefinitionLevel(),
+                stored.maxRepetitionLevel());
+        leafWriters.add(new LeafWriter(leaf, declared.path(), buffers, codec));
+      }
+    }
+    fieldWriters = fields.stream().map(field -> new FieldWriter(field, leafWriters)).toList();
+  }
+
+  public void appendBatch(RowBatch batch) {
+    for (int offset = 0; offset < batch.rowCount(); ) {
+      int count =
+          Math.min(batch.rowCount() - offset, PAGE_ROW_COUNT - rowGroupRowCount % PAGE_ROW_COUNT);
+      for (int i = 0; i < fieldWriters.size(); i++) {
+        fieldWriters.get(i).appendRows(batch.getColumn(i), offset, count);
+      }
+      offset += count;
+      rowCount += count;
+      rowGroupRowCount += count;
+      for (LeafWriter leaf : leafWriters) {
+        if (rowGroupRowCount % PAGE_ROW_COUNT == 0 || leaf.getPageBytes() > MAX_PAGE_BYTES) {
+          leaf.flushPage();
+        }
+      }
+      if (rowGroupRowCount == ROW_GROUP_ROW_COUNT || getRowGroupBytes() >= MAX_ROW_GROUP_BYTES) {
+        flushRowGroup();
+      }
+    }
+  }
+
+  private long getRowGroupBytes() {
+    long byteCount = 0;
+    for (LeafWriter leaf : leafWriters) {
+      byteCount += leaf.getChunkBytes();
+    }
+    return byteCount;
+  }
+
+  private void flushRowGroup() {
+    if (outputBytes == 0) {
+      ByteSink magic = new ByteSink();
+      magic.write(ParquetFooter.MAGIC.getBytes(StandardCharsets.US_ASCII));
+      addOutput(magic);
+    }
+    if (rowGroupRowCount == 0) {
+      return;
+    }
+    long startOffset = outputBytes;
+    List<EncodedChunk> chunks = new ArrayList<>();
+    for (LeafWriter leaf : leafWriters) {
+      EncodedChunk chunk = leaf.finishChunk(outputBytes);
+      chunk.parts().forEach(this::addOutput);
+      chunks.add(chunk);
+      indexes.add(new ChunkIndexes(chunk.metadata(), chunk.columnIndex(), chunk.offsetIndex()));
+    }
+    long uncompressedBytes =
+        chunks.stream()
+            .mapToLong(chunk -> chunk.metadata().meta_data.total_uncompressed_size)
+            .sum();
+    rowGroups.add(
+        new RowGroup(
+                chunks.stream().map(EncodedChunk::metadata).toList(),
+                uncompressedBytes,
+                rowGroupRowCount)
+            .setFile_offset(startOffset)
+            .setTotal_compressed_size(outputBytes - startOffset));
+    chunks.forEach(this::writeBloomFilter);
+    rowGroupRowCount = 0;
+  }
+
+  private void writeBloomFilter(EncodedChunk chunk) {
+    BloomFilter filter = chunk.bloomFilter();
+    if (filter != null) {
+      ByteSink sink = new ByteSink();
+      try {
+        filter.writeTo(sink);
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+      chunk
+          .metadata()
+          .meta_data
+          .setBloom_filter_offset(outputBytes)
+          .setBloom_filter_length(sink.getSize());
+      addOutput(sink);
+    }
+  }
+
+  /** Encodes the remaining rows and the footer. */
+  public void finishFile() {
+    flushRowGroup();
+    ByteSink tail = new ByteSink();
+    try {
+      writePageIndexes(tail);
+      int footerStart = tail.getSize();
+      FileMetaData metadata =
+          new FileMetaData(2, schema, rowCount, rowGroups)
+              .setCreated_by(CREATED_BY)
+              .setColumn_orders(
+                  Collections.nCopies(
+                      leafWriters.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+      Util.writeFileMetaData(metadata, tail);
+      tail.writeInt(tail.getSize() - footerStart);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    tail.write(ParquetFooter.MAGIC.getBytes(StandardCharsets.US_ASCII));
+    addOutput(tail);
+  }
+
+  private void writePageIndexes(ByteSink tail) throws IOException {
+    for (ChunkIndexes entry : indexes) {
+      int start = tail.getSize();
+      if (entry.columnIndex() != null) {
+        Util.writeColumnIndex(entry.columnIndex(), tail);
+        entry
+            .chunk()
+            .setColumn_index_offset(outputBytes + start)
+            .setColumn_index_length(tail.getSize() - start);
+      }
+    }
+    for (ChunkIndexes entry : indexes) {
+      int start = tail.getSize();
+      Util.writeOffsetIndex(entry.offsetIndex(), tail);
+      entry
+          .chunk()
+          .setOffset_index_offset(outputBytes + start)
+          .setOffset_index_length(tail.getSize() - start);
+    }
+  }
+
+  private void addOutput(ByteSink part) {
+    output.add(part);
+    outputBytes += part.getSize();
+  }
+
+  /** Returns the next bytes of the file, possibly none. The caller owns the buffers. */
+  public List<ByteSink> takeOutput() {
+    if (output.isEmpty()) {
+      return List.of();
+    }
+    List<ByteSink> parts = output;
+    output = new ArrayList<>();
+    return parts;
+  }
+
+  /** Returns the size of the finished row groups, or of the file once it is finished. */
+  public long getOutputBytes() {
+    return outputBytes;
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  public List<Long> getSplitOffsets() {
+    return rowGroups.stream().map(RowGroup::getFile_offset).toList();
+  }
+
+  /** Returns the metrics of the top-level flat columns of a finished file. */
+  public List<ColumnMetrics> getColumnMetrics() {
+    return fields.stream()
+        .filter(field -> !field.type().isNested())
+        .map(field -> leafWriters.get(field.requireLeaf().index()).getMetrics(field.fieldId()))
+        .toList();
+  }
+
+  public long getRetainedBytes() {
+    long byteCount = buffers.getRetainedBytes();
+    for (LeafWriter leaf : leafWriters) {
+      byteCount += leaf.getRetainedBytes();
+    }
+    return byteCount;
+  }
+}
