@@ -56,6 +56,10 @@ final class DataDirectory implements AutoCloseable {
     return incarnation;
   }
 
+  Path getWarmUpDirectory() {
+    return path.resolve("warm-up").toAbsolutePath();
+  }
+
   Path getSegmentDirectory() {
     return path.resolve("segments");
   }

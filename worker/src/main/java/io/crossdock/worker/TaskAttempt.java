@@ -12,7 +12,6 @@ import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
-import io.crossdock.rpc.Connection;
 import io.crossdock.vector.WorkloadClass;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -25,19 +24,16 @@ final class TaskAttempt implements CooperativeTask {
   private final WorkerContext worker;
   private final DeployedStage stage;
   private final TaskAssignment assignment;
-  private final Connection master;
   private final TaskContext context;
   private final long receivedNanos = System.nanoTime();
   private volatile @Nullable StageTaskFactory factory;
   private volatile @Nullable TaskHandle handle;
   private @Nullable TaskExecutor executor;
 
-  TaskAttempt(
-      WorkerContext worker, DeployedStage stage, TaskAssignment assignment, Connection master) {
+  TaskAttempt(WorkerContext worker, DeployedStage stage, TaskAssignment assignment) {
     this.worker = worker;
     this.stage = stage;
     this.assignment = assignment;
-    this.master = master;
     context =
         new TaskContext(
             worker, getId().getOutputSegmentId(), getWorkloadClass(), stage.message.context());
@@ -49,11 +45,6 @@ final class TaskAttempt implements CooperativeTask {
 
   WorkloadClass getWorkloadClass() {
     return stage.message.workloadClass();
-  }
-
-  /** Returns the connection on which the attempt was started and is reported. */
-  Connection getMaster() {
-    return master;
   }
 
   /** Returns null while the attempt is queued. */

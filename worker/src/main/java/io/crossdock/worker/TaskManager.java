@@ -47,7 +47,7 @@ final class TaskManager {
     long epoch;
     boolean isDurable = true;
 
-    /** The connection of the job's coordinator; null after it has closed. */
+    /** The connection of the job's coordinator; null after it has closed, with no live attempt. */
     @Nullable Connection master;
   }
 
@@ -122,7 +122,7 @@ final class TaskManager {
                 new TaskMetrics(0, 0, 0, 0, 0, 0, 0)));
       } else if (!job.liveAttempts.containsKey(id)
           && !job.finishedAttempts.containsKey(id.getOutputSegmentId())) {
-        TaskAttempt attempt = new TaskAttempt(worker, stage, assignment, master);
+        TaskAttempt attempt = new TaskAttempt(worker, stage, assignment);
         job.liveAttempts.put(id, attempt);
         queue.addTask(id.jobId(), attempt.getWorkloadClass(), attempt);
       }
@@ -148,7 +148,7 @@ final class TaskManager {
     boolean hasOutput = false;
     if (job != null && job.liveAttempts.remove(id, attempt)) {
       WorkerMessage report = attempt.createReport(failure);
-      attempt.getMaster().send(Lane.CONTROL, report);
+      Objects.requireNonNull(job.master).send(Lane.CONTROL, report);
       NodeAddress replicaHolder = job.earlyReplicas.remove(outputId);
       if (report instanceof TaskFinished finished) {
         job.finishedAttempts.put(outputId, finished);

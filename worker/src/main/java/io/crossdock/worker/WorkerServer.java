@@ -143,6 +143,7 @@ public final class WorkerServer implements AutoCloseable {
       throw e;
     }
     transport.startAccepting();
+    server.warmUp(warmUpDuration);
     server.masterLinks.forEach(MasterLink::connect);
     server.scheduleRepeatedly(server::sendHeartbeats, Duration.ofMillis(HEARTBEAT_INTERVAL_MILLIS));
     server.scheduleRepeatedly(
@@ -158,6 +159,14 @@ public final class WorkerServer implements AutoCloseable {
 
   public WorkerContext getContext() {
     return context;
+  }
+
+  private void warmUp(Duration duration) {
+    try {
+      new WarmUp(context).runTasks(dataDirectory.getWarmUpDirectory(), duration);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("The warm-up failed, so the first tasks will be slower", e);
+    }
   }
 
   private void scheduleRepeatedly(Runnable action, Duration interval) {

@@ -1,0 +1,46 @@
+package io.crossdock.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.vector.memory.MemoryClass;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class WarmUpTest {
+  @TempDir Path directory;
+
+  @Test
+  void runsEveryKindOfPlanAndLeavesNothingBehind() throws IOException {
+    try (FakeMaster master = new FakeMaster();
+        WorkerServer server =
+            WorkerServer.start(
+                new WorkerConfig(
+                    "worker",
+                    new NodeAddress("127.0.0.1", 0),
+                    List.of(master.transport.getLocalAddress()),
+                    directory,
+                    FakeMaster.SECRET,
+                    1,
+                    64 << 20,
+                    1L << 30,
+                    "worker",
+                    null,
+                    true),
+                Duration.ZERO)) {
+      assertThat(
+              new WarmUp(server.getContext())
+                  .runTasks(directory.resolve("files"), Duration.ofSeconds(2)))
+          .isGreaterThanOrEqualTo(8);
+      assertThat(directory.resolve("files")).doesNotExist();
+      assertThat(server.getContext().segmentStore().listJobs()).isEmpty();
+      assertThat(server.getContext().memoryPool().getUsedBytes(MemoryClass.INTERACTIVE)).isZero();
+    }
+  }
+}
