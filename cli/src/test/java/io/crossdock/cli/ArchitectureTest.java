@@ -1,0 +1,89 @@
+package io.crossdock.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+/** The module boundaries of docs/architecture.md. */
+final class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("io.crossdock");
+
+  @Test
+  void modulesHaveNoCycles() {
+    slices().matching("io.crossdock.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void workerModulesDoNotUseMasterModules() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            toPackages(
+                "vector",
+                "plan",
+                "rpc",
+                "protocol",
+                "storage",
+                "exchange",
+                "execution",
+                "parquet",
+                "connectors",
+                "worker"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(toPackages("catalog", "sql", "master", "frontend", "cli"))
+        .check(CLASSES);
+  }
+
+  @Test
+  void masterModulesDoNotUseWorkerModules() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages("catalog", "sql", "master", "frontend"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(toPackages("connectors", "worker"))
+        .check(CLASSES);
+  }
+
+  @Test
+  void eachLargeLibraryIsConfinedToItsModules() {
+    checkLibrary("org.apache.calcite..", "sql");
+    checkLibrary("org.apache.iceberg..", "catalog");
+    checkLibrary("org.apache.ratis..", "master");
+    checkLibrary("software.amazon.awssdk..", "storage");
+  }
+
+  @Test
+  void nodesUseNoOracleAndNoHadoop() {
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.duckdb..", "org.apache.hadoop..")
+        .check(CLASSES);
+  }
+
+  private static void checkLibrary(String libraryPackage, String... modules) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(toPackages(modules))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(libraryPackage)
+        .check(CLASSES);
+  }
+
+  private static String[] toPackages(String... modules) {
+    return Arrays.stream(modules)
+        .map(module -> "io.crossdock." + module + "..")
+        .toArray(String[]::new);
+  }
+}
