@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -45,6 +46,7 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -201,26 +203,33 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     if (closed) {
       return;
     }
-    executor.execute(() -> {
-      try {
-        switch (message) {
-          case RaftCall call ->
+    switch (message) {
+      case GetReadIndex _ -> replyAsLeader(message, context);
+      case AppendCommand _ -> executor.execute(() -> replyAsLeader(message, context));
+      case GetLogPosition _ -> executor.execute(() -> context.reply(getLogPosition()));
+      case RaftCall call ->
+          executor.execute(() -> {
+            try {
               context.reply(
                   call,
                   ByteBuffer.wrap(
                       serverRpc.serveCall(server, call.method(), context.getPayload())));
-          case GetLogPosition _ -> context.reply(getLogPosition());
-          case AppendCommand _, GetReadIndex _ ->
-              context.reply(submitLocally(message, context.getPayload()));
-        }
-      } catch (IOException
-          | ExecutionException
-          | TimeoutException
-          | InterruptedException
-          | RuntimeException e) {
-        context.replyFailure(e);
-      }
-    });
+            } catch (IOException | RuntimeException e) {
+              context.replyFailure(e);
+            }
+          });
+    }
+  }
+
+  private void replyAsLeader(RaftMessage message, MessageContext context) {
+    submitLocally(message, context.getPayload())
+        .whenComplete((reply, failure) -> {
+          if (failure == null) {
+            context.reply(reply);
+          } else {
+            context.replyFailure(failure);
+          }
+        });
   }
 
   @Override
@@ -267,6 +276,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
           LeaderReply reply =
               leaderName.get().equals(config.name())
                   ? submitLocally(message, payload)
+                      .get(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                   : transport
                       .getConnection(requireNonNull(config.masters().get(leaderName.get())))
                       .request(
@@ -280,7 +290,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
           waitForIndex(reply.index());
           return Optional.of(reply.outcome());
         }
-      } catch (IOException | ExecutionException | TimeoutException e) {
+      } catch (ExecutionException | TimeoutException e) {
         LOGGER.debug("Retrying {}", message, e);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
@@ -291,10 +301,10 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     return Optional.empty();
   }
 
-  private LeaderReply submitLocally(RaftMessage message, byte[] payload)
-      throws IOException, ExecutionException, TimeoutException, InterruptedException {
+  private CompletableFuture<LeaderReply> submitLocally(RaftMessage message, byte[] payload) {
     if (!isLeader()) {
-      throw new IOException("master %s is not the leader".formatted(config.name()));
+      return CompletableFuture.failedFuture(
+          new IOException("master %s is not the leader".formatted(config.name())));
     }
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
@@ -308,14 +318,22 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
                     ? RaftClientRequest.writeRequestType()
                     : RaftClientRequest.readRequestType())
             .build();
-    var reply =
-        server
-            .submitClientRequestAsync(request)
-            .get(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    if (!reply.isSuccess()) {
-      throw reply.getException();
+    try {
+      // The server would pass the request to its division on another thread. A read under the
+      // lease needs none, and it precedes every statement.
+      return ((RaftClientAsynchronousProtocol) division)
+          .submitClientRequestAsync(request)
+          .thenApply(reply -> {
+            if (!reply.isSuccess()) {
+              throw new CompletionException(reply.getException());
+            }
+            return RecordCodec.decode(
+                reply.getMessage().getContent().toByteArray(), LeaderReply.class);
+          });
+    } catch (IOException | RuntimeException e) {
+      // Ratis throws unchecked exceptions too when it steps down during the call.
+      return CompletableFuture.failedFuture(e);
     }
-    return RecordCodec.decode(reply.getMessage().getContent().toByteArray(), LeaderReply.class);
   }
 
   private void waitForIndex(long index)

@@ -14,7 +14,6 @@ import io.crossdock.master.session.SessionSettings;
 import io.crossdock.master.session.StatementResult;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.Expression;
-import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.Statement;
@@ -126,9 +125,10 @@ public final class StatementExecutor {
             ? last.query()
             : PlannedQuery.planQuery(statement.query(), parameters, scope);
     DistributedPlan plan = query.distribute(query.logical().root(), scope);
-    if (plan.getRootStage().root() instanceof PlanNode.Values values) {
-      return MaterializedResult.ofRows(
-          query.getColumns(), values.rows(), "SELECT " + values.rows().size());
+    if (LocalEvaluator.canEvaluate(plan.getRootStage().root())) {
+      List<List<ScalarValue>> rows =
+          LocalEvaluator.evaluateRows(plan.getRootStage().root(), plan.context());
+      return MaterializedResult.ofRows(query.getColumns(), rows, "SELECT " + rows.size());
     }
     return startQuery(sql, query.getColumns(), plan, scope, cancellation);
   }

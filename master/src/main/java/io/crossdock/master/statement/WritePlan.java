@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A planned CREATE TABLE AS or INSERT. A durable job stores it, so that every owner runs the same
@@ -33,6 +34,7 @@ import java.util.function.Consumer;
  *     in the catalog yet
  * @param fileDirectory holds the data files of this write only
  * @param readsTable whether the query reads the target
+ * @param replacedFiles the data files that a REPLACE removes
  */
 public record WritePlan(
     int formatVersion,
@@ -41,6 +43,7 @@ public record WritePlan(
     Relation table,
     String fileDirectory,
     boolean readsTable,
+    List<String> replacedFiles,
     JobPlan job) {
   public static final int FORMAT_VERSION = 1;
 
@@ -50,7 +53,8 @@ public record WritePlan(
     CREATE_IF_NOT_EXISTS,
     CREATE_OR_REPLACE,
     APPEND,
-    OVERWRITE
+    OVERWRITE,
+    REPLACE
   }
 
   /** Returns whether {@code statement} writes a table with tasks. */
@@ -65,16 +69,22 @@ public record WritePlan(
       List<Expression.Literal> parameters,
       StatementScope scope) {
     if (statement instanceof Statement.Insert insert) {
-      if (insert.replaceCondition() != null) {
-        throw QueryException.createUnsupported("INSERT ... REPLACE WHERE");
+      Relation table = scope.getWritableTable(insert.table());
+      PlannedQuery query = PlannedQuery.planStatement(insert, parameters, scope).orElseThrow();
+      if (insert.replaceCondition() == null) {
+        return Optional.of(
+            buildPlan(
+                writeId,
+                insert.isOverwrite() ? Mode.OVERWRITE : Mode.APPEND,
+                table,
+                query,
+                null,
+                scope));
       }
-      return Optional.of(
-          buildPlan(
-              writeId,
-              insert.isOverwrite() ? Mode.OVERWRITE : Mode.APPEND,
-              scope.getWritableTable(insert.table()),
-              PlannedQuery.planStatement(insert, parameters, scope).orElseThrow(),
-              scope));
+      RowReplacement replacement =
+          RowReplacement.planReplacement(
+              table, insert.replaceCondition(), query, parameters, scope);
+      return Optional.of(buildPlan(writeId, Mode.REPLACE, table, query, replacement, scope));
     }
     Statement.CreateTableAs create = (Statement.CreateTableAs) statement;
     if (!create.orReplace()
@@ -93,7 +103,7 @@ public record WritePlan(
             ? Mode.CREATE_OR_REPLACE
             : create.ifNotExists() ? Mode.CREATE_IF_NOT_EXISTS : Mode.CREATE;
     try {
-      return Optional.of(buildPlan(writeId, mode, table, query, scope));
+      return Optional.of(buildPlan(writeId, mode, table, query, null, scope));
     } catch (RuntimeException e) {
       scope
           .services()
@@ -106,11 +116,16 @@ public record WritePlan(
   }
 
   private static WritePlan buildPlan(
-      String writeId, Mode mode, Relation table, PlannedQuery query, StatementScope scope) {
+      String writeId,
+      Mode mode,
+      Relation table,
+      PlannedQuery query,
+      @Nullable RowReplacement replacement,
+      StatementScope scope) {
     String location = requireNonNull(table.metadataLocation());
     WriteTarget target =
         scope.services().context().tableStore().loadTable(location).createWriteTarget(writeId);
-    PlanNode input = query.logical().root();
+    PlanNode input = replacement == null ? query.logical().root() : replacement.addKeptRows(query);
     boolean readsTable =
         input.findNodes(PlanNode.TableScan.class).stream()
             .anyMatch(scan ->
@@ -118,6 +133,7 @@ public record WritePlan(
                     && source.metadataLocation().equals(location));
     DistributedPlan plan =
         query.distribute(new PlanNode.TableWrite(input, target, input.getOutputColumns()), scope);
+    JobPlan job = JobPlan.resolveSplits(plan, scope.getScanPlanner());
     return new WritePlan(
         FORMAT_VERSION,
         writeId,
@@ -125,11 +141,14 @@ public record WritePlan(
         table,
         target.directory(),
         readsTable,
-        JobPlan.resolveSplits(plan, scope.getScanPlanner()));
+        replacement == null ? List.of() : List.copyOf(replacement.affectedFiles()),
+        replacement == null ? job : replacement.restrictSplits(job));
   }
 
   boolean createsTable() {
-    return mode != Mode.APPEND && mode != Mode.OVERWRITE;
+    return mode == Mode.CREATE
+        || mode == Mode.CREATE_IF_NOT_EXISTS
+        || mode == Mode.CREATE_OR_REPLACE;
   }
 
   /** Returns the directory that an abort deletes. */
@@ -137,6 +156,7 @@ public record WritePlan(
     return createsTable() ? requireNonNull(table.directory()) : fileDirectory;
   }
 
+  /** For REPLACE, the count includes the rows that were written again. */
   public String formatCommandTag(List<WrittenFile> files) {
     return (createsTable() ? "SELECT " : "INSERT 0 ")
         + files.stream().mapToLong(WrittenFile::rowCount).sum();
@@ -151,8 +171,7 @@ public record WritePlan(
       TableStore tableStore, List<WrittenFile> files, boolean mayHaveStrayFiles) {
     TableCommit commit =
         new TableCommit(
-            tableStore,
-            mode == Mode.OVERWRITE ? TableChange.ofOverwrite(files) : TableChange.ofAppend(files));
+            tableStore, new TableChange(files, replacedFiles, List.of(), mode == Mode.OVERWRITE));
     return transaction -> {
       if (transaction.get(WriteIntent.KEYSPACE, writeId).isEmpty()) {
         throw createConflict("its master lost contact with the others, which aborted the write");
@@ -187,10 +206,10 @@ public record WritePlan(
             .filter(relation -> relation.id().equals(table.id()))
             .orElseThrow(() -> createConflict("it was dropped or renamed"));
     target.checkNotMaintained();
-    if (mode == Mode.OVERWRITE
+    if (mode != Mode.APPEND
         && readsTable
         && !Objects.equals(target.metadataLocation(), table.metadataLocation())) {
-      throw createConflict("another write changed the rows that this overwrite read");
+      throw createConflict("another write changed the rows that this write replaces");
     }
     return target;
   }

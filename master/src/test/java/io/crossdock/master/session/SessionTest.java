@@ -1,0 +1,261 @@
+package io.crossdock.master.session;
+
+import static io.crossdock.master.InProcessCluster.assertSqlState;
+import static io.crossdock.master.InProcessCluster.readRows;
+import static io.crossdock.master.InProcessCluster.runSql;
+import static io.crossdock.master.InProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.InProcessCluster;
+import io.crossdock.plan.Expression;
+import io.crossdock.vector.DataType;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class SessionTest {
+  private static final String ENDLESS_QUERY =
+      "SELECT max(i % 1000) AS m FROM generate_series(1, 4000000000000) t(i)";
+
+  @TempDir static Path directory;
+  private static InProcessCluster cluster;
+  private Session session;
+  private Session other;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new InProcessCluster(directory, 3, 2);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void openSessions() {
+    session = cluster.openSession("master-1");
+    other = cluster.openSession("master-2");
+  }
+
+  @AfterEach
+  void closeSessions() {
+    session.close();
+    other.close();
+  }
+
+  @Test
+  void writesAreVisibleOnOtherMastersAtOnce() {
+    assertThat(
+            runSql(
+                session, "CREATE TABLE numbers AS SELECT i FROM generate_series(1, 300000) t(i)"))
+        .containsExactly("SELECT 300000");
+    assertThat(runSql(other, "INSERT INTO numbers VALUES (0), (NULL)"))
+        .containsExactly("INSERT 0 2");
+    assertThat(runSql(session, "SELECT count(*), count(i), sum(i) FROM numbers"))
+        .containsExactly("300002|300001|45000150000");
+    runSql(
+        other,
+        "INSERT OVERWRITE numbers SELECT i FROM numbers WHERE i < 3; ALTER TABLE numbers RENAME TO few");
+    assertThat(runSql(session, "SELECT i FROM few ORDER BY i")).containsExactly("0", "1", "2");
+    assertSqlState(session, "SELECT * FROM numbers", "42P01");
+    assertSqlState(session, "CREATE TABLE few (i int)", "42P07");
+    assertThat(runSql(session, "TRUNCATE few; SELECT count(*) FROM few"))
+        .containsExactly("TRUNCATE TABLE", "0");
+  }
+
+  @Test
+  void replaceWhereKeepsTheOtherRows() {
+    runSql(
+        session,
+        "CREATE TABLE sales (day int, amount int); INSERT INTO sales VALUES (1, 10), (2, 20), (NULL, 30); INSERT INTO sales VALUES (3, 40)");
+    runSql(session, "INSERT INTO sales REPLACE WHERE day = 2 VALUES (2, 21), (2, 22)");
+    runSql(
+        session,
+        "INSERT INTO sales REPLACE WHERE sales.day = 9 SELECT 9, max(amount) + 1 FROM sales");
+    assertThat(runSql(other, "SELECT * FROM sales ORDER BY amount"))
+        .containsExactly("1|10", "2|21", "2|22", "NULL|30", "3|40", "9|41");
+  }
+
+  @Test
+  void largeResultArrivesCompleteAndInOrder() {
+    assertThat(
+            runSql(session, "SELECT i, i::text || 'x' FROM generate_series(1, 500000) t(i)")
+                .stream()
+                .map(row -> Integer.parseInt(row.split("\\|")[0]))
+                .toList())
+        .isEqualTo(IntStream.rangeClosed(1, 500_000).boxed().toList());
+  }
+
+  @Test
+  void transactionReadsItsOwnWritesAndCommitsThemTogether() {
+    runSql(
+        session,
+        "BEGIN; CREATE TABLE staged (i int); INSERT INTO staged VALUES (1); INSERT INTO staged SELECT i + 1 FROM staged");
+    assertThat(session.getTransactionStatus()).isEqualTo(TransactionStatus.IN_TRANSACTION);
+    assertThat(runSql(session, "SELECT sum(i) FROM staged")).containsExactly("3");
+    assertSqlState(other, "SELECT * FROM staged", "42P01");
+    runSql(session, "COMMIT");
+
+    runSql(session, "BEGIN; INSERT INTO staged VALUES (100)");
+    assertSqlState(session, "SELECT 1 / (i - i) FROM staged", "22012");
+    assertSqlState(session, "SELECT 1", "25P02");
+    assertThat(runSql(session, "COMMIT")).containsExactly("ROLLBACK");
+    assertSqlState(session, "INSERT INTO staged VALUES (100); SELECT * FROM missing", "42P01");
+    assertSqlState(session, "BEGIN READ ONLY; DROP TABLE staged", "25006");
+    assertThat(runSql(other, "SELECT sum(i) FROM staged")).containsExactly("3");
+  }
+
+  @Test
+  void concurrentAppendsMergeAndLostUpdatesConflict() {
+    runSql(session, "CREATE TABLE contended (i int)");
+    runSql(session, "BEGIN; INSERT INTO contended VALUES (1)");
+    runSql(other, "INSERT INTO contended VALUES (2)");
+    runSql(session, "COMMIT");
+
+    runSql(session, "BEGIN; INSERT OVERWRITE contended SELECT i * 10 FROM contended");
+    runSql(other, "INSERT INTO contended VALUES (4)");
+    assertSqlState(session, "COMMIT", "40001");
+    assertThat(runSql(session, "SELECT sum(i) FROM contended")).containsExactly("7");
+  }
+
+  @Test
+  void filesOfAnOpenResultOutliveTheDrop() {
+    runSql(session, "CREATE TABLE pinned AS SELECT i FROM generate_series(1, 1000) t(i)");
+    String location =
+        runSql(session, "SELECT metadata_location FROM system.tables WHERE name = 'pinned'")
+            .getFirst();
+    try (StatementResult result =
+        session.execute(session.parse("SELECT i FROM pinned").getFirst())) {
+      runSql(other, "DROP TABLE pinned");
+      com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(
+          Duration.ofSeconds(3));
+      assertThat(Path.of(location)).exists();
+      assertThat(readRows(result)).hasSize(1000);
+    }
+    waitUntil(() -> !Files.exists(Path.of(location)));
+  }
+
+  @Test
+  void describesAndBindsParameters() {
+    PreparedStatement prepared =
+        session.prepare(
+            session
+                .parse("SELECT count(*) AS n FROM generate_series(1, 10) t(i) WHERE i > $1")
+                .getFirst(),
+            List.of());
+    assertThat(prepared.parameterTypes()).containsExactly(DataType.INTEGER);
+    assertThat(prepared.resultColumns()).containsExactly(new ResultColumn("n", DataType.BIGINT));
+    assertThat(
+            readRows(
+                session.execute(prepared, List.of(Expression.Literal.ofLong(DataType.INTEGER, 7)))))
+        .containsExactly("3");
+  }
+
+  @Test
+  void preparedQuerySeesAWriteThatFollowsItsDescription() {
+    runSql(session, "CREATE TABLE described (i int)");
+    PreparedStatement prepared =
+        session.prepare(session.parse("SELECT count(*) FROM described").getFirst(), List.of());
+    runSql(other, "INSERT INTO described VALUES (1)");
+    assertThat(readRows(session.execute(prepared, List.of()))).containsExactly("1");
+  }
+
+  @Test
+  void cancelAndTimeoutStopTheTasks() {
+    CompletableFuture<Void> query =
+        CompletableFuture.runAsync(
+            () -> assertSqlState(session, ENDLESS_QUERY, "57014"), Thread::startVirtualThread);
+    waitUntil(() ->
+        !runSql(
+                other,
+                "SELECT job_id FROM system.jobs WHERE state = 'running' AND task_count > 100")
+            .isEmpty());
+    session.cancel();
+    query.join();
+    assertSqlState(session, "SET statement_timeout = '100ms'; " + ENDLESS_QUERY, "57014");
+    waitUntil(() -> runSql(other, "SELECT count(*) FROM system.tasks").equals(List.of("0")));
+  }
+
+  @Test
+  void settingsFollowTheTransaction() {
+    runSql(
+        session,
+        "BEGIN; SET application_name = 'kept'; SET LOCAL workload_class = 'batch'; COMMIT");
+    runSql(session, "BEGIN; SET application_name = 'discarded'; ROLLBACK");
+    assertThat(runSql(session, "SHOW application_name; SHOW workload_class"))
+        .containsExactly("kept", "auto");
+    assertThat(runSql(session, "SET TIME ZONE 'europe/berlin'; SHOW timezone"))
+        .containsExactly("SET", "Europe/Berlin");
+    assertSqlState(session, "SET workload_class = 'stream'", "22023");
+    assertSqlState(session, "SHOW no_such_setting", "42704");
+  }
+
+  @Test
+  void resolvesViewsAndSchemas() {
+    runSql(
+        session,
+        "CREATE SCHEMA freight; SET search_path = freight; CREATE TABLE hubs AS SELECT 7 AS id; CREATE VIEW hub_ids AS SELECT id FROM hubs");
+    runSql(other, "CREATE TABLE hubs AS SELECT 8 AS id");
+    assertThat(runSql(other, "SELECT * FROM freight.hub_ids")).containsExactly("7");
+    assertSqlState(session, "DROP TABLE hub_ids", "42809");
+    assertSqlState(session, "DROP SCHEMA freight", "2BP01");
+    runSql(session, "DROP SCHEMA freight CASCADE; DROP TABLE IF EXISTS freight.hubs");
+    assertThat(session.drainNotices())
+        .containsExactly("table \"freight.hubs\" does not exist, skipping");
+  }
+
+  @Test
+  void runsBackfillsAndCancelsJobs() {
+    runSql(
+        session,
+        "CREATE TABLE days (day timestamptz); CREATE JOB daily SCHEDULE '0 2 29 2 *' AS INSERT INTO days SELECT scheduled_time()");
+    assertSqlState(other, "CREATE JOB daily AS SELECT 1", "42710");
+    runSql(
+        other,
+        "EXECUTE JOB daily FOR TIMESTAMP '2026-03-15 02:00'; EXECUTE JOB daily FOR TIMESTAMP '2026-03-16 02:00'; WAIT FOR JOB daily");
+    assertThat(runSql(other, "SELECT day FROM days ORDER BY day"))
+        .containsExactly("2026-03-15 02:00:00+00", "2026-03-16 02:00:00+00");
+    assertThat(
+            runSql(other, "SELECT run_number, state FROM system.job_runs WHERE job_name = 'daily'"))
+        .containsExactly("1|succeeded", "2|succeeded");
+
+    runSql(
+        session,
+        "CREATE JOB broken AS CREATE TABLE never AS SELECT 1 / (i - 5) AS x FROM generate_series(1, 9) t(i)");
+    assertSqlState(other, "WAIT FOR JOB broken", "22012");
+    runSql(session, "CREATE JOB endless AS CREATE TABLE never AS " + ENDLESS_QUERY);
+    waitUntil(() ->
+        runSql(other, "SELECT state FROM system.jobs WHERE name = 'endless' AND task_count > 0")
+            .equals(List.of("running")));
+    runSql(other, "CANCEL JOB endless");
+    assertSqlState(session, "WAIT FOR JOB endless", "57014");
+    assertSqlState(session, "SELECT * FROM never", "42P01");
+    assertSqlState(session, "CREATE JOB invalid SCHEDULE '61 * * * *' AS SELECT 1", "22023");
+    runSql(session, "DROP JOB daily, broken, endless");
+    waitUntil(() -> runSql(other, "SELECT count(*) FROM system.tasks").equals(List.of("0")));
+  }
+
+  @Test
+  void reportsNodesAndAnalyzesPlans() {
+    assertThat(
+            runSql(
+                session,
+                "SELECT role, count(*), count(*) FILTER (WHERE is_leader) FROM system.nodes WHERE state = 'running' GROUP BY role ORDER BY role"))
+        .containsExactly("master|3|1", "worker|2|0");
+    assertThat(runSql(session, "EXPLAIN ANALYZE SELECT sum(i) FROM generate_series(1, 1000) t(i)"))
+        .anyMatch(line -> line.contains("input_rows=1000"));
+  }
+}
