@@ -65,7 +65,8 @@ final class TopicFetcher implements AutoCloseable {
             records.records(entry.getKey()),
             new LogPosition(next.offset(), next.leaderEpoch().orElse(-1)));
       }
-      if (System.nanoTime() - nextReportNanos >= 0) {
+      if (System.nanoTime() - nextReportNanos >= 0
+          || positions.size() < consumer.assignment().size()) {
         nextReportNanos = System.nanoTime() + PROGRESS_REPORT_NANOS;
         reportProgress();
       }

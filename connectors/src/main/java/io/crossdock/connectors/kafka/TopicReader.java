@@ -27,6 +27,7 @@ public final class TopicReader implements AutoCloseable {
 
   private final ChunkQueue queue = new ChunkQueue();
   private final Thread thread;
+  private volatile @Nullable String topicId;
 
   /**
    * Starts reading. A partition without a start position starts at its earliest offset.
@@ -49,7 +50,7 @@ public final class TopicReader implements AutoCloseable {
         Thread.ofPlatform()
             .daemon()
             .name("kafka-reader-" + source.name())
-            .start(() -> fetchUntilInterrupted(source, expectedTopicId, assignment, queue));
+            .start(() -> fetchUntilInterrupted(source, expectedTopicId, assignment));
   }
 
   /**
@@ -64,6 +65,11 @@ public final class TopicReader implements AutoCloseable {
     return queue.pollChunk();
   }
 
+  /** Returns the topic's id, which is known once a chunk has been returned. */
+  public @Nullable String getTopicId() {
+    return topicId;
+  }
+
   /** Returns null if a chunk or a failure is ready, and otherwise a future that completes then. */
   public @Nullable CompletableFuture<?> getBlockingFuture() {
     return queue.getBlockingFuture();
@@ -75,15 +81,14 @@ public final class TopicReader implements AutoCloseable {
     thread.interrupt();
   }
 
-  private static void fetchUntilInterrupted(
-      SourceDefinition source,
-      @Nullable String expectedTopicId,
-      Assignment assignment,
-      ChunkQueue queue) {
+  private void fetchUntilInterrupted(
+      SourceDefinition source, @Nullable String expectedTopicId, Assignment assignment) {
     try (TopicWatcher watcher = new TopicWatcher(source, expectedTopicId);
         TopicFetcher fetcher = new TopicFetcher(source, assignment, queue)) {
       while (!Thread.interrupted()) {
-        fetcher.fetchRecords(watcher.refreshPartitionCount());
+        int partitionCount = watcher.refreshPartitionCount();
+        topicId = watcher.getTopicId();
+        fetcher.fetchRecords(partitionCount);
       }
     } catch (QueryException e) {
       queue.publishFailure(e);

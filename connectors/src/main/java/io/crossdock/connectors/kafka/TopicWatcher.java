@@ -56,6 +56,10 @@ final class TopicWatcher implements AutoCloseable {
     return partitionCount;
   }
 
+  @Nullable String getTopicId() {
+    return topicId;
+  }
+
   @Override
   public void close() {
     admin.close(Duration.ZERO);

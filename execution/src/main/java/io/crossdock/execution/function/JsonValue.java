@@ -1,0 +1,185 @@
+package io.crossdock.execution.function;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.JsonScanner;
+import io.crossdock.vector.text.NumberText;
+import io.crossdock.vector.text.TextBuffer;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A valid JSON value, as a range of bytes that is parsed one level at a time. */
+record JsonValue(byte[] data, int start, int end) {
+  /** The order of the keys of a jsonb object: by length, then by bytes. */
+  static final Comparator<String> KEY_ORDER =
+      Comparator.comparing(
+          (String key) -> key.getBytes(StandardCharsets.UTF_8),
+          Comparator.<byte[]>comparingInt(bytes -> bytes.length)
+              .thenComparing(Arrays::compareUnsigned));
+
+  private static final int MAX_NUMBER_DIGITS = 2_000;
+
+  /** One member of an object. */
+  record Member(String key, JsonValue value) {}
+
+  static JsonValue readArgument(Arguments row, int index) {
+    return readNext(
+        new JsonScanner().reset(row.getData(index), row.getStart(index), row.getLength(index)));
+  }
+
+  static JsonValue parseText(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return readNext(new JsonScanner().reset(bytes, 0, bytes.length));
+  }
+
+  static String quoteString(String text) {
+    StringBuilder output = new StringBuilder("\"");
+    for (int i = 0; i < text.length(); i++) {
+      char character = text.charAt(i);
+      int escape = "\"\\\b\f\n\r\t".indexOf(character);
+      if (escape >= 0) {
+        output.append('\\').append("\"\\bfnrt".charAt(escape));
+      } else if (character < ' ') {
+        output.append("\\u%04x".formatted((int) character));
+      } else {
+        output.append(character);
+      }
+    }
+    return output.append('"').toString();
+  }
+
+  /** Returns an object in the output form of jsonb. */
+  static String formatObject(Map<String, String> members) {
+    return members.keySet().stream()
+        .sorted(KEY_ORDER)
+        .map(key -> quoteString(key) + ": " + members.get(key))
+        .collect(Collectors.joining(", ", "{", "}"));
+  }
+
+  static String formatArray(List<String> elements) {
+    return "[" + String.join(", ", elements) + "]";
+  }
+
+  boolean isObject() {
+    return data[start] == '{';
+  }
+
+  boolean isArray() {
+    return data[start] == '[';
+  }
+
+  String getTypeName() {
+    return switch (data[start]) {
+      case '{' -> "object";
+      case '[' -> "array";
+      case '"' -> "string";
+      case 't', 'f' -> "boolean";
+      case 'n' -> "null";
+      default -> "number";
+    };
+  }
+
+  /** Returns the elements of an array, and none for another value. */
+  List<JsonValue> getElements() {
+    List<JsonValue> elements = new ArrayList<>();
+    JsonScanner scanner = new JsonScanner().reset(data, start, end - start);
+    for (boolean hasMember = isArray() && scanner.enterContainer('[');
+        hasMember;
+        hasMember = scanner.advanceMember(']')) {
+      elements.add(readNext(scanner));
+    }
+    return elements;
+  }
+
+  /** Returns the members of an object, repeated keys included, and none for another value. */
+  List<Member> getMembers() {
+    List<Member> members = new ArrayList<>();
+    JsonScanner scanner = new JsonScanner().reset(data, start, end - start);
+    TextBuffer key = new TextBuffer();
+    for (boolean hasMember = isObject() && scanner.enterContainer('{');
+        hasMember;
+        hasMember = scanner.advanceMember('}')) {
+      scanner.readString(key);
+      scanner.expectToken(':');
+      members.add(new Member(key.toString(), readNext(scanner)));
+    }
+    return members;
+  }
+
+  /** Returns the last member named {@code key}, if any. */
+  @Nullable JsonValue findMember(String key) {
+    return getMembers().reversed().stream()
+        .filter(member -> member.key().equals(key))
+        .map(Member::value)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the element at {@code index} from 0, or from the end if it is negative. */
+  @Nullable JsonValue findElement(long index) {
+    List<JsonValue> elements = getElements();
+    long position = index < 0 ? index + elements.size() : index;
+    return position >= 0 && position < elements.size() ? elements.get((int) position) : null;
+  }
+
+  /** Returns a string without quotes, null for null, and any other value as JSON. */
+  @Nullable String toSqlText() {
+    if (data[start] != '"') {
+      return data[start] == 'n' ? null : toString();
+    }
+    TextBuffer text = new TextBuffer();
+    new JsonScanner().reset(data, start, end - start).readString(text);
+    return text.toString();
+  }
+
+  /** Returns the output form of jsonb: sorted unique keys, fixed spacing and plain numbers. */
+  String normalize() {
+    return switch (getTypeName()) {
+      case "object" -> formatObject(normalizeMembers());
+      case "array" -> formatArray(normalizeElements());
+      case "string" -> quoteString(requireNonNull(toSqlText()));
+      case "number" -> {
+        BigDecimal number = NumberText.parseNumeric(toString());
+        if (Math.abs(number.scale()) > MAX_NUMBER_DIGITS) {
+          throw new QueryException(
+              SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+              "a JSON number has more than " + MAX_NUMBER_DIGITS + " digits");
+        }
+        yield number.toPlainString();
+      }
+      default -> toString();
+    };
+  }
+
+  Map<String, String> normalizeMembers() {
+    Map<String, String> members = new HashMap<>();
+    getMembers().forEach(member -> members.put(member.key(), member.value().normalize()));
+    return members;
+  }
+
+  List<String> normalizeElements() {
+    return getElements().stream().map(JsonValue::normalize).toList();
+  }
+
+  @Override
+  public String toString() {
+    return new String(data, start, end - start, StandardCharsets.UTF_8);
+  }
+
+  private static JsonValue readNext(JsonScanner scanner) {
+    scanner.peekToken();
+    int start = scanner.getPosition();
+    scanner.skipValue();
+    return new JsonValue(scanner.getData(), start, scanner.getPosition());
+  }
+}

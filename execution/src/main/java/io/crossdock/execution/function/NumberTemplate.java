@@ -1,0 +1,167 @@
+package io.crossdock.execution.function;
+
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.NumberText;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed template of {@code to_char} for numbers, and of {@code to_number}. */
+final class NumberTemplate {
+  private static final int MAX_LENGTH = 1_000;
+  private static final Pattern TOKEN =
+      Pattern.compile("(?i)FM|MI|PL|SG|PR|TH|RN|EEEE|\"[^\"]*\"?|.", Pattern.DOTALL);
+  private static final Set<String> KEYWORDS =
+      Set.of("9", "0", ".", ",", "S", "L", "MI", "PL", "SG", "PR", "TH");
+
+  // Keywords in upper case, except th; literal text starts with a double quote.
+  private final List<String> tokens = new ArrayList<>();
+  private boolean isFillMode;
+  private int integerDigits;
+  private int fractionDigits;
+  private int firstZero = Integer.MAX_VALUE;
+  private int lastZero = -1;
+
+  NumberTemplate(String template) {
+    if (template.length() > MAX_LENGTH) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a number template is limited to " + MAX_LENGTH + " characters");
+    }
+    for (Matcher matcher = TOKEN.matcher(template); matcher.find(); ) {
+      String keyword = matcher.group().toUpperCase(Locale.ROOT);
+      keyword = keyword.equals("D") ? "." : keyword.equals("G") ? "," : keyword;
+      switch (keyword) {
+        case "FM" -> isFillMode = true;
+        case "RN", "EEEE", "V" ->
+            throw QueryException.createUnsupported("the number pattern " + keyword);
+        case "9", "0" -> addDigit(keyword);
+        case "TH" -> tokens.add(matcher.group().equals("th") ? "th" : "TH");
+        default ->
+            tokens.add(
+                KEYWORDS.contains(keyword) ? keyword : '"' + matcher.group().replace("\"", ""));
+      }
+    }
+  }
+
+  /** Formats {@code value}, or prints number signs if it is null or has too many digits. */
+  String formatNumber(@Nullable BigDecimal value, RoundingMode rounding) {
+    BigDecimal rounded = value == null ? BigDecimal.ZERO : value.setScale(fractionDigits, rounding);
+    int digitCount = integerDigits + fractionDigits;
+    String significant = rounded.signum() == 0 ? "" : rounded.unscaledValue().abs().toString();
+    String digits =
+        value == null || significant.length() > digitCount
+            ? "#".repeat(digitCount)
+            : "0".repeat(digitCount - significant.length()) + significant;
+    // Digits are printed from firstShown to before shownEnd.
+    int firstShown =
+        Math.min(
+            Math.min(firstZero, integerDigits),
+            digits.startsWith("#") ? 0 : digitCount - significant.length());
+    int shownEnd = digitCount;
+    while (isFillMode
+        && shownEnd > Math.max(integerDigits, lastZero + 1)
+        && digits.charAt(shownEnd - 1) == '0') {
+      shownEnd--;
+    }
+    if (firstShown == integerDigits && shownEnd == integerDigits && integerDigits > 0) {
+      firstShown--;
+    }
+    return layOutDigits(digits, firstShown, shownEnd, rounded);
+  }
+
+  /** Reads the digits, the decimal point and a sign, up to the template's fraction digits. */
+  BigDecimal parseNumber(String text) {
+    StringBuilder number = new StringBuilder();
+    int position = 0;
+    for (String token : tokens) {
+      boolean isDigit = token.equals("9") || token.equals("0") || token.equals(".");
+      while (isDigit
+          && number.isEmpty()
+          && position + 1 < text.length()
+          && " +-<".indexOf(text.charAt(position)) >= 0) {
+        position++;
+      }
+      if (position < text.length()
+          && (isDigit || "0123456789.".indexOf(text.charAt(position)) < 0)) {
+        char character = text.charAt(position++);
+        if ((character >= '0' && character <= '9')
+            || (character == '.' && tokens.contains(".") && number.indexOf(".") < 0)) {
+          number.append(character);
+        }
+      }
+    }
+    BigDecimal magnitude =
+        NumberText.parseNumeric(number.toString()).setScale(fractionDigits, RoundingMode.DOWN);
+    return text.strip().matches("[^\\d]*[-<].*|.*-") ? magnitude.negate() : magnitude;
+  }
+
+  int getFractionDigits() {
+    return fractionDigits;
+  }
+
+  private void addDigit(String token) {
+    if (token.equals("0")) {
+      firstZero = Math.min(firstZero, integerDigits + fractionDigits);
+      lastZero = integerDigits + fractionDigits;
+    }
+    if (tokens.contains(".")) {
+      fractionDigits++;
+    } else {
+      integerDigits++;
+    }
+    tokens.add(token);
+  }
+
+  private String layOutDigits(String digits, int firstShown, int shownEnd, BigDecimal value) {
+    boolean isNegative = value.signum() < 0;
+    String blank = isFillMode ? "" : " ";
+    String sign = isNegative ? "-" : "+";
+    int lastDigitToken = Math.max(tokens.lastIndexOf("9"), tokens.lastIndexOf("0"));
+    boolean hasTrailingSign = tokens.indexOf("S") > lastDigitToken;
+    // This sign floats: it directly precedes the first printed digit.
+    String leadingSign =
+        hasTrailingSign || tokens.contains("MI") || tokens.contains("SG")
+            ? ""
+            : tokens.contains("S") ? sign : !isNegative ? blank : tokens.contains("PR") ? "<" : "-";
+    StringBuilder output = new StringBuilder();
+    int index = 0;
+    for (String token : tokens) {
+      boolean isDigit = token.equals("9") || token.equals("0");
+      if ((isDigit && index >= firstShown) || token.equals(".")) {
+        output.append(leadingSign);
+        leadingSign = "";
+      }
+      output.append(
+          switch (token) {
+            case "9", "0" ->
+                index < firstShown || index >= shownEnd
+                    ? blank
+                    : digits.substring(index, index + 1);
+            case "." -> fractionDigits > 0 ? "." : "";
+            case "," -> index > firstShown ? "," : blank;
+            case "S" -> hasTrailingSign ? sign : "";
+            case "SG" -> sign;
+            case "MI" -> isNegative ? "-" : blank;
+            case "PL" -> isNegative ? blank : "+";
+            case "PR" -> isNegative ? ">" : blank;
+            case "L" -> " ";
+            case "TH", "th" ->
+                isNegative || tokens.contains(".")
+                    ? ""
+                    : DateTimeTemplate.getOrdinalSuffix(
+                        value.remainder(BigDecimal.valueOf(100)).longValue(), token);
+            default -> token.substring(1);
+          });
+      index += isDigit ? 1 : 0;
+    }
+    return output.toString();
+  }
+}

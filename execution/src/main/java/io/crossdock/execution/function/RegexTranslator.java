@@ -1,0 +1,230 @@
+package io.crossdock.execution.function;
+
+import static io.crossdock.execution.function.Kernels.createInvalidArgument;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Compiles PostgreSQL's regular expressions for RE2/J, which matches in linear time. Back
+ * references and lookaround cannot be matched that way, and are refused.
+ */
+final class RegexTranslator {
+  private static final int MAX_EXPANDED_SIZE = 20_000;
+  private static final int MAX_GROUP_DEPTH = 100;
+  private static final String WORD_CLASS = "\\p{L}\\p{Nd}_";
+  private static final Map<String, String> UNICODE_CLASSES =
+      Map.of(
+          "alpha",
+          "\\p{L}",
+          "alnum",
+          "\\p{L}\\p{Nd}",
+          "upper",
+          "\\p{Lu}",
+          "lower",
+          "\\p{Ll}",
+          "word",
+          WORD_CLASS);
+
+  private final String source;
+  private final StringBuilder output = new StringBuilder();
+  // The size of the compiled program, with counted repetitions expanded, at each open group.
+  private final Deque<Long> groupStartSizes = new ArrayDeque<>();
+  private long size;
+  private long lastAtomSize;
+  private int position;
+  private boolean hasLazyQuantifier;
+
+  private RegexTranslator(String source) {
+    this.source = source;
+  }
+
+  /** Compiles {@code pattern} with PostgreSQL's option letters. The letter g is ignored. */
+  static Pattern compilePattern(String pattern, String options) {
+    int flags = Pattern.DOTALL;
+    for (int i = 0; i < options.length(); i++) {
+      char option = options.charAt(i);
+      flags =
+          switch (option) {
+            case 'g', 't' -> flags;
+            case 'i' -> flags | Pattern.CASE_INSENSITIVE;
+            case 'c' -> flags & ~Pattern.CASE_INSENSITIVE;
+            case 'm', 'n' -> (flags | Pattern.MULTILINE) & ~Pattern.DOTALL;
+            case 's' -> (flags | Pattern.DOTALL) & ~Pattern.MULTILINE;
+            case 'p' -> flags & ~Pattern.DOTALL & ~Pattern.MULTILINE;
+            case 'w' -> flags | Pattern.DOTALL | Pattern.MULTILINE;
+            case 'b', 'e', 'q', 'x' ->
+                throw QueryException.createUnsupported(
+                    "regular expression option \"" + option + "\"");
+            default ->
+                throw createInvalidArgument(
+                    "invalid regular expression option: \"" + option + "\"");
+          };
+    }
+    RegexTranslator translator = new RegexTranslator(pattern);
+    translator.translatePattern();
+    try {
+      return Pattern.compile(
+          translator.output.toString(),
+          translator.hasLazyQuantifier ? flags : flags | Pattern.LONGEST_MATCH);
+    } catch (PatternSyntaxException e) {
+      throw new QueryException(
+          SqlState.INVALID_REGULAR_EXPRESSION,
+          "invalid regular expression: " + e.getDescription(),
+          e);
+    }
+  }
+
+  /** Converts a {@code SIMILAR TO} pattern. The part between two escaped quotes becomes group 1. */
+  static String convertSimilarPattern(String pattern, String escape) {
+    int escapeCharacter = LikePattern.getEscapeCharacter(escape);
+    StringBuilder regex = new StringBuilder("^(?:");
+    boolean isEscaped = false;
+    boolean isInBrackets = false;
+    int quoteCount = 0;
+    for (int character : pattern.codePoints().toArray()) {
+      String text = Character.toString(character);
+      if (isEscaped) {
+        regex.append(
+            character != '"' || isInBrackets
+                ? "\\" + text
+                : quoteCount++ == 0 ? "){1,1}?(" : "){1,1}(?:");
+      } else if (character != escapeCharacter) {
+        regex.append(
+            switch (isInBrackets && character != '\\' ? ' ' : character) {
+              // What precedes the quoted part matches as little as possible.
+              case '%' -> quoteCount == 0 && pattern.contains(escape + '"') ? ".*?" : ".*";
+              case '_' -> ".";
+              case '(' -> "(?:";
+              case '\\', '.', '^', '$' -> "\\" + text;
+              default -> text;
+            });
+        isInBrackets = character == '[' || (isInBrackets && character != ']');
+      }
+      isEscaped = !isEscaped && character == escapeCharacter;
+    }
+    return regex.append(")$").toString();
+  }
+
+  private void translatePattern() {
+    while (position < source.length()) {
+      char character = source.charAt(position++);
+      long atomSize = 1;
+      switch (character) {
+        case '\\' -> translateEscape(false);
+        case '[' -> translateBrackets();
+        case '(' -> {
+          if (Stream.of("?=", "?!", "?<").anyMatch(prefix -> source.startsWith(prefix, position))) {
+            throw QueryException.createUnsupported(
+                "lookahead and lookbehind in regular expressions");
+          }
+          groupStartSizes.push(size);
+          output.append(character);
+        }
+        case '?' -> {
+          hasLazyQuantifier |=
+              position >= 2
+                  && "*+?}".indexOf(source.charAt(position - 2)) >= 0
+                  && !source.startsWith("\\", position - 3);
+          output.append(character);
+        }
+        default -> output.append(character);
+      }
+      if (character == '{') {
+        size += lastAtomSize * readRepetitionCount();
+      } else if (character == ')' && !groupStartSizes.isEmpty()) {
+        atomSize = size - groupStartSizes.pop();
+      }
+      lastAtomSize = atomSize;
+      if (++size > MAX_EXPANDED_SIZE || groupStartSizes.size() > MAX_GROUP_DEPTH) {
+        throw new QueryException(
+            SqlState.INVALID_REGULAR_EXPRESSION, "regular expression is too complex");
+      }
+    }
+  }
+
+  /** Returns the larger number of the bound that starts at the position, or 0. */
+  private int readRepetitionCount() {
+    int largest = 0;
+    int current = 0;
+    for (int i = position;
+        i < source.length() && "0123456789,".indexOf(source.charAt(i)) >= 0;
+        i++) {
+      current =
+          source.charAt(i) == ','
+              ? 0
+              : Math.min(current * 10 + source.charAt(i) - '0', MAX_EXPANDED_SIZE);
+      largest = Math.max(largest, current);
+    }
+    return largest;
+  }
+
+  private void translateBrackets() {
+    output.append('[');
+    int first = source.startsWith("^", position) ? position + 1 : position;
+    while (position < source.length()) {
+      int classEnd =
+          source.startsWith("[:", position)
+              ? source.indexOf(":]", position + 2, Math.min(source.length(), position + 12))
+              : -1;
+      if (classEnd >= 0) {
+        output.append(
+            UNICODE_CLASSES.getOrDefault(
+                source.substring(position + 2, classEnd),
+                source.substring(position, classEnd + 2)));
+        position = classEnd + 2;
+      } else if (source.charAt(position++) == '\\') {
+        translateEscape(true);
+      } else {
+        output.append(source.charAt(position - 1));
+        if (source.charAt(position - 1) == ']' && position - 1 > first) {
+          return;
+        }
+      }
+    }
+  }
+
+  private void translateEscape(boolean isInBrackets) {
+    if (position == source.length()) {
+      throw new QueryException(
+          SqlState.INVALID_REGULAR_EXPRESSION,
+          "invalid regular expression: it ends with a backslash");
+    }
+    char escape = source.charAt(position++);
+    switch (escape) {
+      case 'w' -> output.append(isInBrackets ? WORD_CLASS : "[" + WORD_CLASS + "]");
+      case 'W' -> output.append(isInBrackets ? "\\W" : "[^" + WORD_CLASS + "]");
+      case 'y' -> output.append("\\b");
+      case 'Y' -> output.append("\\B");
+      case 'Z' -> output.append("\\z");
+      case 'b' -> output.append("\\x08");
+      case 'B' -> output.append("\\\\");
+      case 'e' -> output.append("\\x1B");
+      case 'u', 'U' -> {
+        int end = Math.min(source.length(), position + (escape == 'u' ? 4 : 8));
+        output.append("\\x{").append(source, position, end).append('}');
+        position = end;
+      }
+      case 'm', 'M' -> {
+        // Next to a letter or digit, the start or end of a word is any word boundary.
+        int neighbor = escape == 'm' ? position : position - 3;
+        if (neighbor < 0
+            || neighbor >= source.length()
+            || !Character.isLetterOrDigit(source.charAt(neighbor))) {
+          throw QueryException.createUnsupported(
+              "\\m or \\M that is not next to a letter or digit; use \\y");
+        }
+        output.append("\\b");
+      }
+      case '1', '2', '3', '4', '5', '6', '7', '8', '9' ->
+          throw QueryException.createUnsupported("back references in regular expressions");
+      default -> output.append(escape < 0x80 ? "\\" : "").append(escape);
+    }
+  }
+}
