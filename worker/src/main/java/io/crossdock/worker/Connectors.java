@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.connectors.kafka.KafkaScanOperator;
 import io.crossdock.connectors.parquet.ParquetConnector;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.Operator;
@@ -11,7 +12,6 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.IoScheduler;
-import io.crossdock.vector.QueryException;
 import io.crossdock.vector.memory.MemoryPool;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,7 +46,7 @@ public final class Connectors {
               splits.stream().map(split -> ((Split.File) split).file()).toList(),
               runtimeFilters,
               context);
-      case ScanSource.Kafka _ -> throw QueryException.createUnsupported("Kafka scans");
+      case ScanSource.Kafka _ -> new KafkaScanOperator(scan, splits, context);
     };
   }
 

@@ -1,18 +1,25 @@
 package io.crossdock.execution.function;
 
+import static io.crossdock.execution.function.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.Kernels.mapToInteger;
 import static io.crossdock.execution.function.Trait.ACCEPTS_NULL;
+import static io.crossdock.execution.function.Trait.DENSE;
 import static io.crossdock.execution.function.Trait.INFALLIBLE;
 import static io.crossdock.execution.function.Trait.VOLATILE;
 
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.table.PartitionTransforms;
+import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.ValueOrder;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Functions of any type, and session information. */
 final class GeneralFunctions {
@@ -27,6 +34,16 @@ final class GeneralFunctions {
             "anyelement, bigint -> anyelement",
             _ -> GeneralFunctions::checkSingleRow,
             ACCEPTS_NULL);
+    table
+        .define(
+            "iceberg_transform",
+            "Applies an Iceberg partition transform, given as a literal such as `'DAY'` or `'BUCKET'`, with its parameter.")
+        .add(
+            "any, text, integer -> any",
+            (types, arguments) ->
+                PartitionTransforms.getResultType(readTransform(arguments), types.getFirst()),
+            GeneralFunctions::createTransformKernel,
+            DENSE);
     table
         .define("nullif", "NULL if the arguments are equal, otherwise the first.")
         .add(
@@ -76,6 +93,37 @@ final class GeneralFunctions {
             },
             VOLATILE,
             INFALLIBLE);
+  }
+
+  private static WriteTarget.Transform readTransform(List<Expression> arguments) {
+    String name = CallSite.findConstantText(arguments.get(1));
+    return Stream.of(WriteTarget.Transform.values())
+        .filter(transform -> transform.name().equals(name))
+        .findFirst()
+        .orElseThrow(() ->
+            createInvalidArgument(
+                "the transform must be a literal, one of "
+                    + List.of(WriteTarget.Transform.values())));
+  }
+
+  private static Kernel createTransformKernel(CallSite site) {
+    WriteTarget.Transform transform = readTransform(site.arguments());
+    DataType type = site.getType(0);
+    Long parameter = CallSite.findConstantInteger(site.arguments().get(2));
+    boolean isApplicable =
+        switch (transform) {
+          case IDENTITY, VOID -> true;
+          case BUCKET, TRUNCATE ->
+              parameter != null && parameter > 0 && !type.isNested() && !type.isFloatingPoint();
+          default -> TypeCoercion.canCastImplicitly(type, DataType.TIMESTAMPTZ);
+        };
+    if (parameter == null || !isApplicable) {
+      throw createInvalidArgument(
+          "transform %s(%s) does not apply to type %s".formatted(transform, parameter, type));
+    }
+    return (arguments, rowCount, result) ->
+        PartitionTransforms.applyTransform(
+            transform, parameter.intValue(), arguments[0], rowCount, result);
   }
 
   private static void checkSingleRow(FlatVector[] arguments, int rowCount, FlatVector result) {

@@ -1,0 +1,206 @@
+package io.crossdock.connectors.json;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.text.JsonScanner;
+import io.crossdock.vector.text.ValueText;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.json.JsonMapper;
+
+class JsonDecoderTest {
+  private static final List<DataType.Field> COLUMNS =
+      List.of(
+          new DataType.Field("id", DataType.BIGINT),
+          new DataType.Field("event_time", DataType.TIMESTAMP),
+          new DataType.Field("hub", DataType.INTEGER),
+          new DataType.Field("charge", DataType.ofNumeric(6, 2)),
+          new DataType.Field("temperature_in_celsius", DataType.DOUBLE),
+          new DataType.Field("note", DataType.TEXT),
+          new DataType.Field(
+              "tags",
+              DataType.ofArray(
+                  DataType.ofRow(List.of(new DataType.Field("on", DataType.BOOLEAN))))));
+  private static final DataType ROW_TYPE = DataType.ofRow(COLUMNS);
+  private static final int[] ALL_COLUMNS = IntStream.range(0, COLUMNS.size()).toArray();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {}                                                  | ,,,,,,
+          { "hub" : 7 , "other" : {"hub": [1, "}"]} }         | ,,7,,,,
+          {"id":"12","hub":1.2e1,"charge":1.005}              | 12,,12,1.01,,,
+          {"id":1,"id":null,"HUB":2,"note":"a","NOTE":"b"}    | ,,2,,,a,
+          {"event_time":"2026-03-01T10:00:00.5+02:00"}        | ,2026-03-01 08:00:00.5,,,,,
+          {"event_time":"2026-03-01 10:00:00-0130"}           | ,2026-03-01 11:30:00,,,,,
+          {"event_time":"2026-03-01T10:00:00.123456789Z"}     | ,2026-03-01 10:00:00.123457,,,,,
+          {"temperature_in_celsius":-0.0,"note":"\\u00e9\\ud83d\\ude00"} | ,,,,-0,é😀,
+          {"note":{"a":1},"tags":[{"on":true},null,{}]}       | ,,,,,{"a":1},{(t),NULL,()}
+          {"hub":2147483648}                                  | column "hub": value "2147483648" is out of range for type integer
+          {"hub":1.5}                                         | column "hub": invalid input syntax for type integer: "1.5"
+          {"charge":9999.995}                                 | column "charge": numeric field overflow: the value does not fit type numeric(6,2)
+          {"event_time":1700000000}                           | column "event_time": a JSON number cannot be converted to type timestamp
+          {"event_time":"2026-02-30 10:00:00"}                | column "event_time": date/time field value out of range: "2026-02-30 10:00:00"
+          {"hub":1,}                                          | invalid JSON at byte 9: expected '"'
+          {"hub":1} x                                         | invalid JSON at byte 10: expected the end of input
+          [1]                                                 | invalid JSON at byte 0: expected '{'
+          """)
+  void decodesARecordOrGivesTheReason(String json, String expected) {
+    JsonDecoder decoder = new JsonDecoder(COLUMNS, ALL_COLUMNS, -1, ZoneOffset.UTC);
+    RowBatch batch = decoder.decodeRecords(createPayloads(json));
+    String actual =
+        batch.rowCount() == 0
+            ? decoder.getErrors().getFirst().reason()
+            : batch.columns().stream()
+                .map(column -> column.isNull(0) ? "" : ValueText.format(column, 0, ZoneOffset.UTC))
+                .collect(Collectors.joining(","));
+    assertThat(actual).isEqualTo(expected);
+  }
+
+  @Test
+  void validatesColumnsThatItDoesNotReturn() {
+    String time = "\"event_time\":\"2026-03-01 10:00:00\"";
+    BytesVector payloads =
+        createPayloads(
+            "{\"id\":1,\"hub\":\"x\"," + time + "}",
+            "{\"id\":2," + time + "}",
+            "{\"id\":3}",
+            "{" + time + ",\"x\":" + "[".repeat(1_000_000),
+            "");
+    payloads.appendNull();
+    JsonDecoder decoder = new JsonDecoder(COLUMNS, new int[] {0}, 1, ZoneOffset.UTC);
+    RowBatch batch = decoder.decodeRecords(payloads);
+    assertThat(batch.rowCount()).isEqualTo(1);
+    assertThat(batch.getColumn(0).getLong(0)).isEqualTo(2);
+    assertThat(decoder.getRecordIndexes()[0]).isEqualTo(1);
+    assertThat(decoder.getErrors())
+        .extracting(JsonDecoder.RecordError::recordIndex)
+        .containsExactly(0, 2, 3, 4, 5);
+    assertThat(decoder.getErrors().get(1).reason()).contains("event_time");
+    assertThat(decoder.getErrors().get(2).reason()).contains("nested deeper");
+  }
+
+  /**
+   * Mutated records must decode as the general converter decodes them alone, and every accepted
+   * record must be valid for Jackson. {@code -Dfuzz.rounds} sets the number of batches.
+   */
+  @Test
+  void agreesWithTheGeneralConverterOnMutatedRecords() {
+    JsonDecoder decoder = new JsonDecoder(COLUMNS, ALL_COLUMNS, -1, ZoneOffset.UTC);
+    int validCount = 0;
+    for (int seed = 0; seed < Integer.getInteger("fuzz.rounds", 200); seed++) {
+      Random random = new Random(seed);
+      BytesVector payloads = new BytesVector(DataType.BYTEA);
+      for (int i = 0; i < 500; i++) {
+        payloads.appendBytes(
+            mutateBytes(createRecord(random).getBytes(StandardCharsets.UTF_8), random));
+      }
+      RowBatch batch = decoder.decodeRecords(payloads);
+      assertThat(batch.rowCount() + decoder.getErrors().size()).isEqualTo(payloads.getSize());
+      for (int i = 0, row = 0; i < payloads.getSize(); i++) {
+        ScalarValue actual = null;
+        if (row < batch.rowCount() && decoder.getRecordIndexes()[row] == i) {
+          int currentRow = row++;
+          actual =
+              new ScalarValue.ListValue(
+                  batch.columns().stream()
+                      .map(column -> ScalarValue.readRow(column, currentRow))
+                      .toList());
+          assertThat(JsonMapper.shared().readTree(payloads.getBytes(i)).isObject()).isTrue();
+          validCount++;
+        }
+        assertThat(actual)
+            .as("seed %d: %s", seed, payloads.getString(i))
+            .isEqualTo(convertAlone(payloads.getBytes(i)));
+      }
+    }
+    assertThat(validCount).isGreaterThan(20_000);
+  }
+
+  private static ScalarValue convertAlone(byte[] json) {
+    try {
+      JsonScanner scanner = new JsonScanner().reset(json, 0, json.length);
+      FlatVector row = FlatVector.create(ROW_TYPE);
+      new JsonValueConverter(ZoneOffset.UTC).appendValue(scanner, row);
+      scanner.expectEnd();
+      return row.isNull(0) ? null : ScalarValue.readRow(row, 0);
+    } catch (QueryException _) {
+      return null;
+    }
+  }
+
+  private static String createRecord(Random random) {
+    List<String> members =
+        new ArrayList<>(
+            List.of(
+                "\"id\":" + (random.nextLong() >> random.nextInt(64)),
+                "\"event_time\":\"2026-03-%02dT10:%02d:59%s\""
+                    .formatted(
+                        random.nextInt(1, 32),
+                        random.nextInt(60),
+                        List.of("", ".123", "Z", ".5-03:30", "+01").get(random.nextInt(5))),
+                "\"hub\":"
+                    + (random.nextInt(9) == 0 ? "null" : random.nextInt() >> random.nextInt(32)),
+                "\"charge\":"
+                    + BigDecimal.valueOf(random.nextInt(-99_999, 999_999), random.nextInt(2, 4)),
+                "\"temperature_in_celsius\":"
+                    + (random.nextBoolean()
+                        ? random.nextGaussian()
+                        : random.nextInt(-300, 300) / 10.0),
+                "\"unknown\":[1,{\"a\":\"\\\"\"}]",
+                "\"tags\":[{\"on\":false}]",
+                "\"note\":\""
+                    + "ab c".repeat(random.nextInt(6))
+                    + List.of("", "", "é", "\\n").get(random.nextInt(4))
+                    + '"'));
+    if (random.nextInt(4) == 0) {
+      Collections.shuffle(members, random);
+      members.removeLast();
+    }
+    return "{" + String.join(random.nextInt(8) == 0 ? " , " : ",", members) + "}";
+  }
+
+  private static byte[] mutateBytes(byte[] bytes, Random random) {
+    int position = random.nextInt(bytes.length);
+    String structural = "{}[]\",:\\ 0019.-+eEnZ\n";
+    return switch (random.nextInt(6)) {
+      case 0 -> Arrays.copyOf(bytes, position);
+      case 1 -> Arrays.copyOfRange(bytes, position, bytes.length);
+      case 2 -> bytes;
+      default -> {
+        bytes[position] =
+            (byte)
+                (random.nextInt(4) == 0
+                    ? random.nextInt()
+                    : structural.charAt(random.nextInt(structural.length())));
+        yield bytes;
+      }
+    };
+  }
+
+  private static BytesVector createPayloads(String... records) {
+    BytesVector payloads = new BytesVector(DataType.BYTEA);
+    Stream.of(records).forEach(payloads::appendString);
+    return payloads;
+  }
+}

@@ -1,0 +1,175 @@
+package io.crossdock.execution.window;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.execution.testing.PlanRunner;
+import io.crossdock.execution.testing.TestContext;
+import io.crossdock.execution.testing.TestRows;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.SortKey;
+import io.crossdock.plan.WindowCall;
+import io.crossdock.plan.WindowCall.Bound;
+import io.crossdock.plan.WindowCall.BoundKind;
+import io.crossdock.plan.WindowCall.Exclusion;
+import io.crossdock.plan.WindowCall.Frame;
+import io.crossdock.plan.WindowCall.FrameMode;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares random frames with their definition. A row is (partition, key, id, value). */
+class WindowOperatorTest {
+  private static final List<DataType> TYPES = Collections.nCopies(4, DataType.INTEGER);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void evaluatesFramesByTheirDefinition(int seed) {
+    Random random = new Random(seed);
+    int partitionCount = seed % 3 == 0 ? 1 : seed % 3 == 1 ? 7 : 900;
+    List<List<Object>> rows = new ArrayList<>();
+    for (long id = 0; id < 5_000; id++) {
+      rows.add(
+          TestRows.createRow(
+              (long) random.nextInt(partitionCount),
+              (long) random.nextInt(1_500),
+              id,
+              random.nextInt(5) == 0 ? null : (long) random.nextInt(1000)));
+    }
+    PlanRunner runner =
+        new PlanRunner(seed % 2 == 0 ? new TestContext(1 << 20, 1 << 10) : new TestContext(), seed);
+    PlanNode input = runner.createTable(TYPES, rows);
+    List<Column> columns = input.getOutputColumns();
+    rows.sort(
+        Comparator.<List<Object>>comparingLong(row -> (Long) row.get(0))
+            .thenComparingLong(row -> (Long) row.get(1)));
+    for (int round = 0; round < 4; round++) {
+      Frame frame = createFrame(random);
+      List<Expression> value = List.of(columns.get(3));
+      List<WindowCall> calls =
+          List.of(
+              new WindowCall(
+                  runner.createColumn(DataType.BIGINT), "sum", value, null, false, frame),
+              new WindowCall(
+                  runner.createColumn(DataType.INTEGER), "min", value, null, false, frame),
+              new WindowCall(
+                  runner.createColumn(DataType.BIGINT), "count", List.of(), null, false, frame),
+              new WindowCall(
+                  runner.createColumn(DataType.INTEGER), "first_value", value, null, false, frame),
+              new WindowCall(
+                  runner.createColumn(DataType.INTEGER), "last_value", value, null, true, frame),
+              new WindowCall(
+                  runner.createColumn(DataType.INTEGER), "lag", value, null, true, frame),
+              new WindowCall(
+                  runner.createColumn(DataType.BIGINT), "rank", List.of(), null, false, frame));
+      PlanNode window =
+          new PlanNode.Window(
+              input, columns.subList(0, 1), List.of(SortKey.ofAscending(columns.get(1))), calls);
+
+      List<List<Object>> expected = new ArrayList<>();
+      rows.stream()
+          .collect(Collectors.groupingBy(List::getFirst, LinkedHashMap::new, Collectors.toList()))
+          .values()
+          .forEach(partition -> expected.addAll(computeExpectedRows(partition, frame)));
+      assertThat(runner.runPlan(window)).as("%s", frame).isEqualTo(expected);
+    }
+  }
+
+  private static Frame createFrame(Random random) {
+    FrameMode mode = FrameMode.values()[random.nextInt(3)];
+    int start = random.nextInt(4);
+    return new Frame(
+        mode,
+        createBound(mode, start, random),
+        createBound(mode, random.nextInt(Math.max(1, start), 5), random),
+        Exclusion.values()[random.nextInt(4)]);
+  }
+
+  private static Bound createBound(FrameMode mode, int kindIndex, Random random) {
+    DataType type = mode == FrameMode.RANGE ? DataType.INTEGER : DataType.BIGINT;
+    return new Bound(
+        BoundKind.values()[kindIndex],
+        kindIndex % 2 == 0
+            ? null
+            : Expression.Literal.ofLong(type, random.nextInt(1 << random.nextInt(11))));
+  }
+
+  private static long getDistance(Bound bound) {
+    return switch (bound.kind()) {
+      case UNBOUNDED_PRECEDING -> Long.MIN_VALUE;
+      case UNBOUNDED_FOLLOWING -> Long.MAX_VALUE;
+      case CURRENT_ROW -> 0;
+      default ->
+          ((ScalarValue.LongValue) ((Expression.Literal) bound.offset()).value()).value()
+              * (bound.kind() == BoundKind.PRECEDING ? -1 : 1);
+    };
+  }
+
+  private static List<List<Object>> computeExpectedRows(List<List<Object>> partition, Frame frame) {
+    long[] keys = partition.stream().mapToLong(row -> (Long) row.get(1)).toArray();
+    Long[] values = partition.stream().map(row -> (Long) row.get(3)).toArray(Long[]::new);
+    long[] distinctKeys = Arrays.stream(keys).distinct().toArray();
+    long[] positions =
+        switch (frame.mode()) {
+          case ROWS -> LongStream.range(0, keys.length).toArray();
+          case RANGE -> keys;
+          case GROUPS ->
+              Arrays.stream(keys).map(key -> Arrays.binarySearch(distinctKeys, key)).toArray();
+        };
+    long minDistance = getDistance(frame.start());
+    long maxDistance = getDistance(frame.end());
+    List<List<Object>> output = new ArrayList<>();
+    for (int i = 0; i < keys.length; i++) {
+      LongSummaryStatistics statistics = new LongSummaryStatistics();
+      long count = 0;
+      long rank = 1;
+      Long first = null;
+      Long last = null;
+      Long previous = null;
+      for (int j = 0; j < keys.length; j++) {
+        rank += keys[j] < keys[i] ? 1 : 0;
+        previous = j < i && values[j] != null ? values[j] : previous;
+        boolean isExcluded =
+            switch (frame.exclusion()) {
+              case NO_OTHERS -> false;
+              case CURRENT_ROW -> i == j;
+              case GROUP -> keys[i] == keys[j];
+              case TIES -> i != j && keys[i] == keys[j];
+            };
+        if (!isExcluded
+            && positions[j] - positions[i] >= minDistance
+            && positions[j] - positions[i] <= maxDistance) {
+          first = count++ == 0 ? values[j] : first;
+          if (values[j] != null) {
+            statistics.accept(values[j]);
+            last = values[j];
+          }
+        }
+      }
+      List<Object> row = new ArrayList<>(partition.get(i));
+      row.addAll(
+          Arrays.asList(
+              last == null ? null : statistics.getSum(),
+              last == null ? null : statistics.getMin(),
+              count,
+              first,
+              last,
+              previous,
+              rank));
+      output.add(row);
+    }
+    return output;
+  }
+}
