@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Classifies the failure of an attempt for its coordinator. */
-final class TaskFailures {
+public final class TaskFailures {
   private static final Logger LOG = LoggerFactory.getLogger(TaskFailures.class);
 
   private static final Set<SqlState> WORKER_ERRORS =
@@ -60,7 +60,8 @@ final class TaskFailures {
     return new TaskFailed(attempt, kind, error.getSqlState(), error.getMessage(), null, metrics);
   }
 
-  private static QueryException toQueryException(Throwable failure) {
+  /** Gives a failure of any kind its SQLSTATE. */
+  public static QueryException toQueryException(Throwable failure) {
     return switch (failure) {
       case OutOfMemoryError _ ->
           new QueryException(

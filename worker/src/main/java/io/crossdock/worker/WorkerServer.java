@@ -30,6 +30,7 @@ import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
+import io.crossdock.worker.stream.StreamWorker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -60,6 +61,7 @@ public final class WorkerServer implements AutoCloseable {
   private final WorkerContext context;
   private final DataDirectory dataDirectory;
   private final TaskManager tasks;
+  private final StreamWorker streams;
   private final PeerDirectory peers;
   private final List<MasterLink> masterLinks;
   private final ScheduledExecutorService timer =
@@ -107,6 +109,7 @@ public final class WorkerServer implements AutoCloseable {
             config.coreCount(),
             config.memoryBytes());
     tasks = new TaskManager(context);
+    streams = new StreamWorker(context);
     peers = new PeerDirectory(info, store);
     masterLinks =
         config.masters().stream()
@@ -271,6 +274,7 @@ public final class WorkerServer implements AutoCloseable {
     masterLinks.forEach(MasterLink::close);
     context.transport().close();
     timer.shutdownNow();
+    streams.close();
     context.cpuScheduler().close();
     context.segmentStore().close();
     context.ioScheduler().close();

@@ -1,0 +1,179 @@
+package io.crossdock.worker.stream;
+
+import io.crossdock.exchange.SegmentId;
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.exchange.channel.GateId;
+import io.crossdock.execution.scheduler.CooperativeTask;
+import io.crossdock.execution.scheduler.TaskHandle;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.Failures;
+import io.crossdock.rpc.Lane;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.WorkloadClass;
+import io.crossdock.worker.TaskContext;
+import io.crossdock.worker.TaskFailures;
+import io.crossdock.worker.WorkerContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The tasks of one epoch of a stream job on this worker, and their connection to the coordinator.
+ * Thread-safe.
+ */
+final class DeployedJob {
+  private static final Logger LOG = LoggerFactory.getLogger(DeployedJob.class);
+
+  private final WorkerContext worker;
+  private final StreamCommand.Deploy deploy;
+  private final Connection master;
+  private final List<StreamTask> tasks = new ArrayList<>();
+  private final Set<TaskHandle> handles = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger contextCount = new AtomicInteger();
+  private volatile boolean isStopped;
+
+  DeployedJob(WorkerContext worker, StreamCommand.Deploy deploy, Connection master) {
+    this.worker = worker;
+    this.deploy = deploy;
+    this.master = master;
+  }
+
+  WorkerContext getWorker() {
+    return worker;
+  }
+
+  StreamCommand.Deploy getDeploy() {
+    return deploy;
+  }
+
+  JobEpoch getEpoch() {
+    return deploy.job();
+  }
+
+  boolean isCoordinatedBy(Connection connection) {
+    return master.equals(connection);
+  }
+
+  /** Numbers the key groups of all outputs consecutively. */
+  GateId getGateId(String outputId, int keyGroup) {
+    int firstIndex =
+        deploy.outputs().stream()
+            .map(StreamCommand.OutputState::spec)
+            .takeWhile(spec -> !spec.outputId().equals(outputId))
+            .mapToInt(OutputSpec::keyGroupCount)
+            .sum();
+    return new GateId(getEpoch().jobId(), getEpoch().epoch(), firstIndex + keyGroup);
+  }
+
+  TaskContext createContext(WorkloadClass workloadClass, EvaluationContext evaluationContext) {
+    String name =
+        "task-%d-%d-%d"
+            .formatted(getEpoch().epoch(), deploy.workerIndex(), contextCount.incrementAndGet());
+    return new TaskContext(
+        worker, new SegmentId(getEpoch().jobId(), name), workloadClass, evaluationContext);
+  }
+
+  void startTasks() {
+    deleteUnreferencedSegments();
+    tasks.add(new SourceTask(this));
+    for (StreamCommand.OutputState output : deploy.outputs()) {
+      for (int keyGroup = 0; keyGroup < output.keyGroupWorkers().size(); keyGroup++) {
+        if (output.keyGroupWorkers().get(keyGroup) == deploy.workerIndex()) {
+          tasks.add(new KeyedTask(this, output, keyGroup));
+        }
+      }
+    }
+    for (StreamTask task : tasks) {
+      submitTask(WorkloadClass.STREAM, task)
+          .exceptionally(failure -> {
+            reportFailure(task.getActiveOutputIds(), failure);
+            return null;
+          });
+    }
+  }
+
+  void triggerCheckpoint(StreamCommand.TriggerCheckpoint trigger) {
+    tasks.forEach(task -> task.postTrigger(trigger));
+  }
+
+  void startCompaction(StreamCommand.CompactFiles command) {
+    CompactionTask task = new CompactionTask(this, command);
+    submitTask(WorkloadClass.BATCH, task)
+        .whenComplete((_, failure) -> {
+          if (failure != null && !isStopped) {
+            LOG.warn(
+                "Compaction {} of stream job {} failed",
+                command.compactionId(),
+                getEpoch(),
+                failure);
+          }
+          sendReport(
+              new StreamReport.FilesCompacted(
+                  getEpoch(),
+                  command.compactionId(),
+                  task.getWrittenFiles(),
+                  failure == null ? null : QueryException.from(failure).getMessage()));
+        });
+  }
+
+  void stopTasks() {
+    isStopped = true;
+    handles.forEach(TaskHandle::cancel);
+  }
+
+  void sendReport(StreamReport report) {
+    if (!isStopped) {
+      master.send(Lane.CONTROL, report);
+    }
+  }
+
+  void reportFailure(List<String> outputIds, Throwable failure) {
+    if (!isStopped) {
+      QueryException error = TaskFailures.toQueryException(Failures.unwrap(failure));
+      LOG.warn(
+          "A task of stream job {} failed: {}",
+          getEpoch(),
+          error.getMessage(),
+          error.getSqlState() == SqlState.INTERNAL_ERROR ? failure : null);
+      sendReport(
+          new StreamReport.TaskFailed(
+              getEpoch(),
+              deploy.workerIndex(),
+              outputIds,
+              error.getSqlState(),
+              error.getMessage()));
+    }
+  }
+
+  private CompletableFuture<Void> submitTask(WorkloadClass workloadClass, CooperativeTask task) {
+    TaskHandle handle =
+        worker.cpuScheduler().submit(getEpoch().jobId() + "-" + workloadClass, workloadClass, task);
+    handles.add(handle);
+    return handle.getCompletion().whenComplete((_, _) -> handles.remove(handle));
+  }
+
+  /** Local copies only speed up a restore: every referenced snapshot is also in the blob store. */
+  private void deleteUnreferencedSegments() {
+    Set<SegmentId> referenced =
+        deploy.outputs().stream()
+            .flatMap(output -> output.ranges().stream())
+            .flatMap(range -> range.getSegments().stream())
+            .map(SegmentRef::id)
+            .collect(Collectors.toSet());
+    worker.segmentStore().listSegments(getEpoch().jobId()).stream()
+        .filter(id -> !referenced.contains(id))
+        .forEach(worker.segmentStore()::deleteSegment);
+  }
+}

@@ -1,0 +1,92 @@
+package io.crossdock.worker.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.connectors.kafka.RecordChunk;
+import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
+import io.crossdock.vector.ScalarValue;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Appends rows to new files of an error table. Not thread-safe. */
+final class ErrorAppender implements AutoCloseable {
+  private static final int MAX_BUFFERED_BYTES = 1 << 20;
+
+  private final ScalarValue topic;
+  private final FileAppender files;
+  private final RowBuffer rows =
+      new RowBuffer(OutputSpec.ERROR_FIELDS.stream().map(DataType.Field::type).toList());
+  private long bufferedBytes;
+
+  ErrorAppender(DeployedJob job, WriteTarget target) {
+    topic = ScalarValue.ofText(requireNonNull(job.getDeploy().source().options().get("topic")));
+    files = new FileAppender(job.getWorker(), target);
+  }
+
+  void addEventError(RecordChunk chunk, int recordIndex, String reason) {
+    BytesVector payloads = chunk.getPayloads();
+    addRow(
+        new ScalarValue.LongValue(chunk.getPartitionId()),
+        new ScalarValue.LongValue(chunk.getOffset(recordIndex)),
+        payloads.isNull(recordIndex) ? null : payloads.getString(recordIndex),
+        reason);
+  }
+
+  void addGroupError(String keys, String reason) {
+    addRow(ScalarValue.ofNull(), ScalarValue.ofNull(), keys, reason);
+  }
+
+  void addWaitStep(StepQueue steps) {
+    files.addWaitStep(steps);
+  }
+
+  /** See {@link FileAppender#finish}. */
+  CompletableFuture<List<WrittenFile>> finish() {
+    flushRows();
+    return files.finish();
+  }
+
+  @Override
+  public void close() {
+    files.close();
+  }
+
+  private void addRow(
+      ScalarValue partitionId, ScalarValue offset, @Nullable String payload, String reason) {
+    rows.appendValues(
+        List.of(
+            topic,
+            partitionId,
+            offset,
+            payload == null ? ScalarValue.ofNull() : toText(payload),
+            toText(reason)));
+    bufferedBytes += (payload == null ? 0 : payload.length()) + reason.length();
+    if (rows.getRowCount() == RowBatch.MAX_ROW_COUNT || bufferedBytes > MAX_BUFFERED_BYTES) {
+      flushRows();
+    }
+  }
+
+  private void flushRows() {
+    if (rows.getRowCount() > 0) {
+      files.appendBatch(rows.getBatch());
+      rows.clear();
+      bufferedBytes = 0;
+    }
+  }
+
+  /**
+   * PostgreSQL clients accept no NUL in text. Decoding has already replaced invalid UTF-8 in the
+   * same way.
+   */
+  private static ScalarValue toText(String text) {
+    return ScalarValue.ofText(text.replace('\0', '\uFFFD'));
+  }
+}

@@ -1,0 +1,60 @@
+package io.crossdock.worker.stream;
+
+import io.crossdock.connectors.parquet.TableWriter;
+import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.stream.Step;
+import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.storage.IoClass;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.worker.WorkerContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends rows to new files of a table. It creates nothing if there are no rows. Not thread-safe.
+ */
+final class FileAppender implements AutoCloseable {
+  private final WorkerContext worker;
+  private final WriteTarget target;
+  private @Nullable TableWriter writer;
+
+  FileAppender(WorkerContext worker, WriteTarget target) {
+    this.worker = worker;
+    this.target = target;
+  }
+
+  void appendBatch(RowBatch batch) {
+    if (writer == null) {
+      writer =
+          new TableWriter(target, worker.blobStore(), worker.ioScheduler(), IoClass.CHECKPOINT);
+    }
+    writer.appendBatch(batch);
+  }
+
+  /** Makes the following steps wait while the writer is behind. */
+  void addWaitStep(StepQueue steps) {
+    CompletableFuture<?> future = writer == null ? null : writer.getBlockedFuture();
+    if (future != null) {
+      steps.addStep(Step.ofFuture(future));
+    }
+  }
+
+  /** Returns a future that completes when the files are durable. The appender is then closed. */
+  CompletableFuture<List<WrittenFile>> finish() {
+    TableWriter finishing = writer;
+    if (finishing == null) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    CompletableFuture<List<WrittenFile>> files = finishing.finish();
+    writer = null;
+    return files.whenComplete((_, _) -> finishing.close());
+  }
+
+  @Override
+  public void close() {
+    Resources.closeAll(writer);
+  }
+}

@@ -1,0 +1,236 @@
+package io.crossdock.worker.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.stream.GroupState;
+import io.crossdock.execution.stream.ResultProjector;
+import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.stream.AggregationPlan;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.protocol.stream.RangeManifest;
+import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.WorkloadClass;
+import io.crossdock.vector.memory.MemoryClass;
+import io.crossdock.vector.memory.MemoryPool;
+import io.crossdock.vector.memory.MemoryReservation;
+import io.crossdock.worker.TaskContext;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The windows of one key group, and their checkpoints. A range is loaded when an event changes it,
+ * so a restore reads only what is in use. It leaves memory when it is cold or memory is short,
+ * which needs no write: after a checkpoint all state is durable. Not thread-safe.
+ */
+final class KeyGroupState implements AutoCloseable {
+  /** A range is cold after this long without a change if its windows precede the watermark. */
+  private static final long CLOSED_IDLE_MICROS = TimeUnit.SECONDS.toMicros(30);
+
+  /**
+   * A range is cold after this long without a change whatever the watermark, which stands still
+   * without events.
+   */
+  private static final long OPEN_IDLE_MICROS = TimeUnit.MINUTES.toMicros(10);
+
+  private static final int MAX_COLD_RANGES_PER_CHECKPOINT = 2;
+
+  // The shares of the pool above which streams evict the ranges that the checkpoint did not change,
+  // and all ranges.
+  private static final double SOFT_MEMORY_SHARE = 0.4;
+  private static final double HARD_MEMORY_SHARE = 0.6;
+
+  private final DeployedJob job;
+  private final OutputSpec spec;
+  private final int keyGroup;
+  private final AggregationPlan plan;
+  private final TaskContext context;
+  private final ResultProjector projector;
+  private final RangeIndex index;
+  private final MemoryReservation memory;
+
+  /**
+   * The ranges that are in memory, have local segments or are not compact. Least recently changed
+   * first.
+   */
+  private final LinkedHashSet<WindowRange> warmRanges = new LinkedHashSet<>();
+
+  private @Nullable RangeCheckpoint checkpoint;
+
+  KeyGroupState(
+      DeployedJob job,
+      OutputSpec spec,
+      int keyGroup,
+      List<RangeManifest> manifests,
+      Runnable revocationListener) {
+    this.job = job;
+    this.spec = spec;
+    this.keyGroup = keyGroup;
+    plan = requireNonNull(spec.plan().aggregation());
+    context = job.createContext(WorkloadClass.STREAM, spec.plan().context());
+    projector = new ResultProjector(plan, context);
+    index =
+        new RangeIndex(
+            plan.getLayout(), RangeIndex.TARGET_GROUP_COUNT, job.getEpoch().epoch() + ".");
+    for (RangeManifest manifest : manifests) {
+      WindowRange range = WindowRange.restore(manifest);
+      index.addRange(range);
+      if (!range.isCompact()) {
+        range.lastUpdateMicros = job.getDeploy().interval().nowMicros();
+        warmRanges.add(range);
+      }
+    }
+    memory = context.createReservation();
+    memory.setRevocationListener(revocationListener);
+  }
+
+  /**
+   * Adds the steps that apply {@code delta}, make the result durable and then pass it to {@code
+   * listener}.
+   */
+  void addCheckpointSteps(
+      GroupState delta,
+      StreamCommand.TriggerCheckpoint trigger,
+      StepQueue steps,
+      Consumer<StreamReport.StateChanges> listener) {
+    CheckpointInterval now = trigger.nextInterval();
+    RangeCheckpoint current =
+        new RangeCheckpoint(job, spec, keyGroup, trigger.checkpointId(), projector, steps);
+    checkpoint = current;
+    long firstRetainedWindow = spec.getFirstRetainedWindow(now.nowMicros());
+    Set<WindowRange> changedRanges =
+        index.assignWindows(delta.countGroupsByTimeKey(), firstRetainedWindow);
+    for (WindowRange range : index.findRangesBefore(firstRetainedWindow)) {
+      if (range.lastWindow < firstRetainedWindow) {
+        removeRange(range, current);
+      } else {
+        changedRanges.add(range);
+      }
+    }
+    for (WindowRange range : changedRanges) {
+      markChanged(range, now);
+      steps.addAction(() -> current.loadRange(range, this::reserveMemory));
+      steps.addAction(() -> updateRange(range, delta, firstRetainedWindow, now, current, steps));
+      steps.addAction(() -> evictRanges(now.nowMicros()));
+    }
+    for (WindowRange range :
+        warmRanges.stream()
+            .filter(warm -> isCold(warm, now))
+            .limit(MAX_COLD_RANGES_PER_CHECKPOINT)
+            .toList()) {
+      steps.addAction(() -> retireRange(range, current, steps));
+    }
+    steps.addAction(() ->
+        current.finish(changes -> {
+          checkpoint = null;
+          evictRanges(now.nowMicros());
+          listener.accept(changes);
+        }));
+  }
+
+  /**
+   * Evicts all state if the pool has asked for memory. Requires that no checkpoint is in progress.
+   */
+  void releaseRevokedMemory() {
+    if (memory.isRevocationRequested()) {
+      warmRanges.forEach(range -> range.contents = null);
+      reserveMemory();
+    }
+  }
+
+  @Override
+  public void close() {
+    Resources.closeAll(checkpoint, projector, memory, context);
+  }
+
+  private void updateRange(
+      WindowRange range,
+      GroupState delta,
+      long firstRetainedWindow,
+      CheckpointInterval now,
+      RangeCheckpoint current,
+      StepQueue steps) {
+    current.applyDelta(range, delta, this::reserveMemory);
+    steps.addAction(() -> {
+      if (range.firstWindow >= firstRetainedWindow && !index.isOversized(range)) {
+        current.writeChanges(range, delta);
+        return;
+      }
+      GroupState groups = range.getContents().groups;
+      removeRange(range, current);
+      for (WindowRange part :
+          index.createRanges(groups.countGroupsByTimeKey().tailMap(firstRetainedWindow))) {
+        markChanged(part, now);
+        steps.addAction(() -> current.copyWindows(groups, part));
+        steps.addAction(() -> current.writeAll(part, false));
+      }
+    });
+  }
+
+  /** Compacts a cold range, and leaves it in the blob store only. */
+  private void retireRange(WindowRange range, RangeCheckpoint current, StepQueue steps) {
+    if (!range.isCompact()) {
+      steps.addAction(() -> current.loadRange(range, this::reserveMemory));
+      steps.addAction(() -> current.writeAll(range, true));
+    }
+    steps.addAction(() -> {
+      range.contents = null;
+      warmRanges.remove(range);
+      current.deleteLocalCopies(range);
+    });
+  }
+
+  private void markChanged(WindowRange range, CheckpointInterval now) {
+    range.lastUpdateMicros = now.nowMicros();
+    warmRanges.addLast(range);
+  }
+
+  private void removeRange(WindowRange range, RangeCheckpoint current) {
+    index.removeRange(range);
+    warmRanges.remove(range);
+    current.removeRange(range);
+  }
+
+  private boolean isCold(WindowRange range, CheckpointInterval now) {
+    boolean isClosed = plan.getLayout().getEndMicros(range.lastWindow) <= now.watermarkMicros();
+    return now.nowMicros() - range.lastUpdateMicros
+        >= (isClosed ? CLOSED_IDLE_MICROS : OPEN_IDLE_MICROS);
+  }
+
+  /** Requires that every range in memory is unchanged since its last write. */
+  private void evictRanges(long nowMicros) {
+    reserveMemory();
+    MemoryPool pool = job.getWorker().memoryPool();
+    for (WindowRange range : warmRanges) {
+      double share = (double) pool.getUsedBytes(MemoryClass.STREAM) / pool.getCapacityBytes();
+      if (range.contents != null
+          && share > (range.lastUpdateMicros < nowMicros ? SOFT_MEMORY_SHARE : HARD_MEMORY_SHARE)) {
+        range.contents = null;
+        reserveMemory();
+      }
+    }
+  }
+
+  private void reserveMemory() {
+    long byteCount = 0;
+    long limitBytes = (long) (job.getWorker().memoryPool().getCapacityBytes() * HARD_MEMORY_SHARE);
+    for (WindowRange range : warmRanges) {
+      if (range.getRetainedBytes() > limitBytes) {
+        throw new QueryException(
+            SqlState.OUT_OF_MEMORY,
+            "one window of key group %d needs more than %d bytes of a worker's memory; create the view with a parallelism above %d"
+                .formatted(keyGroup, limitBytes, spec.keyGroupCount()));
+      }
+      byteCount += range.getRetainedBytes();
+    }
+    memory.forceResize(byteCount);
+  }
+}

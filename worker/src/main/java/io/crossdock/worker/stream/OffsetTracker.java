@@ -1,0 +1,96 @@
+package io.crossdock.worker.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.connectors.kafka.LogPosition;
+import io.crossdock.connectors.kafka.RecordChunk;
+import io.crossdock.plan.stream.SourceOffsets;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The offsets of one output in this worker's partitions. Not thread-safe. */
+final class OffsetTracker {
+  /** The offsets without the details that do not decide which records are read next. */
+  record ReadPosition(@Nullable String topicId, Map<Integer, Long> nextOffsets) {
+    /**
+     * Returns the number of records between two positions, or {@link Long#MAX_VALUE} if they have
+     * different topics or partitions.
+     */
+    long getDistance(ReadPosition other) {
+      if (!Objects.equals(topicId, other.topicId)
+          || !nextOffsets.keySet().equals(other.nextOffsets.keySet())) {
+        return Long.MAX_VALUE;
+      }
+      return nextOffsets.entrySet().stream()
+          .mapToLong(entry ->
+              Math.abs(entry.getValue() - requireNonNull(other.nextOffsets.get(entry.getKey()))))
+          .sum();
+    }
+  }
+
+  private final Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
+  private final Set<Integer> exhaustedPartitions = new HashSet<>();
+  private @Nullable String topicId;
+
+  OffsetTracker(SourceOffsets committed, IntPredicate isLocalPartition) {
+    topicId = committed.topicId();
+    positions.putAll(committed.positions());
+    positions.keySet().removeIf(partitionId -> !isLocalPartition.test(partitionId));
+  }
+
+  /**
+   * Advances past {@code chunk}, and returns the number of its leading records that the output had
+   * already consumed.
+   */
+  int consumeChunk(RecordChunk chunk, @Nullable String chunkTopicId) {
+    SourceOffsets.Position previous = positions.get(chunk.getPartitionId());
+    long firstOffset = previous == null ? 0 : previous.nextOffset();
+    int consumedCount = 0;
+    while (consumedCount < chunk.getRecordCount() && chunk.getOffset(consumedCount) < firstOffset) {
+      consumedCount++;
+    }
+    LogPosition next = chunk.getNextPosition();
+    if (next.nextOffset() >= firstOffset) {
+      topicId = chunkTopicId;
+      long timeMillis =
+          chunk.getLastTimestampMillis() >= 0 || previous == null
+              ? chunk.getLastTimestampMillis()
+              : previous.timeMillis();
+      positions.put(
+          chunk.getPartitionId(),
+          new SourceOffsets.Position(
+              next.nextOffset(),
+              next.leaderEpoch(),
+              timeMillis < 0 ? System.currentTimeMillis() : timeMillis));
+      if (next.nextOffset() >= chunk.getEndOffset()) {
+        exhaustedPartitions.add(chunk.getPartitionId());
+      } else {
+        exhaustedPartitions.remove(chunk.getPartitionId());
+      }
+    }
+    return consumedCount;
+  }
+
+  ReadPosition getReadPosition() {
+    return new ReadPosition(
+        topicId,
+        positions.entrySet().stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().nextOffset())));
+  }
+
+  SourceOffsets getOffsets() {
+    Map<Integer, SourceOffsets.Position> copy = new TreeMap<>(positions);
+    copy.replaceAll((partitionId, position) ->
+        exhaustedPartitions.contains(partitionId)
+            ? new SourceOffsets.Position(
+                position.nextOffset(), position.leaderEpoch(), System.currentTimeMillis())
+            : position);
+    return new SourceOffsets(topicId, copy);
+  }
+}

@@ -1,0 +1,119 @@
+package io.crossdock.worker.stream;
+
+import io.crossdock.plan.stream.WindowLayout;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The ranges of one key group, by window. A new window joins the range before it until that has
+ * enough groups, so the number of ranges, and of their files, follows the number of groups and not
+ * the number of windows. Not thread-safe.
+ */
+final class RangeIndex {
+  static final long TARGET_GROUP_COUNT = 100_000;
+
+  private final NavigableMap<Long, WindowRange> ranges = new TreeMap<>();
+  private final WindowLayout layout;
+  private final long targetGroupCount;
+  private final String idPrefix;
+  private long createdCount;
+
+  /** {@code idPrefix} differs in each epoch. */
+  RangeIndex(WindowLayout layout, long targetGroupCount, String idPrefix) {
+    this.layout = layout;
+    this.targetGroupCount = targetGroupCount;
+    this.idPrefix = idPrefix;
+  }
+
+  void addRange(WindowRange range) {
+    ranges.put(range.firstWindow, range);
+  }
+
+  void removeRange(WindowRange range) {
+    ranges.remove(range.firstWindow, range);
+  }
+
+  /** Returns the ranges that have a window before {@code window}. */
+  List<WindowRange> findRangesBefore(long window) {
+    return List.copyOf(ranges.headMap(window).values());
+  }
+
+  /**
+   * Gives a range to each window from {@code firstRetainedWindow} on that contains one of the
+   * slices, and returns those ranges.
+   */
+  Set<WindowRange> assignWindows(
+      NavigableMap<Long, Long> groupCountsBySlice, long firstRetainedWindow) {
+    Set<WindowRange> assigned = new LinkedHashSet<>();
+    long nextWindow = firstRetainedWindow;
+    for (Map.Entry<Long, Long> slice : groupCountsBySlice.entrySet()) {
+      for (long window = Math.max(nextWindow, layout.getFirstWindow(slice.getKey()));
+          window <= layout.getLastWindow(slice.getKey());
+          window++) {
+        assigned.add(assignWindow(window, slice.getValue()));
+        nextWindow = window + 1;
+      }
+    }
+    return assigned;
+  }
+
+  /**
+   * Returns true if late or sparse windows have made the range so large that loading it for one
+   * event is wasteful.
+   */
+  boolean isOversized(WindowRange range) {
+    return range.groupCount > 4 * targetGroupCount && range.firstWindow < range.lastWindow;
+  }
+
+  /** Adds new ranges for the given windows, which no range covers, and returns them. */
+  List<WindowRange> createRanges(SortedMap<Long, Long> groupCountsByWindow) {
+    List<WindowRange> created = new ArrayList<>();
+    groupCountsByWindow.forEach((window, groupCount) -> {
+      if (created.isEmpty() || created.getLast().groupCount + groupCount > 2 * targetGroupCount) {
+        created.add(createRange(window));
+      }
+      created.getLast().lastWindow = window;
+      created.getLast().groupCount += groupCount;
+    });
+    return created;
+  }
+
+  private WindowRange assignWindow(long window, long groupCount) {
+    Map.Entry<Long, WindowRange> floor = ranges.floorEntry(window);
+    if (floor != null && floor.getValue().lastWindow >= window) {
+      return floor.getValue();
+    }
+    WindowRange range =
+        floor != null && floor.getValue().groupCount < targetGroupCount
+            ? floor.getValue()
+            : extendSuccessor(window);
+    range.lastWindow = Math.max(range.lastWindow, window);
+    range.groupCount += groupCount;
+    return range;
+  }
+
+  /** Keeps the ranges few when events arrive in descending order of time. */
+  private WindowRange extendSuccessor(long window) {
+    Map.Entry<Long, WindowRange> higher = ranges.higherEntry(window);
+    if (higher == null || higher.getValue().groupCount >= targetGroupCount) {
+      return createRange(window);
+    }
+    WindowRange range = higher.getValue();
+    removeRange(range);
+    range.firstWindow = window;
+    addRange(range);
+    return range;
+  }
+
+  private WindowRange createRange(long window) {
+    WindowRange range = new WindowRange(idPrefix + createdCount++, window);
+    addRange(range);
+    return range;
+  }
+}

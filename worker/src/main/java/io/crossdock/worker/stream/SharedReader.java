@@ -1,0 +1,152 @@
+package io.crossdock.worker.stream;
+
+import io.crossdock.connectors.json.JsonDecoder;
+import io.crossdock.connectors.kafka.LogPosition;
+import io.crossdock.connectors.kafka.RecordChunk;
+import io.crossdock.connectors.kafka.TopicReader;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches and decodes each record once for several outputs, starting at the lowest of their
+ * offsets. Not thread-safe.
+ */
+final class SharedReader implements AutoCloseable {
+  /** Merging two readers delays the one that is ahead by at most this many records. */
+  private static final long MAX_MERGE_DISTANCE = 100_000;
+
+  /**
+   * Decoded records of one partition, valid until the next poll.
+   *
+   * @param rows the valid records, with the source columns {@code columnNames}
+   * @param recordIndexes the index in {@code chunk} of each row
+   */
+  record Events(
+      @Nullable String topicId,
+      RecordChunk chunk,
+      List<String> columnNames,
+      RowBatch rows,
+      int[] recordIndexes,
+      List<JsonDecoder.RecordError> errors) {}
+
+  private final SourceDefinition source;
+  private final List<EventPipeline> pipelines;
+  private final List<String> outputIds;
+  private final List<String> columnNames;
+  private final JsonDecoder decoder;
+  private final TopicReader reader;
+  private final Map<Integer, Long> maxEventTimes = new HashMap<>();
+
+  SharedReader(StreamCommand.Deploy deploy, List<EventPipeline> pipelines) {
+    this.pipelines = pipelines;
+    source = deploy.source();
+    outputIds = pipelines.stream().map(EventPipeline::getOutputId).toList();
+    columnNames =
+        Stream.concat(
+                Stream.ofNullable(source.eventTimeColumn()),
+                pipelines.stream().flatMap(pipeline -> pipeline.getColumnNames().stream()))
+            .distinct()
+            .toList();
+    List<String> declaredNames = source.columns().stream().map(DataType.Field::name).toList();
+    decoder =
+        new JsonDecoder(
+            source.columns(),
+            columnNames.stream().mapToInt(declaredNames::indexOf).toArray(),
+            source.eventTimeColumn() == null ? -1 : declaredNames.indexOf(source.eventTimeColumn()),
+            ZoneOffset.UTC);
+    Map<Integer, LogPosition> startPositions = new HashMap<>();
+    for (EventPipeline pipeline : pipelines) {
+      pipeline
+          .getOffsets()
+          .positions()
+          .forEach((partitionId, position) ->
+              startPositions.merge(
+                  partitionId,
+                  new LogPosition(position.nextOffset(), position.leaderEpoch()),
+                  (left, right) -> left.nextOffset() <= right.nextOffset() ? left : right));
+    }
+    String topicId =
+        pipelines.stream()
+            .map(pipeline -> pipeline.getOffsets().topicId())
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    reader =
+        new TopicReader(
+            source, topicId, partitionId -> isLocalPartition(deploy, partitionId), startPositions);
+  }
+
+  static boolean isLocalPartition(StreamCommand.Deploy deploy, int partitionId) {
+    return partitionId % deploy.workers().size() == deploy.workerIndex();
+  }
+
+  List<EventPipeline> getPipelines() {
+    return pipelines;
+  }
+
+  List<String> getOutputIds() {
+    return outputIds;
+  }
+
+  @Nullable Events pollEvents() {
+    RecordChunk chunk = reader.pollChunk();
+    if (chunk == null) {
+      return null;
+    }
+    RowBatch rows = decoder.decodeRecords(chunk.getPayloads());
+    if (source.eventTimeColumn() != null && rows.rowCount() > 0) {
+      // The chunk's last event stands for its maximum. The watermark affects no result.
+      maxEventTimes.merge(
+          chunk.getPartitionId(), rows.getColumn(0).getLong(rows.rowCount() - 1), Math::max);
+    }
+    return new Events(
+        reader.getTopicId(),
+        chunk,
+        columnNames,
+        rows,
+        decoder.getRecordIndexes(),
+        decoder.getErrors());
+  }
+
+  @Nullable CompletableFuture<?> getBlockingFuture() {
+    return reader.getBlockingFuture();
+  }
+
+  /**
+   * Returns the lowest watermark of the partitions that had events since the previous call, or
+   * {@link Long#MAX_VALUE}.
+   */
+  long takeWatermarkMicros() {
+    long watermarkMicros =
+        maxEventTimes.values().stream()
+            .mapToLong(
+                micros -> Math.max(micros, Long.MIN_VALUE / 2) - source.watermarkDelayMicros())
+            .min()
+            .orElse(Long.MAX_VALUE);
+    maxEventTimes.clear();
+    return watermarkMicros;
+  }
+
+  /** Returns true if one reader could serve the outputs of both without a noticeable delay. */
+  boolean isNear(SharedReader other) {
+    OffsetTracker.ReadPosition position = pipelines.getFirst().getReadPosition();
+    return Stream.concat(pipelines.stream(), other.pipelines.stream())
+        .allMatch(
+            pipeline -> pipeline.getReadPosition().getDistance(position) <= MAX_MERGE_DISTANCE);
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+}

@@ -1,0 +1,95 @@
+package io.crossdock.worker.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.execution.scheduler.CooperativeTask;
+import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.protocol.stream.StreamCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** A task that runs until it is cancelled. It creates its resources in its first quantum. */
+abstract class StreamTask implements CooperativeTask {
+  private final AtomicReference<StreamCommand.@Nullable TriggerCheckpoint> trigger =
+      new AtomicReference<>();
+  private final AtomicReference<CompletableFuture<Void>> wakeup =
+      new AtomicReference<>(new CompletableFuture<>());
+  private boolean isOpen;
+  private long cpuNanos;
+
+  /** Called once, on the scheduler. */
+  abstract void open();
+
+  /**
+   * Does bounded work and returns true, or returns false after adding what it waits for to {@code
+   * blockers}.
+   */
+  abstract boolean makeProgress(List<CompletableFuture<?>> blockers);
+
+  /** Returns the outputs to which a failure of the latest work is attributed. */
+  abstract List<String> getActiveOutputIds();
+
+  /** Thread-safe. */
+  final void postTrigger(StreamCommand.TriggerCheckpoint command) {
+    trigger.set(command);
+    wakeUp();
+  }
+
+  /** Ends the current or next wait. Thread-safe. */
+  final void wakeUp() {
+    requireNonNull(wakeup.get()).complete(null);
+  }
+
+  final StreamCommand.@Nullable TriggerCheckpoint takeTrigger() {
+    return trigger.getAndSet(null);
+  }
+
+  /** Returns the time of the quanta that have ended since the previous call. */
+  final long takeCpuNanos() {
+    long nanos = cpuNanos;
+    cpuNanos = 0;
+    return nanos;
+  }
+
+  @Override
+  public final @Nullable CompletableFuture<?> runQuantum(long deadlineNanos) {
+    long startNanos = System.nanoTime();
+    // The future is replaced before any state is read, so a later change completes the new one.
+    CompletableFuture<Void> signal = new CompletableFuture<>();
+    wakeup.set(signal);
+    if (!isOpen) {
+      isOpen = true;
+      open();
+    }
+    List<CompletableFuture<?>> blockers = new ArrayList<>();
+    boolean madeProgress;
+    do {
+      blockers.clear();
+      madeProgress = makeProgress(blockers);
+    } while (madeProgress && System.nanoTime() - deadlineNanos < 0);
+    cpuNanos += System.nanoTime() - startNanos;
+    blockers.add(signal);
+    return madeProgress
+        ? null
+        : CompletableFuture.anyOf(blockers.toArray(CompletableFuture<?>[]::new));
+  }
+
+  @Override
+  public final boolean isFinished() {
+    return false;
+  }
+
+  /** Runs the first of {@code steps}, with the contract of {@link #makeProgress}. */
+  static boolean runStep(StepQueue steps, List<CompletableFuture<?>> blockers) {
+    return !addBlocker(steps.runStep(), blockers);
+  }
+
+  /** Returns true if there is a future to wait for. */
+  static boolean addBlocker(
+      @Nullable CompletableFuture<?> future, List<CompletableFuture<?>> blockers) {
+    return future != null && blockers.add(future);
+  }
+}

@@ -1,0 +1,87 @@
+package io.crossdock.worker.stream;
+
+import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.rpc.Connection;
+import io.crossdock.worker.WorkerContext;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Runs the tasks that stream coordinators deploy on this worker, in the newest epoch of each job.
+ * Thread-safe.
+ */
+public final class StreamWorker implements AutoCloseable {
+  private final WorkerContext context;
+  private final Map<String, DeployedJob> jobs = new HashMap<>();
+  private final Map<String, Long> minimumEpochs = new HashMap<>();
+  private final Set<Connection> watchedConnections = new HashSet<>();
+
+  /** Registers the handler of stream commands with the transport. */
+  public StreamWorker(WorkerContext context) {
+    this.context = context;
+    context
+        .transport()
+        .registerHandler(
+            StreamCommand.class,
+            (command, origin) -> handleCommand(command, origin.getConnection()));
+  }
+
+  @Override
+  public synchronized void close() {
+    List.copyOf(jobs.keySet()).forEach(this::stopJob);
+  }
+
+  private synchronized void handleCommand(StreamCommand command, Connection master) {
+    JobEpoch job = command.job();
+    if (job.epoch() < minimumEpochs.getOrDefault(job.jobId(), 0L)) {
+      return;
+    }
+    DeployedJob deployed = jobs.get(job.jobId());
+    switch (command) {
+      case StreamCommand.Stop _ -> {
+        minimumEpochs.put(job.jobId(), job.epoch() + 1);
+        stopJob(job.jobId());
+      }
+      case StreamCommand.Deploy deploy -> {
+        minimumEpochs.put(job.jobId(), job.epoch());
+        stopJob(job.jobId());
+        DeployedJob started = new DeployedJob(context, deploy, master);
+        jobs.put(job.jobId(), started);
+        started.startTasks();
+        if (watchedConnections.add(master)) {
+          master.getCloseFuture().thenRun(() -> removeMaster(master));
+        }
+      }
+      case StreamCommand.TriggerCheckpoint trigger -> {
+        if (deployed != null && deployed.getEpoch().equals(job)) {
+          deployed.triggerCheckpoint(trigger);
+        }
+      }
+      case StreamCommand.CompactFiles compaction -> {
+        if (deployed != null && deployed.getEpoch().equals(job)) {
+          deployed.startCompaction(compaction);
+        }
+      }
+    }
+  }
+
+  private synchronized void removeMaster(Connection master) {
+    watchedConnections.remove(master);
+    jobs.values().stream()
+        .filter(job -> job.isCoordinatedBy(master))
+        .map(job -> job.getEpoch().jobId())
+        .toList()
+        .forEach(this::stopJob);
+  }
+
+  private void stopJob(String jobId) {
+    DeployedJob job = jobs.remove(jobId);
+    if (job != null) {
+      job.stopTasks();
+    }
+  }
+}
