@@ -37,7 +37,8 @@ public final class AggregateRegistry {
    * @param sortKeys the order of the call; the accumulator's input has their columns after the
    *     arguments
    */
-  record Options(List<Expression> arguments, List<SortKey> sortKeys, boolean isDistinct) {}
+  record Options(
+      List<Expression> arguments, List<SortKey> sortKeys, boolean isDistinct, StateWords store) {}
 
   /** Returns the binding of a function for argument types, or null if it does not accept them. */
   private interface Resolver {
@@ -63,7 +64,7 @@ public final class AggregateRegistry {
                 types.stream().map(type -> replaceUnknown(type, DataType.TEXT)).toList(),
                 DataType.BIGINT,
                 List.of(DataType.BIGINT),
-                _ -> new CountAccumulator()));
+                options -> new CountAccumulator(options.store())));
     resolvers.put("sum", adaptUnary(DataType.INTEGER, AggregateRegistry::resolveSum));
     resolvers.put("avg", adaptUnary(DataType.INTEGER, AggregateRegistry::resolveAverage));
     // any_value is the minimum, so that a rerun returns the same value.
@@ -167,7 +168,10 @@ public final class AggregateRegistry {
                     _ -> new MomentsAccumulator(DOUBLE_PAIR, statistic))));
     resolvers.put(
         "regr_count",
-        adaptDoublePair(DataType.BIGINT, List.of(DataType.BIGINT), _ -> new CountAccumulator()));
+        adaptDoublePair(
+            DataType.BIGINT,
+            List.of(DataType.BIGINT),
+            options -> new CountAccumulator(options.store())));
   }
 
   private static void addCollectingFunctions(Map<String, Resolver> resolvers) {
@@ -306,17 +310,21 @@ public final class AggregateRegistry {
   public static Accumulator createAccumulator(String name, List<Expression> arguments) {
     return resolveBinding(name, getTypes(arguments))
         .factory()
-        .apply(new Options(arguments, List.of(), false));
+        .apply(new Options(arguments, List.of(), false, new StateWords()));
   }
 
   /**
    * Returns an accumulator whose input is {@link #getInputs}. It does not apply the call's filter.
    */
   public static Accumulator createAccumulator(AggregateCall call) {
+    return createAccumulator(call, new StateWords());
+  }
+
+  static Accumulator createAccumulator(AggregateCall call, StateWords store) {
     Accumulator accumulator =
         resolveBinding(call.name(), getTypes(call.arguments()))
             .factory()
-            .apply(new Options(call.arguments(), call.sortKeys(), call.isDistinct()));
+            .apply(new Options(call.arguments(), call.sortKeys(), call.isDistinct(), store));
     return call.isDistinct()
         ? new DistinctAccumulator(accumulator, getTypes(getInputs(call)))
         : accumulator;
@@ -357,7 +365,12 @@ public final class AggregateRegistry {
           case BIGINT, NUMERIC -> DataType.ofNumeric(DataType.MAX_PRECISION, type.scale());
           default -> type;
         };
-    return bind(name, List.of(type), resultType, getSumStateTypes(type), _ -> createSum(type));
+    return bind(
+        name,
+        List.of(type),
+        resultType,
+        getSumStateTypes(type),
+        options -> createSum(type, options.store()));
   }
 
   private static @Nullable Binding resolveAverage(String name, DataType type) {
@@ -375,7 +388,9 @@ public final class AggregateRegistry {
         List.of(type),
         resultType,
         stateTypes,
-        _ -> new AverageAccumulator(createSum(type), stateTypes.size() - 1));
+        options ->
+            new AverageAccumulator(
+                createSum(type, options.store()), stateTypes.size() - 1, options.store()));
   }
 
   /** Returns the type of a mean of values of an exact type that are raised to {@code power}. */
@@ -403,11 +418,11 @@ public final class AggregateRegistry {
     };
   }
 
-  private static SumAccumulator createSum(DataType type) {
+  private static SumAccumulator createSum(DataType type, StateWords store) {
     return switch (type.kind()) {
       case REAL, DOUBLE -> new BinnedSumAccumulator(BinnedSumAccumulator.DEFAULT_BIN_COUNT);
       case INTERVAL -> new IntervalSumAccumulator();
-      default -> new ExactSumAccumulator(type);
+      default -> new ExactSumAccumulator(type, store);
     };
   }
 

@@ -32,10 +32,11 @@ public final class AggregateSet {
    * states are merged.
    */
   public AggregateSet(List<AggregateCall> aggregateCalls, List<Column> inputColumns) {
+    StateWords store = new StateWords();
     for (AggregateCall call : aggregateCalls) {
       int stateOffset = stateTypes.size();
       stateTypes.addAll(AggregateRegistry.getStateTypes(call));
-      calls.add(new BoundCall(call, inputColumns, stateOffset, stateTypes.size()));
+      calls.add(new BoundCall(call, store, inputColumns, stateOffset, stateTypes.size()));
     }
     stateVectors = stateTypes.stream().map(FlatVector::create).toList();
     resultVectors =
@@ -138,10 +139,15 @@ public final class AggregateSet {
     private final int[] inputIndexes;
     private final @Nullable ConstantVector[] constants;
 
-    BoundCall(AggregateCall call, List<Column> inputColumns, int stateStart, int stateEnd) {
+    BoundCall(
+        AggregateCall call,
+        StateWords store,
+        List<Column> inputColumns,
+        int stateStart,
+        int stateEnd) {
       this.stateStart = stateStart;
       this.stateEnd = stateEnd;
-      accumulator = AggregateRegistry.createAccumulator(call);
+      accumulator = AggregateRegistry.createAccumulator(call, store);
       List<Expression> inputs = AggregateRegistry.getInputs(call);
       selector = new RowSelector(inputs.stream().map(Expression::type).toList());
       boolean readsRows = !inputColumns.isEmpty();

@@ -6,10 +6,11 @@ import java.util.List;
 
 /** {@code avg}. The state is the count and then the state of the sum. */
 final class AverageAccumulator extends CompositeAccumulator {
-  private final CountAccumulator counts = addPart(new CountAccumulator(), 1);
+  private final CountAccumulator counts;
   private final SumAccumulator sums;
 
-  AverageAccumulator(SumAccumulator sums, int sumStateColumnCount) {
+  AverageAccumulator(SumAccumulator sums, int sumStateColumnCount, StateWords store) {
+    counts = addPart(new CountAccumulator(store), 1);
     this.sums = addPart(sums, sumStateColumnCount);
   }
 

@@ -2,27 +2,29 @@ package io.crossdock.execution.aggregate;
 
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.FlatVector;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
 /** Counts the rows in which no argument is NULL. */
-final class CountAccumulator extends AbstractAccumulator {
-  private long[] counts = new long[0];
+final class CountAccumulator extends WordAccumulator {
+  CountAccumulator(StateWords store) {
+    super(store);
+  }
 
   @Override
   public void addRows(int[] groupIds, List<? extends ColumnVector> arguments, int rowCount) {
-    long[] totals = counts;
-    if (!mayHaveNulls(arguments) && getGroupCount() == 1) {
-      totals[0] += rowCount;
+    long[] counts = store.getWords();
+    int stride = store.getStride();
+    if (!mayHaveNulls(arguments) && store.getGroupCount() == 1) {
+      counts[offset] += rowCount;
     } else if (!mayHaveNulls(arguments)) {
       for (int row = 0; row < rowCount; row++) {
-        totals[groupIds[row]]++;
+        counts[groupIds[row] * stride + offset]++;
       }
     } else if (arguments.size() == 1 && arguments.getFirst() instanceof FlatVector flat) {
       boolean[] nulls = Objects.requireNonNull(flat.getNulls());
       for (int row = 0; row < rowCount; row++) {
-        totals[groupIds[row]] += nulls[row] ? 0 : 1;
+        counts[groupIds[row] * stride + offset] += nulls[row] ? 0 : 1;
       }
     } else {
       NonNullRows rows = argumentRows.load(groupIds, arguments, rowCount);
@@ -44,9 +46,10 @@ final class CountAccumulator extends AbstractAccumulator {
     NonNullRows rows = stateRows.load(groupIds, states, rowCount);
     int[] groups = rows.getGroupIds();
     long[] values = rows.getLongs(0);
-    long[] totals = counts;
+    long[] counts = store.getWords();
+    int stride = store.getStride();
     for (int row = 0, end = rows.getRowCount(); row < end; row++) {
-      totals[groups[row]] += values[row];
+      counts[groups[row] * stride + offset] += values[row];
     }
   }
 
@@ -57,28 +60,10 @@ final class CountAccumulator extends AbstractAccumulator {
 
   @Override
   public void readResults(int[] groupIds, int count, FlatVector results) {
-    long[] output = resetLongs(results, count);
-    for (int i = 0; i < count; i++) {
-      output[i] = counts[groupIds[i]];
-    }
+    gatherWords(groupIds, count, AbstractAccumulator.resetLongs(results, count));
   }
 
   long getCount(int groupId) {
-    return counts[groupId];
-  }
-
-  @Override
-  public long getRetainedBytes() {
-    return (long) counts.length * Long.BYTES;
-  }
-
-  @Override
-  void growArrays(int groupCapacity) {
-    counts = Arrays.copyOf(counts, groupCapacity);
-  }
-
-  @Override
-  void initializeGroups(int start, int end) {
-    Arrays.fill(counts, start, end, 0);
+    return getWord(groupId);
   }
 }

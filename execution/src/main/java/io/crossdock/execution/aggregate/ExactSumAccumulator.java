@@ -13,8 +13,6 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The exact sum of integers or decimals. A group's total is a 62-bit sum plus a 128-bit carry in
@@ -22,28 +20,27 @@ import org.jspecify.annotations.Nullable;
  * costs one unchecked addition; the carries are allocated when one is needed. No order of rows
  * overflows the total.
  *
- * <p>The state is the sum, NULL for no rows, and the carry. It omits the carry of INT input, which
- * takes 2^32 rows to overflow.
+ * <p>The word of a group is twice its sum plus one, or 0 if it has no rows. The state is the sum,
+ * NULL for no rows, and the carry. It omits the carry of INT input, which takes 2^32 rows to
+ * overflow.
  */
-final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumulator {
+final class ExactSumAccumulator extends WordAccumulator implements SumAccumulator {
   private static final int CARRY_SHIFT = 60;
   private static final long LOW_MASK = (1L << CARRY_SHIFT) - 1;
   private static final int SUM_BITS = 61;
 
   private final int scale;
 
-  /** Twice the sum plus one, or 0 for a group without rows. */
-  private long[] sums = new long[0];
-
   /** At least the magnitude of every sum. */
   private double sumBound;
 
-  /** The high and low word of each group's carry. */
-  private long @Nullable [] carries;
+  /** The high and low word of each group's carry, which is 0 beyond the array. */
+  private long[] carries = new long[0];
 
   private long[] scratch = new long[0];
 
-  ExactSumAccumulator(DataType inputType) {
+  ExactSumAccumulator(DataType inputType, StateWords store) {
+    super(store);
     scale = inputType.scale();
   }
 
@@ -76,18 +73,20 @@ final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumu
       magnitudeBits |= values[row] ^ (values[row] >> 63);
     }
     sumBound += ((double) magnitudeBits + 1) * count;
-    long[] totals = sums;
+    long[] totals = store.getWords();
+    int stride = store.getStride();
     if (sumBound >= (double) (1L << CARRY_SHIFT)) {
       addLargeValues(groupIds, values, count);
-    } else if (getGroupCount() == 1 && count > 0) {
+    } else if (store.getGroupCount() == 1 && count > 0) {
       long sum = 0;
       for (int row = 0; row < count; row++) {
         sum += values[row];
       }
-      totals[0] = (totals[0] + 2 * sum) | 1;
+      totals[offset] = (totals[offset] + 2 * sum) | 1;
     } else {
       for (int row = 0; row < count; row++) {
-        totals[groupIds[row]] = (totals[groupIds[row]] + 2 * values[row]) | 1;
+        int index = groupIds[row] * stride + offset;
+        totals[index] = (totals[index] + 2 * values[row]) | 1;
       }
     }
   }
@@ -95,14 +94,14 @@ final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumu
   private void addLargeValues(int[] groupIds, long[] values, int count) {
     for (int row = 0; row < count; row++) {
       long value = values[row];
-      long sum = sums[groupIds[row]] >> 1;
+      long sum = getWord(groupIds[row]) >> 1;
       long total = sum + value;
       if (value >> SUM_BITS != value >> 63 || total >> SUM_BITS != total >> 63) {
         total = (sum & LOW_MASK) + (value & LOW_MASK);
         long carry = (sum >> CARRY_SHIFT) + (value >> CARRY_SHIFT);
         addCarry(groupIds[row], carry >> 63, carry);
       }
-      sums[groupIds[row]] = 2 * total + 1;
+      store.getWords()[groupIds[row] * store.getStride() + offset] = 2 * total + 1;
     }
   }
 
@@ -129,8 +128,8 @@ final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumu
   }
 
   private void addCarry(int groupId, long high, long low) {
-    if (carries == null) {
-      carries = new long[2 * sums.length];
+    if (carries.length <= 2 * groupId) {
+      carries = Arrays.copyOf(carries, 4 * store.getGroupCount());
     }
     long newLow = carries[2 * groupId + 1] + low;
     carries[2 * groupId] += high + (Long.compareUnsigned(newLow, low) < 0 ? 1 : 0);
@@ -174,7 +173,11 @@ final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumu
       readResults(groupIds, count, states.getFirst());
       return;
     }
-    readSums(groupIds, count, states.getFirst(), resetLongs(states.getFirst(), count));
+    readSums(
+        groupIds,
+        count,
+        states.getFirst(),
+        AbstractAccumulator.resetLongs(states.getFirst(), count));
     FlatVector output = states.get(1);
     output.reset(count);
     if (output instanceof Int128Vector wide) {
@@ -183,7 +186,7 @@ final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumu
     } else {
       Arrays.fill(((LongVector) output).getValues(), 0, count, 0);
     }
-    for (int i = 0; carries != null && i < count; i++) {
+    for (int i = 0; carries.length > 0 && i < count; i++) {
       if (hasCarry(groupIds[i])) {
         ExactValues.setUnscaled(output, i, getCarry(groupIds[i]));
       }
@@ -203,7 +206,7 @@ final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumu
     } else {
       readSums(groupIds, count, results, ((LongVector) results).getValues());
     }
-    for (int i = 0; carries != null && i < count; i++) {
+    for (int i = 0; carries.length > 0 && i < count; i++) {
       if (hasCarry(groupIds[i])) {
         ExactValues.setUnscaled(results, i, getTotal(groupIds[i]));
       }
@@ -211,9 +214,7 @@ final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumu
   }
 
   private void readSums(int[] groupIds, int count, FlatVector vector, long[] output) {
-    for (int i = 0; i < count; i++) {
-      output[i] = sums[groupIds[i]];
-    }
+    gatherWords(groupIds, count, output);
     long commonBits = 1;
     for (int i = 0; i < count; i++) {
       commonBits &= output[i];
@@ -235,51 +236,38 @@ final class ExactSumAccumulator extends AbstractAccumulator implements SumAccumu
               .divide(
                   BigDecimal.valueOf(rowCount), results.getType().scale(), RoundingMode.HALF_UP));
     } else {
-      Decimals.appendQuotient(results, sums[groupId] >> 63, sums[groupId] >> 1, scale, rowCount);
+      Decimals.appendQuotient(
+          results, getWord(groupId) >> 63, getWord(groupId) >> 1, scale, rowCount);
     }
   }
 
   boolean isEmpty(int groupId) {
-    return sums[groupId] == 0;
+    return getWord(groupId) == 0;
   }
 
   /** Returns the unscaled total of a non-empty group. */
   BigInteger getTotal(int groupId) {
-    BigInteger sum = BigInteger.valueOf(sums[groupId] >> 1);
+    BigInteger sum = BigInteger.valueOf(getWord(groupId) >> 1);
     return hasCarry(groupId) ? getCarry(groupId).shiftLeft(CARRY_SHIFT).add(sum) : sum;
   }
 
   private boolean hasCarry(int groupId) {
-    return carries != null && (carries[2 * groupId] | carries[2 * groupId + 1]) != 0;
+    return 2 * groupId < carries.length && (carries[2 * groupId] | carries[2 * groupId + 1]) != 0;
   }
 
   private BigInteger getCarry(int groupId) {
-    long[] words = Objects.requireNonNull(carries);
-    return Decimals.toBigInteger(words[2 * groupId], words[2 * groupId + 1]);
+    return Decimals.toBigInteger(carries[2 * groupId], carries[2 * groupId + 1]);
   }
 
   @Override
   public void clear() {
     super.clear();
-    carries = null;
+    carries = new long[0];
     sumBound = 0;
   }
 
   @Override
   public long getRetainedBytes() {
-    return (long) sums.length * Long.BYTES * (carries == null ? 1 : 3);
-  }
-
-  @Override
-  void growArrays(int groupCapacity) {
-    sums = Arrays.copyOf(sums, groupCapacity);
-    if (carries != null) {
-      carries = Arrays.copyOf(carries, 2 * groupCapacity);
-    }
-  }
-
-  @Override
-  void initializeGroups(int start, int end) {
-    Arrays.fill(sums, start, end, 0);
+    return super.getRetainedBytes() + (long) carries.length * Long.BYTES;
   }
 }

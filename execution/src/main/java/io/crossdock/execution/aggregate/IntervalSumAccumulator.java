@@ -16,9 +16,13 @@ import java.util.List;
 final class IntervalSumAccumulator extends CompositeAccumulator implements SumAccumulator {
   static final List<DataType> STATE_TYPES = Collections.nCopies(6, DataType.BIGINT);
 
-  private final ExactSumAccumulator months = addPart(new ExactSumAccumulator(DataType.BIGINT), 2);
-  private final ExactSumAccumulator days = addPart(new ExactSumAccumulator(DataType.BIGINT), 2);
-  private final ExactSumAccumulator micros = addPart(new ExactSumAccumulator(DataType.BIGINT), 2);
+  private final StateWords store = new StateWords();
+  private final ExactSumAccumulator months =
+      addPart(new ExactSumAccumulator(DataType.BIGINT, store), 2);
+  private final ExactSumAccumulator days =
+      addPart(new ExactSumAccumulator(DataType.BIGINT, store), 2);
+  private final ExactSumAccumulator micros =
+      addPart(new ExactSumAccumulator(DataType.BIGINT, store), 2);
   private final NonNullRows rows = new NonNullRows();
   private final LongVector scratch = new LongVector(DataType.BIGINT);
 

@@ -21,7 +21,7 @@ final class MomentsAccumulator extends CompositeAccumulator {
 
   private final Moments.Statistic statistic;
   private final int scale;
-  private final CountAccumulator counts = addPart(new CountAccumulator(), 1);
+  private final CountAccumulator counts = addPart(new CountAccumulator(new StateWords()), 1);
 
   /** The sums of x and x², and for two arguments those of y, y² and xy. */
   private final BinnedSumAccumulator[] sums;

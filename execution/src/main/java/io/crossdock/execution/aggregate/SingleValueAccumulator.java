@@ -11,7 +11,7 @@ import java.util.List;
  * is the row count and the value.
  */
 final class SingleValueAccumulator extends CompositeAccumulator {
-  private final CountAccumulator counts = addPart(new CountAccumulator(), 1);
+  private final CountAccumulator counts = addPart(new CountAccumulator(new StateWords()), 1);
   private final Accumulator values;
 
   SingleValueAccumulator(Accumulator values) {

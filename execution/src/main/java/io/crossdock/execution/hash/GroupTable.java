@@ -3,69 +3,81 @@ package io.crossdock.execution.hash;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.ValueOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns dense ids from 0 to distinct keys, and stores the keys by id. NULL equals NULL. Not
  * thread-safe, except through {@link #createLookup}.
  *
- * <p>The representation follows the data. While the keys have a {@link KeyPacking}, a code indexes
- * an array if the codes are dense, and is otherwise held whole in the tag of a {@link HashIndex};
- * neither compares keys. Other keys are hashed and compared column by column.
+ * <p>The representation follows the data. Columns that are not integers are interned, and the
+ * integers are packed into words by a {@link KeyPacking}, which is replaced when a key falls
+ * outside it.
  */
 public final class GroupTable {
   private static final int MIN_ARRAY_LIMIT = 1024;
   private static final int ARRAY_ENTRIES_PER_GROUP = 16;
   private static final int MAX_ARRAY_LENGTH = 1 << 28;
 
-  /** Beyond this many distinct values in a column, interning costs more than it saves. */
+  /**
+   * Beyond this many distinct values in a column, interning pays only if dictionaries make it
+   * cheap.
+   */
   private static final int MAX_INTERNED_VALUE_COUNT = 1 << 15;
 
   private enum Mode {
     UNDECIDED,
+    /** One dense code indexes an array. */
     ARRAY,
-    PACKED,
-    HASHED
+    /** One code fits in the tag of a hash slot, so no keys are compared. */
+    TAGGED,
+    /** The words are the keys of another table. */
+    WORDS,
+    /** No packing: the columns are hashed and compared. */
+    UNPACKED
   }
 
   private final List<DataType> types;
   private final RowBuffer keys;
   private final @Nullable GroupTable[] valueTables;
+
+  /** For an interned column, the value id of each group. */
+  private final IntVector[] valueIds;
+
   private final KeyLookup lookup;
   private Mode mode = Mode.UNDECIDED;
   private @Nullable KeyPacking packing;
   private HashIndex index = new HashIndex();
-
-  /** The group id plus one, at the code plus one. */
-  private int[] groupsByCode = new int[0];
-
+  private CodeArray array = new CodeArray();
+  private @Nullable GroupTable wordTable;
   private int expectedGroupCount;
 
   public GroupTable(List<DataType> types) {
     this.types = types;
     keys = new RowBuffer(types);
     valueTables = new GroupTable[types.size()];
+    valueIds = new IntVector[types.size()];
+    Arrays.setAll(valueIds, _ -> new IntVector(DataType.INTEGER));
     lookup = createLookup();
   }
 
-  static GroupTable createUnpacked(DataType type) {
-    GroupTable table = new GroupTable(List.of(type));
-    table.mode = Mode.HASHED;
+  static GroupTable createUnpacked(List<DataType> types) {
+    GroupTable table = new GroupTable(types);
+    table.mode = Mode.UNPACKED;
     return table;
   }
 
-  /**
-   * Returns an upper bound of the bytes of the index for {@code groupCount} groups of most
-   * distributions.
-   */
+  /** Returns the bytes of a hash index for {@code groupCount} groups. */
   public static long estimateIndexBytes(long groupCount) {
     return HashIndex.estimateBytes(groupCount);
   }
@@ -94,27 +106,29 @@ public final class GroupTable {
       return;
     }
     lookup.ensureCapacity(rowCount);
-    if (mode != Mode.HASHED && !packForInsertion(keyColumns, rowCount)) {
-      replan(keyColumns, rowCount);
-      if (packing != null) {
-        lookup.packKeys(packing, keyColumns, rowCount, true);
-      }
-    }
-    int newCount;
-    if (mode == Mode.ARRAY) {
-      newCount = addCodes(lookup.codes, rowCount, groupIds, lookup.rows);
-    } else {
-      computeHashes(lookup, keyColumns, rowCount);
-      newCount = index.addHashes(lookup, rowCount, groupIds, getGroupCount());
-    }
-    if (newCount == rowCount) {
+    List<ColumnVector> integerKeys =
+        mode == Mode.UNPACKED ? List.of() : packForInsertion(keyColumns, rowCount);
+    int newCount =
+        switch (mode) {
+          case ARRAY ->
+              array.addCodes(lookup.getCodes(), rowCount, groupIds, lookup.rows, getGroupCount());
+          case WORDS -> addWords(rowCount, groupIds);
+          default -> {
+            computeHashes(lookup, keyColumns, rowCount);
+            yield index.addHashes(lookup, rowCount, groupIds, getGroupCount());
+          }
+        };
+    if (newCount == rowCount && mode != Mode.WORDS) {
       keys.appendBatch(new RowBatch(keyColumns, rowCount));
-      return;
-    }
-    if (newCount > 0) {
+    } else if (newCount > 0) {
       keys.appendRows(new RowBatch(keyColumns, rowCount), lookup.rows, 0, newCount);
     }
-    if (mode == Mode.HASHED) {
+    for (int i = 0; newCount > 0 && i < valueTables.length; i++) {
+      if (valueTables[i] != null) {
+        valueIds[i].appendRows(integerKeys.get(i), lookup.rows, 0, newCount);
+      }
+    }
+    if (mode == Mode.UNPACKED && newCount < rowCount) {
       resolveCollisions(lookup, keyColumns, rowCount, groupIds, true);
     }
   }
@@ -147,9 +161,10 @@ public final class GroupTable {
   /** Removes all groups and keeps the arrays for reuse. */
   public void clear() {
     keys.clear();
-    Arrays.fill(valueTables, null);
+    discardInternedValues();
     mode = Mode.UNDECIDED;
     packing = null;
+    wordTable = null;
     expectedGroupCount = 0;
   }
 
@@ -157,12 +172,12 @@ public final class GroupTable {
     long byteCount =
         keys.getRetainedBytes()
             + index.getRetainedBytes()
-            + lookup.getRetainedBytes()
-            + (long) groupsByCode.length * Integer.BYTES;
-    for (GroupTable valueTable : valueTables) {
-      byteCount += valueTable == null ? 0 : valueTable.getRetainedBytes();
+            + array.getRetainedBytes()
+            + lookup.getRetainedBytes();
+    for (IntVector ids : valueIds) {
+      byteCount += ids.getRetainedBytes();
     }
-    return byteCount;
+    return byteCount + (wordTable == null ? 0 : wordTable.getRetainedBytes());
   }
 
   /** Returns the distinct values of a column that is interned, or null for an integer column. */
@@ -178,124 +193,158 @@ public final class GroupTable {
     }
     state.ensureCapacity(rowCount);
     if (packing != null) {
-      state.packKeys(packing, keyColumns, rowCount, false);
+      state.packKeys(packing, state.internKeys(keyColumns, rowCount, false), rowCount);
     }
     if (mode == Mode.ARRAY) {
-      findCodes(state.codes, rowCount, groupIds);
-      return;
-    }
-    computeHashes(state, keyColumns, rowCount);
-    index.findHashes(state, rowCount, groupIds);
-    if (mode == Mode.HASHED) {
-      resolveCollisions(state, keyColumns, rowCount, groupIds, false);
+      array.findCodes(state.getCodes(), rowCount, groupIds);
+    } else if (wordTable != null) {
+      state.findWords(wordTable, rowCount, groupIds);
     } else {
-      rejectInvalidCodes(state.codes, rowCount, groupIds);
+      computeHashes(state, keyColumns, rowCount);
+      index.findHashes(state, rowCount, groupIds);
+      if (mode == Mode.UNPACKED) {
+        resolveCollisions(state, keyColumns, rowCount, groupIds, false);
+      } else {
+        rejectInvalidCodes(state.getCodes(), rowCount, groupIds);
+      }
     }
   }
 
   /**
-   * Packs the keys, and returns false if the current representation cannot or should not take them.
+   * Packs the keys, after changing the representation if necessary, and returns them with interned
+   * values.
    */
-  private boolean packForInsertion(List<? extends ColumnVector> keyColumns, int rowCount) {
-    if (packing == null || chooseMode(packing, getGroupCount() + rowCount) != mode) {
-      return false;
+  private List<ColumnVector> packForInsertion(
+      List<? extends ColumnVector> keyColumns, int rowCount) {
+    for (int i = 0; mode == Mode.UNDECIDED && i < types.size(); i++) {
+      valueTables[i] =
+          IntegerColumns.isSupported(types.get(i)) ? null : createUnpacked(List.of(types.get(i)));
     }
-    lookup.packKeys(packing, keyColumns, rowCount, true);
-    long[] codes = lookup.codes;
-    long sign = 0;
-    for (int row = 0; row < rowCount; row++) {
-      sign |= codes[row];
+    List<ColumnVector> integerKeys = lookup.internKeys(keyColumns, rowCount, true);
+    int groupBound = getGroupCount() + rowCount;
+    if (isInterningWasteful()) {
+      rebuildIndex(null, groupBound);
+      return integerKeys;
     }
-    return sign >= 0 && !hasLargeValueTable();
+    if (packing != null && chooseMode(packing, groupBound) == mode) {
+      lookup.packKeys(packing, integerKeys, rowCount);
+      if (lookup.areWordsValid(rowCount)) {
+        return integerKeys;
+      }
+    }
+    List<ValueRange> ranges = Stream.generate(ValueRange::new).limit(types.size()).toList();
+    extendRanges(new RowBatch(integerKeys, rowCount), ranges);
+    visitStoredKeys((batch, _) -> extendRanges(batch, ranges));
+    rebuildIndex(KeyPacking.create(ranges, true, packing), groupBound);
+    if (packing != null) {
+      lookup.packKeys(packing, integerKeys, rowCount);
+    }
+    return integerKeys;
+  }
+
+  private void extendRanges(RowBatch integerKeys, List<ValueRange> ranges) {
+    for (int i = 0; i < ranges.size(); i++) {
+      lookup.extendRange(integerKeys.getColumn(i), integerKeys.rowCount(), ranges.get(i));
+    }
   }
 
   private Mode chooseMode(@Nullable KeyPacking candidate, int groupBound) {
     if (candidate == null) {
-      return Mode.HASHED;
+      return Mode.UNPACKED;
     }
     long groupCount = Math.max(groupBound, expectedGroupCount);
-    if ((mode == Mode.ARRAY && candidate == packing)
-        || candidate.getCodeCount()
-            <= Math.clamp(
-                groupCount * ARRAY_ENTRIES_PER_GROUP, MIN_ARRAY_LIMIT, MAX_ARRAY_LENGTH)) {
+    // The bound falls when a smaller batch follows, which must not undo an earlier choice.
+    if (candidate == packing && mode != Mode.TAGGED) {
+      return mode;
+    }
+    if (candidate.getCodeCount()
+        <= Math.clamp(groupCount * ARRAY_ENTRIES_PER_GROUP, MIN_ARRAY_LIMIT, MAX_ARRAY_LENGTH)) {
       return Mode.ARRAY;
     }
-    return candidate.getCodeBits() <= index.getTagBits(groupCount) ? Mode.PACKED : Mode.HASHED;
+    return candidate.getCodeBits() <= index.getTagBits(groupCount) ? Mode.TAGGED : Mode.WORDS;
   }
 
-  private boolean hasLargeValueTable() {
-    for (GroupTable valueTable : valueTables) {
-      if (valueTable != null && valueTable.getGroupCount() > MAX_INTERNED_VALUE_COUNT) {
+  private boolean isInterningWasteful() {
+    for (ValueInterner interner : lookup.interners) {
+      if (interner != null
+          && interner.getValues().getSize() > MAX_INTERNED_VALUE_COUNT
+          && !interner.isCacheEffective()) {
         return true;
       }
     }
     return false;
   }
 
-  /** Chooses a representation for the stored keys and a batch. */
-  private void replan(List<? extends ColumnVector> keyColumns, int rowCount) {
-    List<ValueRange> ranges = new ArrayList<>();
-    for (int i = 0; i < types.size(); i++) {
-      if (valueTables[i] == null && !IntegerColumns.isSupported(types.get(i))) {
-        valueTables[i] = createUnpacked(types.get(i));
-      }
-      ranges.add(new ValueRange());
-      lookup.extendRange(i, keyColumns.get(i), rowCount, ranges.get(i));
+  private void discardInternedValues() {
+    Arrays.fill(valueTables, null);
+    Arrays.fill(lookup.interners, null);
+    for (IntVector ids : valueIds) {
+      ids.clear();
     }
-    visitStoredKeys((batch, _) -> {
-      for (int i = 0; i < types.size(); i++) {
-        lookup.extendRange(i, batch.getColumn(i), batch.rowCount(), ranges.get(i));
-      }
-    });
-    rebuildIndex(
-        hasLargeValueTable() ? null : KeyPacking.create(ranges, true, packing),
-        getGroupCount() + rowCount);
   }
 
   private void rebuildIndex(@Nullable KeyPacking candidate, int groupBound) {
     mode = chooseMode(candidate, groupBound);
-    packing = mode == Mode.HASHED ? null : candidate;
-    if (mode == Mode.ARRAY) {
-      int length = (int) Objects.requireNonNull(packing).getCodeCount() + 1;
-      if (groupsByCode.length < length) {
-        groupsByCode = new int[length];
-      } else {
-        Arrays.fill(groupsByCode, 0, length, 0);
-      }
+    packing = candidate;
+    wordTable = null;
+    int capacity = Math.max(getGroupCount(), expectedGroupCount);
+    if (candidate == null) {
+      discardInternedValues();
+    } else if (mode == Mode.ARRAY) {
+      array.reset((int) candidate.getCodeCount());
+    } else if (mode == Mode.WORDS) {
+      wordTable = createUnpacked(Collections.nCopies(candidate.getWordCount(), DataType.BIGINT));
+      wordTable.index.ensureCapacity(capacity);
+    }
+    if (mode != Mode.ARRAY) {
+      array = new CodeArray();
+    }
+    if (mode == Mode.ARRAY || mode == Mode.WORDS) {
       index = new HashIndex();
     } else {
-      groupsByCode = new int[0];
       index.clear();
-      index.ensureCapacity(Math.max(getGroupCount(), expectedGroupCount));
+      index.ensureCapacity(capacity);
     }
-    if (mode == Mode.HASHED) {
-      Arrays.fill(valueTables, null);
-    }
-    visitStoredKeys(this::indexStoredKeys);
+    visitStoredKeys(this::indexDistinctKeys);
   }
 
-  private void indexStoredKeys(RowBatch batch, int firstGroupId) {
+  private void indexDistinctKeys(RowBatch batch, int firstGroupId) {
+    int rowCount = batch.rowCount();
+    lookup.ensureCapacity(rowCount);
     if (packing != null) {
-      lookup.packKeys(packing, batch.columns(), batch.rowCount(), true);
+      lookup.packKeys(packing, batch.columns(), rowCount);
     }
     if (mode == Mode.ARRAY) {
-      for (int row = 0; row < batch.rowCount(); row++) {
-        groupsByCode[(int) lookup.codes[row] + 1] = firstGroupId + row + 1;
+      long[] codes = lookup.getCodes();
+      for (int row = 0; row < rowCount; row++) {
+        array.insertEntry(codes[row], firstGroupId + row);
       }
+    } else if (wordTable != null) {
+      RowBatch words = new RowBatch(lookup.words, rowCount);
+      wordTable.keys.appendBatch(words);
+      wordTable.indexDistinctKeys(words, firstGroupId);
     } else {
-      computeHashes(lookup, batch.columns(), batch.rowCount());
-      for (int row = 0; row < batch.rowCount(); row++) {
-        index.insertEntry(lookup.hashes[row], firstGroupId + row);
-      }
+      computeHashes(lookup, batch.columns(), rowCount);
+      index.insertEntries(lookup, rowCount, firstGroupId);
     }
   }
 
+  /**
+   * Passes the stored keys, with the ids of interned values, in batches with the id of their first
+   * group.
+   */
   private void visitStoredKeys(ObjIntConsumer<RowBatch> visitor) {
-    RowBuffer slice = new RowBuffer(types);
+    List<FlatVector> columns =
+        IntStream.range(0, types.size())
+            .mapToObj(i -> valueTables[i] == null ? keys.getColumn(i) : valueIds[i])
+            .toList();
+    RowBuffer slice = new RowBuffer(columns.stream().map(FlatVector::getType).toList());
     for (int offset = 0; offset < getGroupCount(); offset += RowBatch.MAX_ROW_COUNT) {
       slice.clear();
       slice.appendRange(
-          getKeys(), offset, Math.min(RowBatch.MAX_ROW_COUNT, getGroupCount() - offset));
+          new RowBatch(columns, getGroupCount()),
+          offset,
+          Math.min(RowBatch.MAX_ROW_COUNT, getGroupCount() - offset));
       lookup.ensureCapacity(slice.getRowCount());
       visitor.accept(slice.getBatch(), offset);
     }
@@ -306,44 +355,25 @@ public final class GroupTable {
     if (packing == null) {
       state.hashKeys(keyColumns, rowCount);
     } else {
-      packing.hashCodes(state.codes, rowCount, state.hashes);
+      packing.hashCodes(state.getCodes(), rowCount, state.hashes);
     }
   }
 
-  private int addCodes(long[] codes, int rowCount, int[] groupIds, int[] newRows) {
-    findCodes(codes, rowCount, groupIds);
-    int sign = 0;
-    for (int row = 0; row < rowCount; row++) {
-      sign |= groupIds[row];
-    }
-    if (sign >= 0) {
-      return 0;
-    }
-    int pendingCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      newRows[pendingCount] = row;
-      pendingCount += groupIds[row] >>> 31;
-    }
-    int[] groups = groupsByCode;
-    int groupCount = getGroupCount();
-    int newCount = 0;
-    for (int i = 0; i < pendingCount; i++) {
-      int row = newRows[i];
-      int position = (int) codes[row] + 1;
-      if (groups[position] == 0) {
-        newRows[newCount++] = row;
-        groups[position] = groupCount + newCount;
+  /**
+   * Adds the packed keys to the word table. Returns the number of new groups, and writes a row of
+   * each to the lookup.
+   */
+  private int addWords(int rowCount, int[] groupIds) {
+    GroupTable table = Objects.requireNonNull(wordTable);
+    table.addRows(lookup.words, rowCount, groupIds);
+    int oldCount = getGroupCount();
+    int newCount = table.getGroupCount() - oldCount;
+    for (int row = rowCount - 1; newCount > 0 && row >= 0; row--) {
+      if (groupIds[row] >= oldCount) {
+        lookup.rows[groupIds[row] - oldCount] = row;
       }
-      groupIds[row] = groups[position] - 1;
     }
     return newCount;
-  }
-
-  private void findCodes(long[] codes, int rowCount, int[] groupIds) {
-    int[] groups = groupsByCode;
-    for (int row = 0; row < rowCount; row++) {
-      groupIds[row] = groups[(int) codes[row] + 1] - 1;
-    }
   }
 
   private static void rejectInvalidCodes(long[] codes, int rowCount, int[] groupIds) {

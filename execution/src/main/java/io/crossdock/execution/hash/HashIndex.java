@@ -73,6 +73,15 @@ final class HashIndex {
     slots[position] = (hash & ~(long) mask) | (id + 1);
   }
 
+  /** Like {@link #insertEntry}, for a batch with consecutive ids. */
+  void insertEntries(KeyLookup batch, int count, int firstId) {
+    // Loads the home slots into the cache.
+    matchHomeSlots(batch.hashes, count, batch.homeSlots, batch.rows);
+    for (int row = 0; row < count; row++) {
+      insertEntry(batch.hashes[row], firstId + row);
+    }
+  }
+
   /** Sets each id to that of the first entry with the tag of its hash, or to -1. */
   void findHashes(KeyLookup batch, int count, int[] ids) {
     long[] hashes = batch.hashes;
@@ -131,13 +140,26 @@ final class HashIndex {
   int addHashes(KeyLookup batch, int count, int[] ids, int entryCount) {
     matchHomeSlots(batch.hashes, count, batch.homeSlots, ids);
     int[] pendingRows = batch.rows;
-    int pendingCount = 0;
-    for (int row = 0; row < count; row++) {
-      pendingRows[pendingCount] = row;
-      pendingCount += ids[row] >>> 31;
-    }
+    int pendingCount = selectAbsentRows(ids, count, pendingRows);
     ensureCapacity(entryCount + pendingCount);
     return addPendingHashes(batch.hashes, pendingCount, ids, pendingRows, entryCount);
+  }
+
+  /** Writes the rows whose id is negative to {@code rows}, and returns their count. */
+  static int selectAbsentRows(int[] ids, int count, int[] rows) {
+    int sign = 0;
+    for (int row = 0; row < count; row++) {
+      sign |= ids[row];
+    }
+    if (sign >= 0) {
+      return 0;
+    }
+    int absentCount = 0;
+    for (int row = 0; row < count; row++) {
+      rows[absentCount] = row;
+      absentCount += ids[row] >>> 31;
+    }
+    return absentCount;
   }
 
   private int addPendingHashes(

@@ -1,10 +1,14 @@
 package io.crossdock.execution.hash;
 
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.VectorHasher;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +19,13 @@ public final class KeyLookup {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final GroupTable table;
-  private final @Nullable ValueInterner[] interners;
   private final VectorHasher hasher = new VectorHasher();
   private boolean[] nulls = new boolean[0];
-  long[] codes = new long[0];
+  private @Nullable KeyLookup wordLookup;
+  final @Nullable ValueInterner[] interners;
+
+  /** The packed keys of the current batch. */
+  final List<LongVector> words = new ArrayList<>();
 
   /** The hashes of the current batch, and before that the values of one of its columns. */
   long[] hashes = new long[0];
@@ -40,35 +47,83 @@ public final class KeyLookup {
     if (rows.length < rowCount) {
       int capacity = Math.max(rowCount, Math.min(2 * rows.length, RowBatch.MAX_ROW_COUNT));
       rows = new int[capacity];
-      codes = new long[capacity];
       hashes = new long[capacity];
       homeSlots = new long[capacity];
       nulls = new boolean[capacity];
     }
   }
 
-  /** Fills {@link #codes}. */
-  void packKeys(
-      KeyPacking packing, List<? extends ColumnVector> keys, int rowCount, boolean addsValues) {
-    if (keys.isEmpty()) {
-      Arrays.fill(codes, 0, rowCount, 0);
-    }
+  /**
+   * Returns {@code keys} with each column that is not an integer replaced by the ids of its values.
+   */
+  List<ColumnVector> internKeys(
+      List<? extends ColumnVector> keys, int rowCount, boolean addsValues) {
+    List<ColumnVector> integerKeys = new ArrayList<>(keys);
     for (int i = 0; i < keys.size(); i++) {
+      GroupTable valueTable = table.getValueTable(i);
+      if (valueTable != null) {
+        ValueInterner interner = interners[i];
+        if (interner == null || interner.getTable() != valueTable) {
+          interner = new ValueInterner(valueTable, keys.get(i).getType());
+          interners[i] = interner;
+        }
+        integerKeys.set(i, interner.internValues(keys.get(i), rowCount, addsValues));
+      }
+    }
+    return integerKeys;
+  }
+
+  /** Fills {@link #words}. */
+  void packKeys(KeyPacking packing, List<? extends ColumnVector> integerKeys, int rowCount) {
+    if (words.size() != packing.getWordCount()) {
+      words.clear();
+      Stream.generate(() -> new LongVector(DataType.BIGINT))
+          .limit(packing.getWordCount())
+          .forEach(words::add);
+    }
+    for (LongVector word : words) {
+      word.reset(rowCount);
+    }
+    for (int i = 0; i < integerKeys.size(); i++) {
+      ColumnVector column = integerKeys.get(i);
       packing.packColumn(
           i,
-          readValues(i, keys.get(i), rowCount, addsValues),
-          readNulls(keys.get(i), rowCount),
+          IntegerColumns.readValues(column, rowCount, hashes),
+          IntegerColumns.readNulls(column, rowCount, nulls),
           rowCount,
-          codes);
+          words.get(packing.getWordIndex(i)).getValues());
     }
   }
 
-  /**
-   * Extends {@code range} to the integers that stand for the values of key column {@code index}.
-   */
-  void extendRange(int index, ColumnVector column, int rowCount, ValueRange range) {
+  /** Returns the codes of a one-word packing. They are all 0 if the key has no columns. */
+  long[] getCodes() {
+    return words.getFirst().getValues();
+  }
+
+  /** Returns true if the packing covered every key of the batch. */
+  boolean areWordsValid(int rowCount) {
+    long sign = 0;
+    for (LongVector word : words) {
+      long[] codes = word.getValues();
+      for (int row = 0; row < rowCount; row++) {
+        sign |= codes[row];
+      }
+    }
+    return sign >= 0;
+  }
+
+  void findWords(GroupTable wordTable, int rowCount, int[] groupIds) {
+    if (wordLookup == null || wordLookup.table != wordTable) {
+      wordLookup = wordTable.createLookup();
+    }
+    wordLookup.findRows(words, rowCount, groupIds);
+  }
+
+  void extendRange(ColumnVector integerKey, int rowCount, ValueRange range) {
     range.addValues(
-        readValues(index, column, rowCount, true), readNulls(column, rowCount), rowCount);
+        IntegerColumns.readValues(integerKey, rowCount, hashes),
+        IntegerColumns.readNulls(integerKey, rowCount, nulls),
+        rowCount);
   }
 
   /** Fills {@link #hashes} for a table without a packing. */
@@ -85,7 +140,7 @@ public final class KeyLookup {
    * count. Skips group -1.
    */
   int findMismatches(List<? extends ColumnVector> keys, int rowCount, int[] groupIds) {
-    long[] differences = codes;
+    long[] differences = homeSlots;
     Arrays.fill(differences, 0, rowCount, 0);
     for (int i = 0; i < keys.size(); i++) {
       KeyComparison.markDifferences(
@@ -93,7 +148,7 @@ public final class KeyLookup {
     }
     int mismatchCount = 0;
     for (int row = 0; row < rowCount; row++) {
-      if (differences[row] != 0 && groupIds[row] >= 0) {
+      if ((differences[row] & ~(long) (groupIds[row] >> 31)) != 0) {
         rows[mismatchCount++] = row;
       }
     }
@@ -101,31 +156,10 @@ public final class KeyLookup {
   }
 
   long getRetainedBytes() {
-    return rows.length * (3L * Long.BYTES + Integer.BYTES + 1);
-  }
-
-  private long[] readValues(int index, ColumnVector column, int rowCount, boolean addsValues) {
-    GroupTable valueTable = table.getValueTable(index);
-    if (valueTable == null) {
-      return IntegerColumns.readValues(column, rowCount, hashes);
+    long byteCount = rows.length * ((2L + words.size()) * Long.BYTES + Integer.BYTES + 1);
+    for (ValueInterner interner : interners) {
+      byteCount += interner == null ? 0 : interner.getRetainedBytes();
     }
-    ValueInterner interner = interners[index];
-    if (interner == null || interner.getTable() != valueTable) {
-      interner = new ValueInterner(valueTable, column.getType());
-      interners[index] = interner;
-    }
-    int[] ids = interner.internValues(column, rowCount, addsValues);
-    long[] values = hashes;
-    for (int row = 0; row < rowCount; row++) {
-      // The id of an absent value, -1, is in no stored key.
-      values[row] = ids[row];
-    }
-    return values;
-  }
-
-  private boolean @Nullable [] readNulls(ColumnVector column, int rowCount) {
-    return IntegerColumns.isSupported(column.getType())
-        ? IntegerColumns.readNulls(column, rowCount, nulls)
-        : null;
+    return byteCount;
   }
 }

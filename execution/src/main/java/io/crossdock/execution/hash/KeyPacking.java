@@ -4,9 +4,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An injective mapping of keys to codes from 0: the key's columns are the digits of a mixed-radix
- * number. An integer column's digit is its offset in a range, with one more value for NULL. Other
- * columns are first interned to integers. Immutable.
+ * An injective mapping of integer keys to one or more words. The columns of a word are the digits
+ * of a mixed-radix number from 0, its code. A digit is the value's offset in a range, with one more
+ * digit for NULL. Immutable.
  */
 final class KeyPacking {
   private static final long MAX_CODE_COUNT = 1L << 60;
@@ -14,16 +14,18 @@ final class KeyPacking {
 
   private final long[] minimums;
   private final long[] valueCounts;
-  private final long codeCount;
+  private final int[] wordIndexes;
+  private final long lastCodeCount;
 
-  private KeyPacking(long[] minimums, long[] valueCounts, long codeCount) {
+  private KeyPacking(long[] minimums, long[] valueCounts, int[] wordIndexes, long lastCodeCount) {
     this.minimums = minimums;
     this.valueCounts = valueCounts;
-    this.codeCount = codeCount;
+    this.wordIndexes = wordIndexes;
+    this.lastCodeCount = lastCodeCount;
   }
 
   /**
-   * Returns a packing that covers {@code ranges}, or null if its codes would not fit in 60 bits.
+   * Returns a packing that covers {@code ranges}, or null if one of them is too wide for a word.
    *
    * @param isPadded true to leave room for growth, most of all where a range has outgrown {@code
    *     previous}
@@ -32,11 +34,13 @@ final class KeyPacking {
       List<ValueRange> ranges, boolean isPadded, @Nullable KeyPacking previous) {
     long[] minimums = new long[ranges.size()];
     long[] valueCounts = new long[ranges.size()];
+    int[] wordIndexes = new int[ranges.size()];
+    int wordIndex = 0;
     long codeCount = 1;
     for (int i = 0; i < minimums.length; i++) {
       ValueRange range = ranges.get(i);
       long size = range.getSize();
-      if (size > MAX_CODE_COUNT) {
+      if (size > MAX_CODE_COUNT / 4) {
         return null;
       }
       long lowPadding = 0;
@@ -50,38 +54,61 @@ final class KeyPacking {
       }
       minimums[i] = range.getMin() - lowPadding;
       valueCounts[i] = size + lowPadding + highPadding;
-      if (valueCounts[i] + 1 > MAX_CODE_COUNT / codeCount) {
-        return null;
+      if (previous != null && !range.isEmpty() && previous.containsRange(i, range)) {
+        // Keeping the old padding stops several growing columns from each causing the others'
+        // rebuilds.
+        minimums[i] = previous.minimums[i];
+        valueCounts[i] = previous.valueCounts[i];
       }
+      if (valueCounts[i] + 1 > MAX_CODE_COUNT / codeCount) {
+        wordIndex++;
+        codeCount = 1;
+      }
+      wordIndexes[i] = wordIndex;
       codeCount *= valueCounts[i] + 1;
     }
-    return new KeyPacking(minimums, valueCounts, codeCount);
+    return new KeyPacking(minimums, valueCounts, wordIndexes, codeCount);
   }
 
+  private boolean containsRange(int column, ValueRange range) {
+    return range.getMin() >= minimums[column]
+        && range.getMax() < minimums[column] + valueCounts[column];
+  }
+
+  int getWordCount() {
+    return wordIndexes.length == 0 ? 1 : wordIndexes[wordIndexes.length - 1] + 1;
+  }
+
+  int getWordIndex(int column) {
+    return wordIndexes[column];
+  }
+
+  /** Returns the number of codes of a one-word packing, and otherwise {@link Long#MAX_VALUE}. */
   long getCodeCount() {
-    return codeCount;
+    return getWordCount() == 1 ? lastCodeCount : Long.MAX_VALUE;
   }
 
   int getCodeBits() {
-    return Long.SIZE - Long.numberOfLeadingZeros(codeCount);
+    return Long.SIZE - Long.numberOfLeadingZeros(getCodeCount());
   }
 
   /**
-   * Appends the digit of {@code column} to each code. A value outside the range makes the code -1
-   * for good.
+   * Appends the digit of {@code column} to the codes of its word. A value outside the range makes
+   * the code -1, and it stays -1.
    */
   void packColumn(int column, long[] values, boolean @Nullable [] nulls, int count, long[] codes) {
     long minimum = minimums[column];
     long lastDigit = valueCounts[column] - 1;
     long radix = valueCounts[column] + 1;
+    boolean isFirst = column == 0 || wordIndexes[column - 1] != wordIndexes[column];
     if (nulls != null) {
       for (int i = 0; i < count; i++) {
-        long code = column == 0 ? 0 : codes[i];
+        long code = isFirst ? 0 : codes[i];
         long digit = values[i] - minimum;
         long outside = nulls[i] ? 0 : digit | (lastDigit - digit);
         codes[i] = (code * radix + (nulls[i] ? radix - 1 : digit)) | ((outside | code) >> 63);
       }
-    } else if (column == 0) {
+    } else if (isFirst) {
       for (int i = 0; i < count; i++) {
         long digit = values[i] - minimum;
         codes[i] = digit | ((digit | (lastDigit - digit)) >> 63);
@@ -94,7 +121,10 @@ final class KeyPacking {
     }
   }
 
-  /** Permutes the codes and moves them to the high bits, so that a hash identifies its key. */
+  /**
+   * Permutes the codes of a one-word packing and moves them to the high bits, so that a hash
+   * identifies its key.
+   */
   void hashCodes(long[] codes, int count, long[] hashes) {
     int bits = getCodeBits();
     int shift = Long.SIZE - bits;

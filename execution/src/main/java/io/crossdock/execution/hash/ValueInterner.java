@@ -4,6 +4,7 @@ import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,22 +14,28 @@ import org.jspecify.annotations.Nullable;
  * of a dictionary entry is looked up once per dictionary. Not thread-safe.
  */
 public final class ValueInterner {
-  private static final int MAX_CACHED_DICTIONARY_SIZE = 1 << 17;
+  /** A dictionary gets a cache once it has served one row for this many entries. */
+  private static final int ENTRIES_PER_ROW = 128;
+
   // The cache holds the id plus ID_BIAS, so that 0 means unknown and 1 absent.
   private static final int ID_BIAS = 2;
 
   private final GroupTable table;
   private final KeyLookup lookup;
   private final FlatVector missingEntries;
+  private final IntVector ids = new IntVector(DataType.INTEGER);
   private @Nullable FlatVector dictionary;
+  private long dictionaryRowCount;
+  private boolean isCacheValid;
   private int[] cachedIds = new int[0];
   private boolean hasAbsentEntry;
   private int cachedValueCount;
-  private int[] ids = new int[0];
   private int[] missingIndexes = new int[0];
+  private long totalRowCount;
+  private long lookupCount;
 
   public ValueInterner(DataType type) {
-    this(GroupTable.createUnpacked(type), type);
+    this(GroupTable.createUnpacked(List.of(type)), type);
   }
 
   ValueInterner(GroupTable table, DataType type) {
@@ -46,42 +53,57 @@ public final class ValueInterner {
     return table;
   }
 
+  /** Returns true if the cache has answered most rows. */
+  boolean isCacheEffective() {
+    return 2 * lookupCount < totalRowCount;
+  }
+
+  long getRetainedBytes() {
+    return table.getRetainedBytes() + (long) cachedIds.length * Integer.BYTES;
+  }
+
   /**
-   * Returns the id of each row in an array that the next call reuses. An absent value is added if
+   * Returns the id of each row in a vector that the next call reuses. An absent value is added if
    * {@code addsValues}, and otherwise has id -1.
    */
-  public int[] internValues(ColumnVector column, int rowCount, boolean addsValues) {
-    if (ids.length < rowCount) {
-      ids = new int[rowCount];
-      missingIndexes = new int[rowCount];
-    }
+  public IntVector internValues(ColumnVector column, int rowCount, boolean addsValues) {
+    ids.reset(rowCount);
+    totalRowCount += rowCount;
     if (!(column instanceof DictionaryVector vector)
-        || vector.getBase().getSize() > MAX_CACHED_DICTIONARY_SIZE) {
+        || !prepareCache(vector.getBase(), rowCount, addsValues)) {
       resolveIds(column, rowCount, addsValues);
-      return ids;
-    }
-    FlatVector entries = vector.getBase();
-    if (entries != dictionary
-        || (hasAbsentEntry && (addsValues || cachedValueCount != table.getGroupCount()))) {
-      dictionary = entries;
-      hasAbsentEntry = false;
-      if (cachedIds.length < entries.getSize()) {
-        cachedIds = new int[entries.getSize()];
-      } else {
-        Arrays.fill(cachedIds, 0, entries.getSize(), 0);
-      }
-    }
-    if (!gatherIds(vector.getIndexes(), rowCount)) {
+    } else if (!gatherIds(vector.getIndexes(), rowCount)) {
       cacheEntries(vector, rowCount, addsValues);
       gatherIds(vector.getIndexes(), rowCount);
     }
     return ids;
   }
 
+  /** Returns false if {@code entries} is too large to cache so far. */
+  private boolean prepareCache(FlatVector entries, int rowCount, boolean addsValues) {
+    if (entries != dictionary
+        || (hasAbsentEntry && (addsValues || cachedValueCount != table.getGroupCount()))) {
+      dictionary = entries;
+      dictionaryRowCount = 0;
+      hasAbsentEntry = false;
+      isCacheValid = false;
+    }
+    dictionaryRowCount += rowCount;
+    if (!isCacheValid && dictionaryRowCount * ENTRIES_PER_ROW >= entries.getSize()) {
+      isCacheValid = true;
+      if (cachedIds.length < entries.getSize()) {
+        cachedIds = new int[entries.getSize()];
+      } else {
+        Arrays.fill(cachedIds, 0, entries.getSize(), 0);
+      }
+    }
+    return isCacheValid;
+  }
+
   /** Returns false if an entry is unknown. */
   private boolean gatherIds(int[] indexes, int rowCount) {
     int[] cache = cachedIds;
-    int[] output = ids;
+    int[] output = ids.getValues();
     int unknownSign = 0;
     for (int row = 0; row < rowCount; row++) {
       int cached = cache[indexes[row]];
@@ -92,6 +114,9 @@ public final class ValueInterner {
   }
 
   private void cacheEntries(DictionaryVector vector, int rowCount, boolean addsValues) {
+    if (missingIndexes.length < rowCount) {
+      missingIndexes = new int[rowCount];
+    }
     int[] indexes = vector.getIndexes();
     int missingCount = 0;
     for (int row = 0; row < rowCount; row++) {
@@ -104,17 +129,18 @@ public final class ValueInterner {
     missingEntries.appendRows(vector.getBase(), missingIndexes, 0, missingCount);
     resolveIds(missingEntries, missingCount, addsValues);
     for (int i = 0; i < missingCount; i++) {
-      cachedIds[missingIndexes[i]] = ids[i] + ID_BIAS;
-      hasAbsentEntry |= ids[i] < 0;
+      cachedIds[missingIndexes[i]] = ids.getInt(i) + ID_BIAS;
+      hasAbsentEntry |= ids.getInt(i) < 0;
     }
     cachedValueCount = table.getGroupCount();
   }
 
   private void resolveIds(ColumnVector column, int rowCount, boolean addsValues) {
+    lookupCount += rowCount;
     if (addsValues) {
-      table.addRows(List.of(column), rowCount, ids);
+      table.addRows(List.of(column), rowCount, ids.getValues());
     } else {
-      lookup.findRows(List.of(column), rowCount, ids);
+      lookup.findRows(List.of(column), rowCount, ids.getValues());
     }
   }
 }

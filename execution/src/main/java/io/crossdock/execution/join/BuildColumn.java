@@ -39,10 +39,7 @@ final class BuildColumn {
       values.appendRange(source, 0, rowCount);
       return;
     }
-    int offset = valueIds.getSize();
-    valueIds.resize(offset + rowCount);
-    System.arraycopy(
-        interner.internValues(source, rowCount, true), 0, valueIds.getValues(), offset, rowCount);
+    valueIds.appendRange(interner.internValues(source, rowCount, true), 0, rowCount);
     if (values.getSize() > MAX_DISTINCT_COUNT) {
       FlatVector flat = FlatVector.create(type);
       flat.appendRows(values, valueIds.getValues(), 0, valueIds.getSize());

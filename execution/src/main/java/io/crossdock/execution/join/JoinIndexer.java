@@ -41,6 +41,7 @@ final class JoinIndexer {
   private final @Nullable KeySummary[] summaries;
   private final IntVector nullKeyRows = new IntVector(DataType.INTEGER);
   private final int[] sliceKeyIds;
+  private final long[] valueScratch;
 
   /** The key id of each row; null while it equals the row. */
   private int @Nullable [] keyIds;
@@ -59,6 +60,7 @@ final class JoinIndexer {
     keys = new GroupTable(keyTypes);
     keys.reserveGroups(rowCount, keyRanges);
     sliceKeyIds = new int[Math.min(rowCount, RowBatch.MAX_ROW_COUNT)];
+    valueScratch = new long[sliceKeyIds.length];
     summaries = new KeySummary[keyTypes.size()];
     boolean filtersScans =
         !JoinSemantics.keepsUnmatchedProbeRows(join.type())
@@ -104,7 +106,7 @@ final class JoinIndexer {
       mayHaveNulls |= slice.mayHaveNulls();
       KeySummary summary = summaries[i];
       if (summary != null) {
-        summary.addValues(slice, count);
+        summary.addValues(slice, count, valueScratch);
       }
     }
     keys.addRows(keySlices, count, sliceKeyIds);

@@ -1,5 +1,6 @@
 package io.crossdock.execution.join;
 
+import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.execution.hash.ValueRange;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
@@ -49,21 +50,35 @@ public final class KeySummary {
     wordShift = Long.SIZE - Integer.numberOfTrailingZeros(bloomWordCount);
   }
 
-  void addValues(FlatVector values, int count) {
-    for (int row = 0; row < count; row++) {
-      if (values.isNull(row)) {
-        continue;
-      }
-      if (listedValues.size() <= MAX_LISTED_VALUE_COUNT) {
+  /** Adds the first {@code count} rows. {@code scratch} has at least that length. */
+  void addValues(FlatVector values, int count, long[] scratch) {
+    for (int row = 0; row < count && listedValues.size() <= MAX_LISTED_VALUE_COUNT; row++) {
+      if (!values.isNull(row)) {
         listedValues.add(ScalarValue.readRow(values, row));
       }
-      long word = readWord(values, row);
-      if (isBitmap) {
-        long bit = word - range.getMin();
-        words[(int) (bit >>> 6)] |= 1L << bit;
-      } else {
-        long hash = mixWord(word);
-        words[(int) (hash >>> wordShift)] |= getBloomBits(hash);
+    }
+    long[] valueWords = scratch;
+    int wordCount = 0;
+    if (range.isEmpty() || values.mayHaveNulls()) {
+      for (int row = 0; row < count; row++) {
+        if (!values.isNull(row)) {
+          scratch[wordCount++] = readWord(values, row);
+        }
+      }
+    } else {
+      valueWords = IntegerColumns.readValues(values, count, scratch);
+      wordCount = count;
+    }
+    long[] bits = words;
+    if (isBitmap) {
+      long min = range.getMin();
+      for (int i = 0; i < wordCount; i++) {
+        bits[(int) ((valueWords[i] - min) >>> 6)] |= 1L << (valueWords[i] - min);
+      }
+    } else {
+      for (int i = 0; i < wordCount; i++) {
+        long hash = mixWord(valueWords[i]);
+        bits[(int) (hash >>> wordShift)] |= getBloomBits(hash);
       }
     }
   }
