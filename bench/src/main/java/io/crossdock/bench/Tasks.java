@@ -7,13 +7,14 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 
 /** Runs blocking tasks on daemon threads. */
 public final class Tasks {
   private Tasks() {}
 
   public static <T> Future<T> startTask(String threadName, Callable<T> task) {
-    java.util.concurrent.FutureTask<T> future = new java.util.concurrent.FutureTask<>(task);
+    FutureTask<T> future = new FutureTask<>(task);
     Thread.ofPlatform().name(threadName).daemon().start(future);
     return future;
   }

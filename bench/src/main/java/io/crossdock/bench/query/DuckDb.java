@@ -2,6 +2,7 @@ package io.crossdock.bench.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import io.crossdock.bench.data.Dataset;
 import io.crossdock.bench.data.SqlResources;
 import java.io.IOException;
@@ -73,9 +74,7 @@ public final class DuckDb implements AutoCloseable {
 
   /** Returns the result of a query on the dataset. Results are stored beside the data for reuse. */
   public QueryResult getExpectedResult(String sql) throws SQLException, IOException {
-    Path cacheFile =
-        cacheDirectory.resolve(
-            com.google.common.hash.Hashing.sha256().hashString(sql, UTF_8) + ".json");
+    Path cacheFile = cacheDirectory.resolve(Hashing.sha256().hashString(sql, UTF_8) + ".json");
     if (Files.exists(cacheFile)) {
       return JSON.readValue(cacheFile, QueryResult.class);
     }

@@ -1,5 +1,6 @@
 package io.crossdock.bench.stream;
 
+import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -44,8 +45,6 @@ record ShipmentEvent(
 
   /** The producer chooses the partition itself, so that the oracle knows it. */
   static int selectPartition(byte[] key, int partitionCount) {
-    return (com.google.common.hash.Hashing.murmur3_32_fixed().hashBytes(key).asInt()
-            & Integer.MAX_VALUE)
-        % partitionCount;
+    return (Hashing.murmur3_32_fixed().hashBytes(key).asInt() & Integer.MAX_VALUE) % partitionCount;
   }
 }

@@ -1,0 +1,287 @@
+package io.crossdock.faulttests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.bench.Tasks;
+import io.crossdock.bench.cluster.CommandResult;
+import io.crossdock.bench.cluster.LocalCluster;
+import io.crossdock.bench.data.SqlResources;
+import io.crossdock.bench.query.SqlClient;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Timestamp;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.assertj.core.api.ThrowableAssert;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** psql, pgjdbc, psycopg and the SQL shell against one real cluster. */
+@Timeout(300)
+class ClientsTest {
+  private static final String ENDLESS_QUERY =
+      "SELECT sum(x % 7) FROM generate_series(1, 1000000000000) g(x)";
+  private static final String ALL_TYPES_QUERY =
+      """
+      SELECT true, CAST(-2 AS SMALLINT), 3, 40000000000, CAST(1.5 AS REAL), CAST(-2.25 AS DOUBLE PRECISION),
+        CAST(-10000.05 AS NUMERIC(12, 3)), CAST(0 AS NUMERIC(30, 2)), 'é', CAST('\\x00ff' AS BYTEA),
+        CAST('80000000-0000-0000-0000-000000000001' AS UUID), DATE '1999-12-31', TIME '01:02:03.5',
+        TIMESTAMP '1969-12-31 23:59:59.000001', CAST(NULL AS INTEGER)\
+      """;
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = TestCluster.start("clients");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"preferQueryMode=simple", "binaryTransfer=false", "prepareThreshold=-1"})
+  void readsEveryTypeInEachProtocolMode(String setting) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(cluster.getJdbcUrl() + "&" + setting);
+        PreparedStatement statement = connection.prepareStatement(ALL_TYPES_QUERY);
+        ResultSet row = statement.executeQuery()) {
+      assertThat(row.next()).isTrue();
+      List<Object> values = new ArrayList<>();
+      for (int column = 1; column <= 11; column++) {
+        values.add(row.getObject(column));
+      }
+      assertThat(values.toArray())
+          .isEqualTo(
+              new Object[] {
+                true,
+                -2,
+                3,
+                40_000_000_000L,
+                1.5f,
+                -2.25,
+                new BigDecimal("-10000.050"),
+                new BigDecimal("0.00"),
+                "é",
+                new byte[] {0, -1},
+                new UUID(Long.MIN_VALUE, 1)
+              });
+      assertThat(row.getObject(12, LocalDate.class)).isEqualTo("1999-12-31");
+      assertThat(row.getObject(13, LocalTime.class)).isEqualTo("01:02:03.5");
+      assertThat(row.getObject(14, LocalDateTime.class)).isEqualTo("1969-12-31T23:59:59.000001");
+      assertThat(row.getObject(15)).isNull();
+      assertThat(row.getMetaData().getPrecision(7)).isEqualTo(12);
+      assertThat(row.getMetaData().getScale(7)).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void bindsParametersWithoutRoundingThem() throws SQLException {
+    cluster.executeSql(
+        "CREATE TABLE charges (id BIGINT, charge NUMERIC(12, 2), charged_at TIMESTAMP, note TEXT)");
+    LocalDateTime time = LocalDateTime.parse("2026-03-15T01:02:03");
+    try (Connection connection = cluster.openConnection();
+        PreparedStatement insert =
+            connection.prepareStatement("INSERT INTO charges VALUES (?, ?, ?, ?)");
+        PreparedStatement query =
+            connection.prepareStatement(
+                "SELECT id, note FROM charges WHERE charge > ? AND charged_at = ? ORDER BY id")) {
+      for (int id = 0; id < 3; id++) {
+        insert.setLong(1, id);
+        insert.setBigDecimal(2, BigDecimal.valueOf(100 + id, 2));
+        insert.setObject(3, time);
+        insert.setString(4, id == 1 ? null : "'; DROP TABLE charges; --");
+        insert.addBatch();
+      }
+      assertThat(insert.executeBatch()).containsExactly(1, 1, 1);
+      // From the fifth run on, pgjdbc uses a named statement and binary results.
+      for (int run = 0; run < 7; run++) {
+        query.setBigDecimal(1, new BigDecimal("1.009"));
+        query.setTimestamp(2, Timestamp.valueOf(time));
+        assertThat(readRows(query.executeQuery()))
+            .containsExactly("1|null", "2|'; DROP TABLE charges; --");
+      }
+    }
+  }
+
+  @Test
+  void fetchesFromTwoPortalsAlternately() throws SQLException {
+    try (Connection connection = cluster.openConnection();
+        Statement first = connection.createStatement();
+        Statement second = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      first.setFetchSize(700);
+      second.setFetchSize(5_000);
+      ResultSet ascending =
+          first.executeQuery("SELECT x FROM generate_series(1, 10000) g(x) ORDER BY x");
+      ResultSet descending =
+          second.executeQuery("SELECT x FROM generate_series(1, 10000) g(x) ORDER BY x DESC");
+      for (int value = 1; value <= 10_000; value++) {
+        assertThat(ascending.next() && descending.next()).isTrue();
+        assertThat(List.of(ascending.getInt(1), descending.getInt(1)))
+            .containsExactly(value, 10_001 - value);
+      }
+      assertThat(ascending.next() || descending.next()).isFalse();
+    }
+  }
+
+  @Test
+  void reportsSqlStatesAndKeepsTheConnection() throws SQLException {
+    try (SqlClient client = new SqlClient(cluster::openConnection)) {
+      Connection connection = client.getConnection();
+      Map.of(
+              "SELEC 1",
+              "42601",
+              "SELECT * FROM missing",
+              "42P01",
+              "SELECT 1 / (x - 1) FROM generate_series(1, 2) g(x)",
+              "22012")
+          .forEach((sql, state) -> assertSqlState(() -> client.executeSql(sql), state));
+      connection.setAutoCommit(false);
+      assertSqlState(() -> client.executeSql("SELECT * FROM missing"), "42P01");
+      assertSqlState(() -> client.executeSql("SELECT 1"), "25P02");
+      connection.rollback();
+      assertThat(client.executeSql("SELECT 1").getLong(0, 0)).isOne();
+      assertThat(client.getConnection()).isSameAs(connection);
+    }
+  }
+
+  @Test
+  void preparesAgainAfterAColumnTypeChanges() throws SQLException {
+    cluster.executeSql("CREATE TABLE retyped AS SELECT 1 AS value");
+    try (Connection connection =
+            DriverManager.getConnection(cluster.getJdbcUrl() + "&prepareThreshold=1");
+        PreparedStatement query = connection.prepareStatement("SELECT * FROM retyped")) {
+      for (int run = 0; run < 3; run++) {
+        assertThat(readRows(query.executeQuery())).containsExactly("1");
+      }
+      cluster.executeSql("DROP TABLE retyped", "CREATE TABLE retyped AS SELECT 'text' AS value");
+      assertThat(readRows(query.executeQuery())).containsExactly("text");
+    }
+  }
+
+  @Test
+  void refusesAWrongPasswordAndAnUnknownUserAlike() {
+    assertSqlState(() -> DriverManager.getConnection(cluster.getJdbcUrl() + "x").close(), "28P01");
+    assertSqlState(
+        () ->
+            DriverManager.getConnection(cluster.getJdbcUrl().replace("user=admin", "user=nobody"))
+                .close(),
+        "28P01");
+  }
+
+  @Test
+  void cancelsARunningQuery() throws Exception {
+    String sql = ENDLESS_QUERY + " WHERE x <> 1";
+    try (Connection connection = cluster.openConnection();
+        Statement statement = connection.createStatement()) {
+      Future<?> execution = Tasks.startTask("query", () -> statement.execute(sql));
+      waitForJobState(sql, "running");
+      statement.cancel();
+      assertSqlState(
+          () -> {
+            try {
+              execution.get();
+            } catch (ExecutionException exception) {
+              throw exception.getCause();
+            }
+          },
+          "57014");
+      waitForJobState(sql, "cancelled");
+      assertThat(readRows(statement.executeQuery("SELECT 1"))).containsExactly("1");
+    }
+  }
+
+  @Test
+  void cancelsTheQueryOfALostClient() throws Exception {
+    String sql = ENDLESS_QUERY + " WHERE x <> 2";
+    try (Connection connection = cluster.openConnection()) {
+      Tasks.startTask("query", () -> connection.createStatement().execute(sql));
+      waitForJobState(sql, "running");
+      connection.abort(Runnable::run);
+      waitForJobState(sql, "cancelled");
+    }
+  }
+
+  @Test
+  void servesPsql() {
+    Prerequisites.requireProgram("psql --version", "postgresql-client");
+    String script =
+        """
+        CREATE TABLE psql_rows AS SELECT x, x * 0.5 AS half FROM generate_series(1, 2) g(x);
+        SELECT * FROM psql_rows ORDER BY x \\; SELECT 'second';
+        SELECT 1 / 0;
+        \\echo :SQLSTATE
+        DROP TABLE IF EXISTS missing;
+        """;
+    CommandResult result =
+        cluster.runClient(script, "psql", "--no-psqlrc", "--no-align", "--tuples-only");
+    assertThat(result.output().lines())
+        .containsSubsequence("SELECT 2", "second", "22012", "DROP TABLE");
+    assertThat(result.errorOutput()).contains("division by zero", "NOTICE");
+  }
+
+  @Test
+  void servesPsycopg() {
+    Prerequisites.requireProgram("/usr/bin/python3 -c 'import psycopg'", "python3-psycopg");
+    CommandResult result =
+        cluster.runClient(
+            SqlResources.readText("clients/psycopg_client.py"), "/usr/bin/python3", "-");
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+  }
+
+  @Test
+  void runsAScriptUpToItsFirstError() {
+    String script =
+        "SELECT 'a;b' AS text, NULL AS missing, '' AS blank; -- comment;\nSELECT 1 / 0; SELECT 'unreached'";
+    CommandResult result =
+        cluster.runClient(script, LocalCluster.getLauncher(), "sql", "--format", "csv");
+    assertThat(result.output().lines()).containsExactly("text,missing,blank", "a;b,,\"\"");
+    assertThat(result.errorOutput()).contains("ERROR 22012");
+    assertThat(result.exitCode()).isOne();
+  }
+
+  private static void waitForJobState(String sql, String state) throws Exception {
+    String query = "SELECT state FROM system.jobs WHERE sql = " + SqlResources.quoteLiteral(sql);
+    TestCluster.waitUntil(
+        "the job is " + state, () -> cluster.queryRows(query).equals(List.of(state)));
+  }
+
+  private static void assertSqlState(
+      ThrowableAssert.ThrowingCallable action, String expectedState) {
+    assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            error ->
+                assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(expectedState));
+  }
+
+  private static List<String> readRows(ResultSet result) throws SQLException {
+    try (result) {
+      List<String> rows = new ArrayList<>();
+      while (result.next()) {
+        rows.add(TestCluster.formatRow(result));
+      }
+      return rows;
+    }
+  }
+}

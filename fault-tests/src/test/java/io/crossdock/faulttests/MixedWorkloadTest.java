@@ -1,0 +1,49 @@
+package io.crossdock.faulttests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.bench.cluster.CommandResult;
+import io.crossdock.bench.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A short run of the main job, with the worker kill and all of its checks. */
+@Timeout(900)
+class MixedWorkloadTest {
+  @Test
+  void passesEveryCheck() throws IOException {
+    Path outputDirectory =
+        Files.createTempDirectory(Files.createDirectories(Path.of("target", "clusters")), "demo-");
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                LocalCluster.getLauncher(),
+                "demo",
+                "--json",
+                "--seed=7",
+                "--scale=0.01",
+                "--warmup-seconds=5",
+                "--measured-seconds=20",
+                "--jit-rounds=0",
+                "--idle-queries=3",
+                "--data-directory=target/data",
+                "--output-directory=" + outputDirectory));
+    Optional.ofNullable(System.getenv("CROSSDOCK_TEST_BASE_PORT"))
+        .ifPresent(port -> command.add("--base-port=" + port));
+    CommandResult result = CommandResult.runCommand(new ProcessBuilder(command), "");
+
+    assertThat(result.exitCode()).as("%s%n%s", result.errorOutput(), result.output()).isZero();
+    JsonNode streams = new JsonMapper().readTree(result.output()).path("results").path("streams");
+    assertThat(streams.path("event_count").asLong()).isEqualTo(50_000);
+    assertThat(streams.path("checked_state_count").asLong()).isPositive();
+    assertThat(streams.path("resume_seconds").asDouble()).isPositive();
+  }
+}

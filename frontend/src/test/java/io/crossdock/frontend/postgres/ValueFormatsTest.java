@@ -1,0 +1,93 @@
+package io.crossdock.frontend.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.time.ZoneOffset;
+import java.util.HexFormat;
+import java.util.Random;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.postgresql.util.ByteConverter;
+
+class ValueFormatsTest {
+  @Test
+  void convertsNumericsLikePgjdbc() throws IOException {
+    Random random = new Random(1);
+    for (int index = 0; index < 2_000; index++) {
+      BigInteger digits =
+          new BigInteger(random.nextInt(100), random)
+              .multiply(BigInteger.TEN.pow(random.nextInt(8)));
+      BigDecimal number =
+          new BigDecimal(random.nextBoolean() ? digits : digits.negate(), random.nextInt(20));
+      assertThat(BinaryNumeric.readNumber(ByteBuffer.wrap(ByteConverter.numeric(number))))
+          .isEqualTo(number);
+
+      ByteArrayOutputStream output = new ByteArrayOutputStream();
+      MessageWriter writer = new MessageWriter(output);
+      BinaryNumeric.writeNumber(number, writer.beginMessage('D'));
+      writer.endMessage();
+      writer.flush();
+      assertThat(ByteConverter.numeric(output.toByteArray(), 5, output.size() - 5))
+          .isEqualTo(number);
+    }
+  }
+
+  @Test
+  void givesANumericParameterTheTypeOfItsValue() {
+    DataType declaredType = DataType.ofNumeric(5, 2);
+    assertThat(decodeText(declaredType, "0.00125").type()).isEqualTo(DataType.ofNumeric(5, 5));
+    assertThat(decodeText(declaredType, "12e5"))
+        .isEqualTo(new Literal(DataType.ofNumeric(7, 0), new ScalarValue.LongValue(1_200_000)));
+    assertThat(decodeText(DataType.ofArray(declaredType), "{1000,NULL,0.125}").type())
+        .isEqualTo(DataType.ofArray(DataType.ofNumeric(7, 3)));
+    assertSqlState(
+        () -> decodeText(declaredType, "1e999999999"), SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
+    assertSqlState(() -> decodeText(declaredType, "ten"), SqlState.INVALID_TEXT_REPRESENTATION);
+  }
+
+  @Test
+  void refusesMalformedBinaryParameters() {
+    assertSqlState(
+        () -> decodeBinary(DataType.INTEGER, "000001"), SqlState.INVALID_BINARY_REPRESENTATION);
+    assertSqlState(
+        () -> decodeBinary(DataType.INTEGER, "0000000001"), SqlState.INVALID_BINARY_REPRESENTATION);
+    assertSqlState(() -> decodeBinary(DataType.TEXT, "c328"), SqlState.CHARACTER_NOT_IN_REPERTOIRE);
+    assertSqlState(() -> decodeBinary(DataType.TEXT, "6100"), SqlState.CHARACTER_NOT_IN_REPERTOIRE);
+    assertSqlState(() -> decodeBinary(DataType.DATE, "7fffffff"), SqlState.DATETIME_FIELD_OVERFLOW);
+    assertSqlState(
+        () -> decodeBinary(DataType.TIMESTAMP, "8000000000000000"),
+        SqlState.DATETIME_FIELD_OVERFLOW);
+    String arrayWithoutElements = "00000001" + "00000000" + "00000017" + "7fffffff" + "00000001";
+    assertSqlState(
+        () -> decodeBinary(DataType.ofArray(DataType.INTEGER), arrayWithoutElements),
+        SqlState.INVALID_BINARY_REPRESENTATION);
+  }
+
+  private static Literal decodeText(DataType type, String text) {
+    return ParameterDecoder.decodeParameter(type, text.getBytes(UTF_8), false, ZoneOffset.UTC);
+  }
+
+  private static Literal decodeBinary(DataType type, String hex) {
+    return ParameterDecoder.decodeParameter(
+        type, HexFormat.of().parseHex(hex), true, ZoneOffset.UTC);
+  }
+
+  private static void assertSqlState(ThrowingCallable action, SqlState expectedState) {
+    assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            QueryException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(expectedState));
+  }
+}
