@@ -15,6 +15,7 @@ import java.util.zip.GZIPOutputStream;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 import org.apache.parquet.format.CompressionCodec;
+import org.brotli.dec.BrotliInputStream;
 import org.xerial.snappy.Snappy;
 
 /** Page compression. Thread-safe. */
@@ -56,9 +57,12 @@ public final class PageCodec {
                   ? Snappy.uncompress(input, offset, length, output, 0)
                   : declaredLength;
             }
-            case GZIP -> {
+            case GZIP, BROTLI -> {
+              InputStream compressed = new ByteArrayInputStream(input, offset, length);
               try (InputStream stream =
-                  new GZIPInputStream(new ByteArrayInputStream(input, offset, length), 1 << 14)) {
+                  codec == CompressionCodec.GZIP
+                      ? new GZIPInputStream(compressed, 1 << 14)
+                      : new BrotliInputStream(compressed)) {
                 yield stream.readNBytes(output, 0, outputLength);
               }
             }
