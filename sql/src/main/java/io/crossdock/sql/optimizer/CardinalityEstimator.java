@@ -57,6 +57,15 @@ final class CardinalityEstimator {
     return getRowCount(node) * getRowBytes(node);
   }
 
+  CostModel.InputSize getSize(PlanNode node) {
+    return new CostModel.InputSize(getRowCount(node), getRowBytes(node));
+  }
+
+  /** Records the estimate of an exchange read, which cannot be derived from the node. */
+  void putEstimate(ExchangeRead read, Estimate estimate) {
+    estimates.put(read, estimate);
+  }
+
   static double getRowBytes(PlanNode node) {
     double byteCount = 1;
     for (Column column : node.getOutputColumns()) {

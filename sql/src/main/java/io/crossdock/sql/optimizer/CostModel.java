@@ -5,6 +5,9 @@ final class CostModel {
   /** One task handles this many rows in about the time that another stage takes to start. */
   static final double SINGLE_TASK_ROW_COUNT = 150_000;
 
+  /** Row estimates are often low, and a single task is slow if they are. */
+  private static final double ESTIMATE_MARGIN = 10;
+
   private static final double BUILD_ROW_COST = 3;
   private static final double SHUFFLE_ROW_COST = 1;
   private static final double COPY_BYTE_COST = 1.0 / 32;
@@ -57,16 +60,19 @@ final class CostModel {
             minimum * Math.ceil(Math.max(1, Math.max(forMemory, forCache) / minimum)));
   }
 
-  /**
-   * Returns true if {@code rowCount} partial results are too few to be worth a parallel final step.
-   */
+  /** Returns true if the partial results are too few to be worth a parallel final step. */
   boolean prefersSingleFinalStep(double groupCount, double inputRowCount) {
-    return Math.min(inputRowCount, groupCount * settings.coreCount()) <= SINGLE_TASK_ROW_COUNT;
+    return Math.min(ESTIMATE_MARGIN * inputRowCount, groupCount * settings.coreCount())
+        <= SINGLE_TASK_ROW_COUNT;
+  }
+
+  boolean fitsBroadcast(InputSize build) {
+    return build.rowCount() * (build.rowBytes() + HASH_ENTRY_BYTES)
+        <= (double) Math.min(MAX_BROADCAST_BYTES, settings.workerMemoryBytes() / 8);
   }
 
   private double getBroadcastCost(InputSize build) {
-    if (build.rowCount() * (build.rowBytes() + HASH_ENTRY_BYTES)
-        > (double) Math.min(MAX_BROADCAST_BYTES, settings.workerMemoryBytes() / 8)) {
+    if (!fitsBroadcast(build)) {
       return Double.POSITIVE_INFINITY;
     }
     // Every worker builds the table on one core, while its other cores wait or run other jobs.

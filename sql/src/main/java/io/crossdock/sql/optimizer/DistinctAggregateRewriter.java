@@ -58,7 +58,10 @@ final class DistinctAggregateRewriter {
                     Collectors.toList()));
     List<AggregateCall> plainCalls =
         aggregate.calls().stream().filter(call -> !call.isDistinct()).toList();
+    // Constant arguments would leave the first aggregation without keys, and so with a row for
+    // empty input.
     if (distinctCalls.size() > 1
+        || distinctCalls.containsKey(Set.<Column>of())
         || !plainCalls.isEmpty()
         || aggregate.calls().stream().anyMatch(call -> call.filter() != null)) {
       return expandCalls(aggregate, plainCalls);

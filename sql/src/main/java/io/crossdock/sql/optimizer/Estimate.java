@@ -3,16 +3,25 @@ package io.crossdock.sql.optimizer;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Call;
 import io.crossdock.plan.Expression.Case;
+import io.crossdock.plan.Expression.Cast;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.Expression.When;
 import io.crossdock.plan.Expressions;
 import io.crossdock.vector.TypeKind;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Estimates for the output of a node. {@code columns} can lack columns and can have extra ones. */
 record Estimate(double rowCount, Map<Column, ColumnEstimate> columns) {
+  private static final Set<String> CALENDAR_FUNCTIONS =
+      Set.of("extract", "date_part", "date_trunc");
+
+  /** The usual number of years, days or hours by which a query groups. */
+  private static final double CALENDAR_DOMAIN_SIZE = 200;
+
   Estimate {
     rowCount = Math.clamp(rowCount, 1, 1e30);
   }
@@ -32,6 +41,9 @@ record Estimate(double rowCount, Map<Column, ColumnEstimate> columns) {
     if (expression instanceof Case(List<When> branches, Literal _)
         && branches.stream().allMatch(branch -> branch.result() instanceof Literal)) {
       domainSize = branches.size() + 1;
+    } else if ((expression instanceof Call call && CALENDAR_FUNCTIONS.contains(call.name()))
+        || (expression instanceof Cast && expression.type().kind() == TypeKind.DATE)) {
+      domainSize = Math.min(domainSize, CALENDAR_DOMAIN_SIZE);
     } else if (expression.type().kind() == TypeKind.BOOLEAN) {
       domainSize = 2;
     } else if (!FunctionRegistry.isDeterministic(expression)) {

@@ -3,6 +3,7 @@ package io.crossdock.sql.optimizer;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Call;
 import io.crossdock.plan.Expression.Comparison;
 import io.crossdock.plan.Expression.InList;
 import io.crossdock.plan.Expression.IsNull;
@@ -17,6 +18,7 @@ import java.util.Map;
 /** Estimates the rows that pass a predicate, for uniformly distributed values. */
 final class FilterEstimator {
   private static final double UNKNOWN_SELECTIVITY = 0.25;
+  private static final double PATTERN_SELECTIVITY = 0.05;
 
   private FilterEstimator() {}
 
@@ -65,6 +67,8 @@ final class FilterEstimator {
                         ColumnEstimate.toNumber(literal.value()))
                     : 0.4;
           };
+      case Call call when call.name().equals("like") || call.name().equals("ilike") ->
+          PATTERN_SELECTIVITY;
       default -> UNKNOWN_SELECTIVITY;
     };
   }

@@ -62,13 +62,7 @@ final class JoinOrderEnumerator {
       }
       BitSet members = new BitSet();
       members.set(leaves.size());
-      leaves.add(
-          new JoinTree(
-              members,
-              new InputSize(estimator.getRowCount(input), CardinalityEstimator.getRowBytes(input)),
-              0,
-              null,
-              null));
+      leaves.add(new JoinTree(members, estimator.getSize(input), 0, null, null));
     }
     Estimate combined = new Estimate(1, columns);
     classes.forEach(members ->

@@ -63,7 +63,7 @@ public final class PlanPrinter {
       lines.add(
           "Stage "
               + stage.id()
-              + (stage.partitionKeys().isEmpty()
+              + (stage.partitionCount() == 1
                   ? ""
                   : ": %d partitions by %s"
                       .formatted(stage.partitionCount(), formatList(stage.partitionKeys())))

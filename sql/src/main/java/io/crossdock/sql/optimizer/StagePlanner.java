@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer;
 
+import com.google.common.base.Suppliers;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
@@ -25,12 +26,12 @@ import io.crossdock.plan.PlanNode.Unnest;
 import io.crossdock.plan.PlanNode.Values;
 import io.crossdock.plan.PlanNode.Window;
 import io.crossdock.plan.Stage;
-import io.crossdock.sql.optimizer.CostModel.InputSize;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Chooses the distribution of each node and cuts the plan into stages at the exchanges. */
@@ -81,9 +82,7 @@ final class StagePlanner {
 
   private Fragment planNode(PlanNode node) {
     return switch (node) {
-      case ExchangeRead read ->
-          throw new IllegalArgumentException("the plan already reads stage " + read.stageId());
-      case Values _ -> new Fragment(node, Distribution.SINGLE, List.of());
+      case Values _, ExchangeRead _ -> new Fragment(node, Distribution.SINGLE, List.of());
       case TableScan scan -> new Fragment(scan, Distribution.SPLITS, List.of());
       case Filter _, Project _, Expand _, Unnest _, TimeWindow _ ->
           applyNode(node, planNode(node.getInputs().getFirst()));
@@ -157,9 +156,32 @@ final class StagePlanner {
     return !call.isDistinct() && AggregateRegistry.resolve(call).isMergeable();
   }
 
+  /** Plans the build side first, as a stage of its own if it reduces scans of the probe side. */
   private Fragment planJoin(Join join) {
-    Fragment probe = planNode(join.left());
     Fragment build = planNode(join.right());
+    Supplier<Fragment> buildStage =
+        Suppliers.memoize(() ->
+            addExchange(
+                build.root(),
+                join.keys().stream().map(JoinKey::right).toList(),
+                estimator.getByteCount(join.right())));
+    PlanNode reduced =
+        new SemiJoinReducer(
+                estimator,
+                costModel,
+                idAllocator,
+                join,
+                () -> (ExchangeRead) buildStage.get().root())
+            .reduceProbe();
+    return reduced == join.left()
+        ? distributeJoin(join, planNode(reduced), build)
+        : distributeJoin(
+            replaceInputs(join, reduced, join.right(), join.isBroadcast()),
+            planNode(reduced),
+            buildStage.get());
+  }
+
+  private Fragment distributeJoin(Join join, Fragment probe, Fragment build) {
     // A NULL key of a mark join affects the rows of every partition.
     List<JoinKey> keys =
         join.keys().stream()
@@ -168,11 +190,15 @@ final class StagePlanner {
     boolean isProbePartitioned = !findPartitionKeys(probe, keys, JoinKey::left).isEmpty();
     boolean prefersBroadcast =
         keys.isEmpty()
+            || join.isBroadcast()
             || costModel.prefersBroadcast(
-                getSize(join.left()), getSize(join.right()), isProbePartitioned);
+                estimator.getSize(join.left()),
+                estimator.getSize(join.right()),
+                isProbePartitioned);
     boolean isSmall =
-        estimator.getRowCount(join.left()) + estimator.getRowCount(join.right())
-            <= CostModel.SINGLE_TASK_ROW_COUNT;
+        preferSingleTask(probe).distribution() == Distribution.SINGLE
+            && preferSingleTask(build).distribution() == Distribution.SINGLE
+            && !join.isBroadcast();
     if (probe.distribution() != Distribution.SINGLE
         && prefersBroadcast
         && !join.type().tracksBuildMatches()) {
@@ -303,6 +329,12 @@ final class StagePlanner {
    */
   private PlanNode broadcastRows(Fragment input, PlanNode logicalNode) {
     PlanNode root = input.root();
+    if (root instanceof Project project
+        && project.input() instanceof ExchangeRead read
+        && read.isReplicated()
+        && !Determinism.isIndeterminate(root)) {
+      return root;
+    }
     boolean isLocal =
         root.findNodes(ExchangeRead.class).isEmpty()
             && !Determinism.isIndeterminate(root)
@@ -337,17 +369,17 @@ final class StagePlanner {
     };
   }
 
-  private InputSize getSize(PlanNode node) {
-    return new InputSize(estimator.getRowCount(node), CardinalityEstimator.getRowBytes(node));
-  }
-
   /**
    * Ends a stage at {@code root} and starts one that reads it: by hash of {@code keys}, or whole if
    * there are none.
    */
   private Fragment addExchange(PlanNode root, List<Column> keys, double byteCount) {
-    ExchangeRead read =
-        new ExchangeRead(addStage(root, keys, byteCount), root.getOutputColumns(), keys.isEmpty());
+    // The whole output of a stage can be read as it is, however it is partitioned.
+    int stageId =
+        keys.isEmpty() && root instanceof ExchangeRead existing
+            ? existing.stageId()
+            : addStage(root, keys, byteCount);
+    ExchangeRead read = new ExchangeRead(stageId, root.getOutputColumns(), keys.isEmpty());
     return new Fragment(
         read,
         keys.isEmpty() ? Distribution.SINGLE : Distribution.PARTITIONS,

@@ -99,6 +99,21 @@ final class OptimizerTest {
   }
 
   @Test
+  void filtersAScanByJoinKeysBeforeItIsAggregated() {
+    String query =
+        "SELECT name, total FROM (SELECT customer_id, sum(charge) AS total FROM shipment_events GROUP BY 1) e %s JOIN (SELECT * FROM customers WHERE name LIKE '%%77') c USING (customer_id)";
+    assertThat(explainQuery(query.formatted("INNER")))
+        .containsPattern("Aggregate partial .*\\s+HashJoin semi broadcast");
+    assertThat(explainQuery(query.formatted("LEFT"))).doesNotContain("HashJoin semi");
+  }
+
+  @Test
+  void groupsADistinctConstantSoThatEmptyInputCountsZero() {
+    assertThat(explainQuery("SELECT count(DISTINCT 1) FROM hubs"))
+        .contains("Aggregate single by [tag]");
+  }
+
+  @Test
   void marksStagesThatARerunCouldChange() {
     assertThat(explainQuery("SELECT event_id FROM shipment_events LIMIT 5"))
         .contains("(indeterminate)");
