@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * MemoryClass} order, largest first. A request that lower classes can cover is granted at once, up
  * to a bounded overdraft, so that a query does not spill because a batch job has not spilled yet.
  * Evictors and listeners run outside the pool's lock.
+ *
+ * <p>A revocable reservation grows only while it leaves as much memory as it holds. Its operator
+ * stops being revocable once it produces output, and the operators after it in the same task would
+ * otherwise wait forever for that memory.
  */
 public final class MemoryPool {
   /** A cache that frees memory on demand. */
@@ -39,7 +43,7 @@ public final class MemoryPool {
   /** Spilling a smaller reservation costs more than it frees. */
   private static final long MIN_REVOCABLE_BYTES = 1 << 20;
 
-  private static final long WAIT_TIMEOUT_SECONDS = 60;
+  private static final long WAIT_TIMEOUT_SECONDS = 10;
 
   private record Waiter(
       MemoryReservation reservation, long sizeBytes, CompletableFuture<Void> result) {}
@@ -97,10 +101,11 @@ public final class MemoryPool {
         setSize(reservation, sizeBytes);
         requestRevocations(getPinnedBytes() - capacityBytes, MemoryClass.STREAM, callbacks);
       } else {
+        long headroomBytes = reservation.revocationListener == null ? 0 : sizeBytes;
         granted =
             isCache
                 ? usedBytes + growth <= capacityBytes
-                : makeRoom(reservation.memoryClass, growth, callbacks);
+                : makeRoom(reservation.memoryClass, growth + headroomBytes, callbacks);
         if (granted) {
           setSize(reservation, sizeBytes);
         }

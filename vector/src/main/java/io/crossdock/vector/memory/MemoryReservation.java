@@ -46,7 +46,7 @@ public final class MemoryReservation implements AutoCloseable {
   /**
    * Resizes when memory is available, revoking it from any class. For a consumer that cannot spill.
    * The future fails with SQLSTATE 53200 if the size exceeds the capacity or is not available
-   * within a minute. At most one request may be pending.
+   * within 10 s. At most one request may be pending.
    */
   public CompletableFuture<Void> resizeAsync(long newSizeBytes) {
     return pool.resizeAsync(this, newSizeBytes);

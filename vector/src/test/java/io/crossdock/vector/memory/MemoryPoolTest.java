@@ -15,8 +15,8 @@ class MemoryPoolTest {
 
   private MemoryReservation createRevocable(MemoryClass memoryClass, long megabytes) {
     MemoryReservation reservation = pool.createReservation(memoryClass);
-    reservation.setRevocationListener(() -> {});
     assertThat(reservation.tryResize(megabytes * MEGABYTE)).isTrue();
+    reservation.setRevocationListener(() -> {});
     return reservation;
   }
 
@@ -35,15 +35,23 @@ class MemoryPoolTest {
   @Test
   void revokesOnlyLowerClassesLargestFirst() {
     MemoryReservation smallBatch = createRevocable(MemoryClass.BATCH, 10);
-    MemoryReservation largeBatch = createRevocable(MemoryClass.BATCH, 30);
-    MemoryReservation query = createRevocable(MemoryClass.INTERACTIVE, 60);
-    assertThat(smallBatch.tryResize(11 * MEGABYTE)).isFalse();
-    assertThat(query.tryResize(65 * MEGABYTE)).isTrue();
+    MemoryReservation largeBatch = createRevocable(MemoryClass.BATCH, 60);
+    MemoryReservation query = createRevocable(MemoryClass.INTERACTIVE, 10);
+    assertThat(smallBatch.tryResize(16 * MEGABYTE)).isFalse();
+    assertThat(query.tryResize(18 * MEGABYTE)).isTrue();
     assertThat(
             Stream.of(smallBatch, largeBatch, query).map(MemoryReservation::isRevocationRequested))
         .containsExactly(false, true, false);
     largeBatch.forceResize(0);
     assertThat(largeBatch.isRevocationRequested()).isFalse();
+  }
+
+  @Test
+  void revocableReservationLeavesAsMuchAsItHolds() {
+    pool.createReservation(MemoryClass.STREAM).forceResize(20 * MEGABYTE);
+    MemoryReservation sort = createRevocable(MemoryClass.INTERACTIVE, 1);
+    assertThat(sort.tryResize(40 * MEGABYTE)).isTrue();
+    assertThat(sort.tryResize(41 * MEGABYTE)).isFalse();
   }
 
   @Test
