@@ -22,14 +22,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record Dataset(Path directory, Map<String, String> tableDefinitions) {
   /** Writes the tables into an empty directory. */
-  interface Generator {
+  public interface Generator {
     void writeTables(Path outputDirectory) throws IOException, SQLException, InterruptedException;
   }
 
   /**
    * Runs {@code generator} unless {@code directory} exists. It appears only when it is complete.
    */
-  static Dataset openOrGenerate(Path directory, List<String> definitions, Generator generator)
+  public static Dataset openOrGenerate(
+      Path directory, List<String> definitions, Generator generator)
       throws IOException, SQLException, InterruptedException {
     if (Files.exists(directory)) {
       Progress.printStep("Reusing the data in %s", directory);

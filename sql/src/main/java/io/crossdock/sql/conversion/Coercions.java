@@ -11,6 +11,7 @@ import io.crossdock.plan.Expression.Literal;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.Intervals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
@@ -35,6 +36,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Coercions {
   private static final int MICROSECOND_DIGITS = 6;
+
+  /** PostgreSQL rounds a tie away from 2000-01-01. */
+  private static final long ROUNDING_ORIGIN_DAYS = 10_957;
+
   private static final Map<String, ComparisonOperator> COMPARISONS =
       Arrays.stream(ComparisonOperator.values())
           .collect(Collectors.toMap(ComparisonOperator::getSymbol, operator -> operator));
@@ -177,7 +182,9 @@ final class Coercions {
 
   Expression castExplicitly(Expression operand, TypeName typeName) {
     DataType type = typeName.type();
-    if (!typeName.hasModifier()) {
+    if (typeName.name().equals("jsonb") && type.kind() == TypeKind.JSON) {
+      return createCall("jsonb", List.of(convertType(operand, type)));
+    } else if (!typeName.hasModifier()) {
       return type.kind() == TypeKind.NUMERIC
           ? castToAnyNumeric(operand, type)
           : convertType(operand, type);
@@ -202,14 +209,21 @@ final class Coercions {
     DataType timestampType = value.type().equals(DataType.TIME) ? DataType.TIMESTAMP : value.type();
     Expression timestamp =
         value.type().equals(DataType.TIME)
-            ? createCall("+", List.of(Literal.ofLong(DataType.DATE, 0), value))
+            ? createCall("+", List.of(Literal.ofLong(DataType.DATE, ROUNDING_ORIGIN_DAYS), value))
             : value;
-    Expression shifted = createCall("+", List.of(timestamp, createInterval(unitMicros / 2)));
+    Predicates.validateRepeatedOperand(timestamp);
+    Expression origin =
+        Literal.ofLong(timestampType, ROUNDING_ORIGIN_DAYS * Intervals.MICROS_PER_DAY);
+    Expression halfUnit =
+        new Expression.Case(
+            List.of(
+                new Expression.When(
+                    createComparison(ComparisonOperator.LESS, timestamp, origin),
+                    createInterval(unitMicros / 2 - 1))),
+            createInterval(unitMicros / 2));
+    Expression shifted = createCall("+", List.of(timestamp, halfUnit));
     return convertType(
-        createCall(
-            "date_bin",
-            List.of(createInterval(unitMicros), shifted, Literal.ofLong(timestampType, 0))),
-        value.type());
+        createCall("date_bin", List.of(createInterval(unitMicros), shifted, origin)), value.type());
   }
 
   /**

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,9 @@ final class ExpressionConverter {
   Expression convertExpression(RexNode node) {
     if (node instanceof RexInputRef reference) {
       return fields.get(reference.getIndex());
+    } else if (node instanceof RexLiteral) {
+      // Calcite projects a constant, which nothing reads, below an aggregation that has no inputs.
+      return Literal.ofNull(DataType.INTEGER);
     }
     List<RexNode> operands = ((RexCall) node).getOperands();
     Construct construct = Objects.requireNonNull(AlgebraNodes.findConstruct(node));
@@ -171,6 +175,8 @@ final class ExpressionConverter {
       case WINDOW_START, WINDOW_END ->
           Objects.requireNonNull(multiplier)
               .getTimeWindowColumn(convertExpressions(operands), form == Form.WINDOW_START);
+      case OVERLAPS -> predicates.testOverlap(convertExpressions(operands));
+      case WITH_TIES -> convertExpression(operands.getFirst());
       case DEFAULT -> convertLeaf(form);
       case QUERY, EXISTS, SCALAR_SUBQUERY, ARRAY_SUBQUERY, OPERAND ->
           throw new IllegalStateException("unexpected construct in an expression: " + form);

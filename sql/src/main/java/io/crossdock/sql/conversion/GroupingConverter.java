@@ -16,6 +16,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -139,7 +140,11 @@ final class GroupingConverter {
         aggregate.isWithinGroup()
             ? arguments.subList(aggregate.argumentCount(), sortEnd)
             : sortValues.stream().map(value -> builder.computeArgument(value, filter)).toList();
-    Column output = context.createColumn(aggregate.name(), signature.resultType());
+    DataType resultType = signature.resultType();
+    if (aggregate.resultScale() != null && resultType.kind() == TypeKind.NUMERIC) {
+      resultType = DataType.ofNumeric(DataType.MAX_PRECISION, aggregate.resultScale());
+    }
+    Column output = context.createColumn(aggregate.name(), resultType);
     calls.add(
         new AggregateCall(
             output,

@@ -168,6 +168,58 @@ final class Predicates {
     return coercions.createCall(name, List.of(value, array));
   }
 
+  /** {@code operands} are two periods. Each includes its start, and its end only if it is empty. */
+  Expression testOverlap(List<Expression> operands) {
+    List<Expression> bounds = new ArrayList<>();
+    for (int i = 0; i < operands.size(); i += 2) {
+      Expression first = operands.get(i);
+      Expression second = operands.get(i + 1);
+      List.of(first, second).forEach(Predicates::validateRepeatedOperand);
+      List<Expression> period =
+          List.of(
+              first,
+              second.type().equals(DataType.INTERVAL)
+                  ? coercions.createCall("+", List.of(first, second))
+                  : second);
+      bounds.add(coercions.createCall("least", period));
+      Expression end = coercions.createCall("greatest", period);
+      Expression hasNull =
+          new Expression.Or(
+              period.stream()
+                  .<Expression>map(bound -> new Expression.IsNull(coercions.resolveUntyped(bound)))
+                  .toList());
+      bounds.add(
+          new Expression.Case(
+              List.of(new Expression.When(hasNull, Literal.ofNull(end.type()))), end));
+    }
+    List<Expression> terms = new ArrayList<>();
+    for (int later : List.of(0, 2)) {
+      int earlier = 2 - later;
+      terms.add(
+          new Expression.And(
+              List.of(
+                  coercions.createComparison(
+                      ComparisonOperator.GREATER, bounds.get(later), bounds.get(earlier)),
+                  new Expression.Or(
+                      List.of(
+                          coercions.createComparison(
+                              ComparisonOperator.LESS, bounds.get(later), bounds.get(earlier + 1)),
+                          coercions.createComparison(
+                              ComparisonOperator.LESS,
+                              bounds.get(later + 1),
+                              bounds.get(earlier + 1)))))));
+    }
+    terms.add(
+        new Expression.And(
+            List.of(
+                coercions.createComparison(ComparisonOperator.EQUAL, bounds.get(0), bounds.get(2)),
+                coercions.createComparison(
+                    ComparisonOperator.LESS_OR_EQUAL, bounds.get(0), bounds.get(1)),
+                coercions.createComparison(
+                    ComparisonOperator.LESS_OR_EQUAL, bounds.get(2), bounds.get(3)))));
+    return new Expression.Or(terms);
+  }
+
   private Expression testConstants(Expression value, List<Expression> constants) {
     List<Expression> operands = new ArrayList<>(constants);
     operands.add(value);

@@ -1,12 +1,15 @@
 package io.crossdock.sql.conversion;
 
+import com.google.common.math.LongMath;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Assignment;
 import io.crossdock.plan.SortKey;
+import io.crossdock.plan.WindowCall;
 import io.crossdock.sql.Relation;
 import io.crossdock.sql.decorrelation.Decorrelator;
 import io.crossdock.sql.decorrelation.LogicalNodes;
@@ -51,6 +54,10 @@ final class RelationConverter {
       case AlgebraNodes.RelationScan scan -> convertScan(scan.getRelation());
       case AlgebraNodes.FromItem item -> {
         ConvertedPlan plan = convertNode(item.getInput());
+        if (item.isRepeatedWithQuery() && !LogicalNodes.isRepeatable(plan.node())) {
+          throw QueryException.createUnsupported(
+              "several references to a WITH query that has a volatile function or LIMIT without ORDER BY");
+        }
         context.registerFromItem(item.getNamespace(), plan.fields());
         yield new ConvertedPlan(plan.node(), plan.fields());
       }
@@ -229,14 +236,39 @@ final class RelationConverter {
                   !key.direction.isDescending(),
                   key.nullDirection == RelFieldCollation.NullDirection.FIRST));
     }
-    PlanNode node =
-        keys.isEmpty() ? input.node() : new PlanNode.Sort(input.node(), List.copyOf(keys.values()));
+    List<SortKey> sortKeys = List.copyOf(keys.values());
     long offset =
         evaluateRowCount(sort.offset, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_OFFSET_CLAUSE)
             .orElse(0);
     long count =
         evaluateRowCount(sort.fetch, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)
             .orElse(Long.MAX_VALUE);
+    PlanNode node = input.node();
+    if (sort.fetch != null
+        && AlgebraNodes.findConstruct(sort.fetch) == Construct.Form.WITH_TIES
+        && count > 0) {
+      if (sortKeys.isEmpty()) {
+        throw new QueryException(
+            SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
+      }
+      Column rank = context.createColumn("rank", DataType.BIGINT);
+      node =
+          new PlanNode.Filter(
+              new PlanNode.Window(
+                  node,
+                  List.of(),
+                  sortKeys,
+                  List.of(
+                      new WindowCall(
+                          rank, "rank", List.of(), null, false, LogicalNodes.DEFAULT_FRAME))),
+              new Expression.Comparison(
+                  ComparisonOperator.LESS_OR_EQUAL,
+                  rank,
+                  Expression.Literal.ofLong(
+                      DataType.BIGINT, LongMath.saturatedAdd(offset, count))));
+      count = Long.MAX_VALUE;
+    }
+    node = sortKeys.isEmpty() ? node : new PlanNode.Sort(node, sortKeys);
     return input.withNode(
         offset == 0 && count == Long.MAX_VALUE ? node : new PlanNode.Limit(node, offset, count));
   }

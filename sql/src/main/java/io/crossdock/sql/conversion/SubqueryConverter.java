@@ -91,7 +91,7 @@ final class SubqueryConverter {
       PlanNode subquery = removeIrrelevantNodes(convertQuery(call).node());
       return new Match(
           OuterColumns.findOuterColumns(subquery).isEmpty()
-              ? new PlanNode.Limit(subquery, 0, 1)
+              ? new PlanNode.Limit(new PlanNode.Project(subquery, List.of()), 0, 1)
               : subquery,
           List.of(),
           false);

@@ -41,9 +41,7 @@ final class DomainPusher {
     this.ids = ids;
     domainSource = findDomainSource(left);
     // The domain is a second evaluation, which must contain every value of the first.
-    if (OuterColumns.containsVolatileCall(domainSource)
-        || domainSource.findNodes(PlanNode.Limit.class).stream()
-            .anyMatch(limit -> LogicalNodes.findOrder(limit).isEmpty())) {
+    if (!LogicalNodes.isRepeatable(domainSource)) {
       throw QueryException.createUnsupported(
           "this correlated subquery over rows that depend on a volatile function or on LIMIT without ORDER BY");
     }

@@ -1,6 +1,7 @@
 package io.crossdock.sql.decorrelation;
 
 import com.google.common.math.LongMath;
+import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
@@ -89,6 +90,16 @@ public final class LogicalNodes {
               .toList();
       default -> List.of();
     };
+  }
+
+  /** Returns true if two evaluations of {@code node} in one job return the same rows. */
+  public static boolean isRepeatable(PlanNode node) {
+    // A row without columns, as in an EXISTS subquery, is the same whichever one a limit takes.
+    return !(node instanceof PlanNode.Limit
+            && findOrder(node).isEmpty()
+            && !node.getOutputColumns().isEmpty())
+        && OuterColumns.getExpressions(node).stream().allMatch(FunctionRegistry::isDeterministic)
+        && node.getInputs().stream().allMatch(LogicalNodes::isRepeatable);
   }
 
   /** Returns true if {@code node} returns exactly one row for any data. */

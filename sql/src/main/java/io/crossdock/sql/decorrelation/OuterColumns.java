@@ -1,6 +1,5 @@
 package io.crossdock.sql.decorrelation;
 
-import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
@@ -49,10 +48,5 @@ public final class OuterColumns {
   static boolean readsAny(Expression expression, Set<Column> columns) {
     return Expressions.containsMatch(
         expression, operand -> operand instanceof Column column && columns.contains(column));
-  }
-
-  public static boolean containsVolatileCall(PlanNode node) {
-    return !getExpressions(node).stream().allMatch(FunctionRegistry::isDeterministic)
-        || node.getInputs().stream().anyMatch(OuterColumns::containsVolatileCall);
   }
 }

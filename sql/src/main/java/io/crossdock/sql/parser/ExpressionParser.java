@@ -10,12 +10,14 @@ import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Construct.Constant;
 import io.crossdock.sql.syntax.Construct.ConstantKind;
 import io.crossdock.sql.syntax.Construct.Form;
+import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -46,6 +48,9 @@ final class ExpressionParser {
       Set.of("between", "in", "like", "ilike", "similar");
   private static final Set<String> CODE_POINT_COLLATIONS =
       Set.of("C", "POSIX", "default", "ucs_basic");
+
+  private static final Map<String, String> PREFIX_OPERATOR_FUNCTIONS =
+      Map.of("@", "abs", "|/", "sqrt", "||/", "cbrt");
 
   private final QueryGrammar cursor;
   final TypeParser typeParser;
@@ -93,7 +98,8 @@ final class ExpressionParser {
       case "and" -> Precedence.AND;
       case "is", "isnull", "notnull" -> Precedence.IS;
       case "=", "<>", "<", "<=", ">", ">=", "overlaps" -> Precedence.COMPARISON;
-      case "between", "in", "like", "ilike", "similar" -> Precedence.PREDICATE;
+      case "between", "in", "like", "ilike" -> Precedence.PREDICATE;
+      case "similar" -> token.getNext().matches("to") ? Precedence.PREDICATE : Precedence.NONE;
       case "not" ->
           PREDICATE_KEYWORDS.contains(token.getNext().getKeyword())
               ? Precedence.PREDICATE
@@ -137,7 +143,9 @@ final class ExpressionParser {
   }
 
   private SqlNode parseOperatorCall(SqlNode left, Precedence precedence) throws ParseException {
-    cursor.refuseTokens("overlaps");
+    if (cursor.isAt("overlaps")) {
+      return parseOverlaps(left);
+    }
     String operator = parseOperatorName();
     if (isAtQuantifier()) {
       return parseQuantified(left, operator, false);
@@ -147,6 +155,20 @@ final class ExpressionParser {
       throw new ParseException();
     }
     return call;
+  }
+
+  private SqlNode parseOverlaps(SqlNode left) throws ParseException {
+    cursor.expectTokens("overlaps");
+    List<SqlNode> operands = new ArrayList<>();
+    for (SqlNode period : List.of(left, parsePrimary())) {
+      if (!(period instanceof ConstructCall row
+          && row.getConstruct() instanceof Construct.Row
+          && row.operandCount() == 2)) {
+        throw TokenCursor.createSyntaxError("each operand of OVERLAPS must be a row of two values");
+      }
+      operands.addAll(row.getOperandList());
+    }
+    return createCall(Form.OVERLAPS, operands);
   }
 
   private String parseOperatorName() throws ParseException {
@@ -252,8 +274,10 @@ final class ExpressionParser {
       return createCall(new Construct.Operator(sign), operand);
     } else if (cursor.peekToken().category == Category.OPERATOR
         && getInfixPrecedence() == Precedence.OTHER_OPERATOR) {
+      String operator = cursor.readToken().image;
       return createCall(
-          new Construct.Operator(cursor.readToken().image), parseAbove(Precedence.OTHER_OPERATOR));
+          new Construct.Operator(PREFIX_OPERATOR_FUNCTIONS.getOrDefault(operator, operator)),
+          parseAbove(Precedence.OTHER_OPERATOR));
     }
     return parsePostfix(parsePrimary());
   }

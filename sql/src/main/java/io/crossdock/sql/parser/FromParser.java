@@ -241,6 +241,20 @@ final class FromParser {
     List<SqlNode> items = new ArrayList<>();
     if (name.equals("unnest") && call.operandCount() > 1) {
       call.getOperandList().forEach(array -> items.add(SyntaxNodes.createFunction(name, array)));
+    } else if (name.matches("jsonb?_each(_text)?")) {
+      items.add(
+          addAlias(
+              createCall(new Construct.Function("json_object_keys"), call.getOperandList()),
+              "key"));
+      items.add(
+          addAlias(
+              SyntaxNodes.createFunction(
+                  "unnest",
+                  createCall(
+                      new Construct.Function(
+                          name.endsWith("_text") ? "json_values_text_array" : "json_values_array"),
+                      call.getOperandList())),
+              "value"));
     } else {
       items.add(
           addAlias(

@@ -21,6 +21,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
@@ -31,6 +32,9 @@ final class FunctionParser {
   private static final Set<String> FUNCTION_SCHEMAS = Set.of("pg_catalog", "system");
   private static final Set<String> WINDOW_CLAUSE_KEYWORDS =
       Set.of("partition", "rows", "range", "groups");
+
+  private static final List<String> INTERVAL_PARAMETERS =
+      List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
 
   private final QueryGrammar cursor;
 
@@ -90,6 +94,7 @@ final class FunctionParser {
           case "substring" -> parseSubstring();
           case "overlay" -> parseOverlay();
           case "trim" -> parseTrim();
+          case "make_interval" -> parseMakeInterval();
           case "coalesce" -> createCall(Form.COALESCE, cursor.parseList(this::parseExpression));
           case "nullif" -> {
             SqlNode value = parseExpression();
@@ -126,6 +131,11 @@ final class FunctionParser {
 
   private SqlNode parseSubstring() throws ParseException {
     List<SqlNode> arguments = cursor.parseList(this::parseExpression);
+    if (cursor.acceptTokens("similar")) {
+      arguments.add(parseExpression());
+      cursor.expectTokens("escape");
+      arguments.add(parseExpression());
+    }
     SqlNode start = parseOptionalArgument("from");
     SqlNode length = parseOptionalArgument("for");
     if (start == null) {
@@ -162,6 +172,30 @@ final class FunctionParser {
       arguments.addAll(0, cursor.parseList(this::parseExpression));
     }
     return createCall(new Construct.Function(name), arguments);
+  }
+
+  /** This is the one function whose arguments are usually named. Each defaults to 0. */
+  private SqlNode parseMakeInterval() throws ParseException {
+    List<SqlNode> arguments =
+        new ArrayList<>(
+            Collections.nCopies(
+                INTERVAL_PARAMETERS.size(), createConstant(ConstantKind.NUMBER, "0")));
+    for (int position = 0;
+        !cursor.isAt(")") && (position == 0 || cursor.acceptTokens(","));
+        position++) {
+      int index = position;
+      if (cursor.peekToken().getNext().matches("=>")) {
+        index = INTERVAL_PARAMETERS.indexOf(cursor.parseIdentifier());
+        cursor.readToken();
+      }
+      if (index < 0 || index >= arguments.size()) {
+        throw new QueryException(
+            SqlState.UNDEFINED_FUNCTION,
+            "function make_interval has the parameters " + INTERVAL_PARAMETERS);
+      }
+      arguments.set(index, parseExpression());
+    }
+    return createCall(new Construct.Function("make_interval"), arguments);
   }
 
   private SqlNode parseOrdinaryCall(String name) throws ParseException {
@@ -221,7 +255,8 @@ final class FunctionParser {
               isDistinct,
               getSortOrders(sortItems),
               isWithinGroup,
-              filter != null),
+              filter != null,
+              null),
           operands);
     }
     TypeName type = arguments.size() == 1 ? TypeParser.findSimpleType(name) : null;

@@ -140,7 +140,9 @@ final class SelectParser {
         throw new ParseException();
       }
     }
-    cursor.refuseTokens("with", "ties");
+    if (cursor.acceptTokens("with", "ties")) {
+      return SyntaxNodes.createCall(Form.WITH_TIES, count);
+    }
     cursor.expectTokens("only");
     return count;
   }
@@ -164,6 +166,15 @@ final class SelectParser {
             : Queries.selectAll(SyntaxNodes.addAlias(query, "*SELECT*"));
     if (orderBy != null) {
       select.setOrderBy(orderBy);
+      // Calcite does not look for aggregates in ORDER BY when it decides whether a query is
+      // grouped.
+      if (select.getGroup() == null
+          && orderBy.stream()
+              .anyMatch(item ->
+                  SyntaxNodes.containsConstruct(
+                      SyntaxNodes.getSortKey(item), Construct.Aggregate.class::isInstance))) {
+        select.setGroupBy(Queries.createList(List.of(SqlNodeList.EMPTY)));
+      }
     }
     select.setOffset(offset);
     select.setFetch(count);

@@ -45,6 +45,10 @@ public sealed interface Construct {
     WINDOW_START,
     /** Like {@link #WINDOW_START}. */
     WINDOW_END,
+    /** Operands: the start and the end or length of each of two periods. */
+    OVERLAPS,
+    /** Holds the row count of FETCH ... WITH TIES. */
+    WITH_TIES,
     /** In a {@link ValueList}, the next operand. */
     OPERAND
   }
@@ -88,15 +92,26 @@ public sealed interface Construct {
   /** The direction of a sort key. */
   record SortOrder(boolean isAscending, boolean nullsFirst) {}
 
-  /** Operands: the arguments, the sort keys, then the filter. */
+  /**
+   * Operands: the arguments, the sort keys, then the filter.
+   *
+   * @param resultScale for {@code avg} in a cast to NUMERIC(p, s), that scale. The mean is rounded
+   *     once, and its fraction digits do not displace integer digits that the cast has room for
+   */
   record Aggregate(
       String name,
       int argumentCount,
       boolean isDistinct,
       List<SortOrder> sortOrders,
       boolean isWithinGroup,
-      boolean hasFilter)
-      implements Construct {}
+      boolean hasFilter,
+      @Nullable Integer resultScale)
+      implements Construct {
+    Aggregate withResultScale(int scale) {
+      return new Aggregate(
+          name, argumentCount, isDistinct, sortOrders, isWithinGroup, hasFilter, scale);
+    }
+  }
 
   /** Operands: the arguments, the filter, then a {@link WindowSpecification}. */
   record WindowFunction(String name, int argumentCount, boolean hasFilter, boolean ignoresNulls)

@@ -1,6 +1,7 @@
 package io.crossdock.sql.validation;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Sets;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.validation.QueryAnalyzer.ResolvedRelation;
@@ -48,6 +49,7 @@ final class AlgebraConverter extends SqlToRelConverter {
 
   private final QueryValidator queryValidator;
   private final Function<String, ResolvedRelation> relationLoader;
+  private final Set<SqlNode> referencedWithItems = Sets.newIdentityHashSet();
   private int fromItemCount;
 
   AlgebraConverter(
@@ -96,7 +98,12 @@ final class AlgebraConverter extends SqlToRelConverter {
             ? new AlgebraNodes.RelationScan(
                 cluster, relationLoader.apply(((SqlIdentifier) SqlUtil.stripAs(from)).getSimple()))
             : convertToAlgebra(definition instanceof SqlWithItem item ? item.query : definition);
-    blackboard.setRoot(new AlgebraNodes.FromItem(input, namespace), true);
+    blackboard.setRoot(
+        new AlgebraNodes.FromItem(
+            input,
+            namespace,
+            definition instanceof SqlWithItem && !referencedWithItems.add(definition)),
+        true);
   }
 
   @Override

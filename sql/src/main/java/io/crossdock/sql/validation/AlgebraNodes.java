@@ -55,10 +55,17 @@ public final class AlgebraNodes {
   /** Marks the FROM item that an outer column with the same namespace reads. */
   public static final class FromItem extends SingleRel {
     private final SqlValidatorNamespace namespace;
+    private final boolean isRepeatedWithQuery;
 
-    FromItem(RelNode input, SqlValidatorNamespace namespace) {
+    FromItem(RelNode input, SqlValidatorNamespace namespace, boolean isRepeatedWithQuery) {
       super(input.getCluster(), input.getTraitSet(), input);
       this.namespace = namespace;
+      this.isRepeatedWithQuery = isRepeatedWithQuery;
+    }
+
+    /** Returns true for a further reference to a WITH query, which must return the same rows. */
+    public boolean isRepeatedWithQuery() {
+      return isRepeatedWithQuery;
     }
 
     public SqlValidatorNamespace getNamespace() {

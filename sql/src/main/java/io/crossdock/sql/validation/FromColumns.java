@@ -11,7 +11,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlNode;
@@ -47,7 +46,7 @@ final class FromColumns {
       columns.addAll(getColumns(join.getLeft()));
       columns.addAll(getColumns(join.getRight()));
     } else {
-      String alias = ((SqlCall) item).<SqlIdentifier>operand(1).getSimple();
+      String alias = SyntaxNodes.getAlias(item);
       SqlValidatorNamespace namespace = validator.getItemNamespace(item);
       for (String fieldName : namespace.getRowType().getFieldNames()) {
         columns.add(

@@ -8,17 +8,21 @@ import io.crossdock.sql.validation.FromColumns.VisibleColumn;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.validate.DelegatingScope;
+import org.apache.calcite.sql.validate.ListScope;
 import org.apache.calcite.sql.validate.SqlNameMatcher;
 import org.apache.calcite.sql.validate.SqlNameMatchers;
+import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.sql.validate.SqlValidatorScope.Resolve;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,7 @@ final class NameResolver {
   private final FromColumns fromColumns;
   private final SqlValidatorScope scope;
   private final Map<String, ConstructCall> windows;
+  private Function<String, @Nullable SqlNode> outputFinder = _ -> null;
 
   NameResolver(
       QueryValidator validator,
@@ -45,6 +50,11 @@ final class NameResolver {
     this.fromColumns = fromColumns;
     this.scope = scope;
     this.windows = windows;
+  }
+
+  /** Lets a name that is no input column mean an output column, as TPC-DS requires in ORDER BY. */
+  void setOutputFinder(Function<String, @Nullable SqlNode> outputFinder) {
+    this.outputFinder = outputFinder;
   }
 
   SqlNode resolveExpression(SqlNode expression) {
@@ -112,6 +122,10 @@ final class NameResolver {
     if (isItemName && identifier.isSimple()) {
       return createWholeRow(name);
     }
+    SqlNode output = identifier.isSimple() ? outputFinder.apply(name) : null;
+    if (output != null) {
+      return output;
+    }
     throw isItemName || identifier.isSimple()
         ? new QueryException(
             SqlState.UNDEFINED_COLUMN, "column \"" + String.join(".", names) + "\" does not exist")
@@ -137,9 +151,18 @@ final class NameResolver {
 
   /** Returns the FROM items that have the column, in the innermost scope that has any. */
   private Set<String> findAliases(String columnName) {
-    Map<String, ?> items =
-        scope.findQualifyingTableNames(columnName, scope.getNode(), NAME_MATCHER);
-    return items.keySet();
+    Set<String> aliases = new HashSet<>();
+    for (SqlValidatorScope level = scope;
+        aliases.isEmpty() && level instanceof DelegatingScope inner;
+        level = inner.getParent()) {
+      for (SqlValidatorNamespace item :
+          level instanceof ListScope list ? list.getChildren() : List.<SqlValidatorNamespace>of()) {
+        if (RowTypes.findColumn(item.getRowType(), columnName) >= 0) {
+          aliases.add(validator.getAlias(item));
+        }
+      }
+    }
+    return aliases;
   }
 
   private @Nullable SqlNode findColumn(String alias, String name) {
@@ -170,6 +193,11 @@ final class NameResolver {
 
   private SqlNode createWholeRow(String alias) {
     List<VisibleColumn> columns = getColumns(alias);
+    // The columns do not show whether an outer join supplied a missing row or a row of NULLs.
+    if (Objects.requireNonNull(findItem(scope, alias)).rowType().isNullable()) {
+      throw QueryException.createUnsupported(
+          "a whole-row reference to the nullable side of an outer join");
+    }
     return SyntaxNodes.createCall(
         new Construct.Row(columns.stream().map(VisibleColumn::name).toList(), true),
         columns.stream().map(VisibleColumn::expression).toList());

@@ -5,6 +5,7 @@ import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +42,7 @@ final class QueryValidator extends SqlValidatorImpl {
           .withCallRewrite(false)
           .withColumnReferenceExpansion(false);
 
+  private final IdentityHashMap<SqlValidatorNamespace, String> aliases = new IdentityHashMap<>();
   private final FromColumns fromColumns = new FromColumns(this);
 
   QueryValidator(CatalogReader catalog) {
@@ -52,6 +54,19 @@ final class QueryValidator extends SqlValidatorImpl {
     SqlNode node = SqlUtil.stripAs(item);
     return Objects.requireNonNull(
         getNamespace(node.getKind() == SqlKind.LATERAL ? ((SqlCall) node).operand(0) : node));
+  }
+
+  /** Returns the alias of a validated FROM item. */
+  String getAlias(SqlValidatorNamespace item) {
+    return Objects.requireNonNull(aliases.get(item));
+  }
+
+  @Override
+  protected void validateFrom(SqlNode item, RelDataType targetRowType, SqlValidatorScope scope) {
+    super.validateFrom(item, targetRowType, scope);
+    if (item.getKind() == SqlKind.AS) {
+      aliases.put(getItemNamespace(item), SyntaxNodes.getAlias(item));
+    }
   }
 
   @Override
@@ -88,7 +103,7 @@ final class QueryValidator extends SqlValidatorImpl {
     List<String> columnNames = new ArrayList<>();
     for (SqlNode item : select.getSelectList()) {
       validateGrouping(select, SqlUtil.stripAs(item));
-      columnNames.add(((SqlCall) item).<SqlIdentifier>operand(1).getSimple());
+      columnNames.add(SyntaxNodes.getAlias(item));
     }
     return RowTypes.createRowType(columnNames);
   }
@@ -113,7 +128,7 @@ final class QueryValidator extends SqlValidatorImpl {
     if (getSelectScope(select) instanceof AggregatingSelectScope scope) {
       scope.checkAggregateExpr(expression, true);
     } else if (SyntaxNodes.containsConstruct(expression, Construct.Aggregate.class::isInstance)) {
-      throw QueryException.createUnsupported("aggregates that occur only in ORDER BY or WINDOW");
+      throw QueryException.createUnsupported("aggregates that occur only in DISTINCT ON or WINDOW");
     }
   }
 

@@ -50,7 +50,7 @@ final class SelectResolver {
 
   void resolveClauses() {
     for (SqlNode definition : select.getWindowList()) {
-      String name = ((SqlCall) definition).<SqlIdentifier>operand(1).getSimple();
+      String name = SyntaxNodes.getAlias(definition);
       if (windows.put(
               name, (ConstructCall) nameResolver.resolveExpression(SqlUtil.stripAs(definition)))
           != null) {
@@ -80,6 +80,7 @@ final class SelectResolver {
       select.setHaving(
           refuseWindowFunctions(nameResolver.resolveExpression(select.getHaving()), "HAVING"));
     }
+    nameResolver.setOutputFinder(this::findOutput);
     List<SqlNode> sortItems =
         Objects.requireNonNullElse(select.getOrderList(), SqlNodeList.EMPTY).stream()
             .map(this::resolveSortItem)
@@ -223,18 +224,22 @@ final class SelectResolver {
       }
       return outputs.get(ordinal - 1).expression();
     }
+    SqlNode output =
+        key instanceof SqlIdentifier name && name.isSimple() ? findOutput(name.getSimple()) : null;
+    return output == null ? nameResolver.resolveExpression(key) : output;
+  }
+
+  private @Nullable SqlNode findOutput(String name) {
     SqlNode match = null;
-    if (key instanceof SqlIdentifier name && name.isSimple()) {
-      for (VisibleColumn output : outputs) {
-        if (output.name().equals(name.getSimple())) {
-          if (match != null && !isEqual(match, output.expression())) {
-            throw RowTypes.createAmbiguityError(output.name());
-          }
-          match = output.expression();
+    for (VisibleColumn output : outputs) {
+      if (output.name().equals(name)) {
+        if (match != null && !isEqual(match, output.expression())) {
+          throw RowTypes.createAmbiguityError(name);
         }
+        match = output.expression();
       }
     }
-    return match == null ? nameResolver.resolveExpression(key) : match;
+    return match;
   }
 
   /** Returns {@code row_number() OVER (PARTITION BY keys ORDER BY sortItems) = 1}. */

@@ -1,0 +1,81 @@
+package io.crossdock.faulttests.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs the .slt files on a cluster, and checks that PostgreSQL gives the results that they expect.
+ */
+class SqlFileTest {
+  private static final Path DIRECTORY = Path.of("src/test/slt");
+
+  /** The file with the SQL that PostgreSQL lacks. */
+  private static final String EXTENSION_FILE_NAME = "extensions.slt";
+
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  static List<Path> listFiles() throws IOException {
+    return MoreFiles.listFiles(DIRECTORY).stream().sorted().toList();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFiles")
+  void returnsExpectedResults(Path file) throws IOException, SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      assertThat(findFailures(connection, file)).isEmpty();
+    }
+  }
+
+  @Test
+  void expectedResultsAreThoseOfPostgres() throws IOException, SQLException {
+    try (PostgresServer postgres = new PostgresServer()) {
+      for (Path file : listFiles()) {
+        try (Connection connection = postgres.openConnection()) {
+          assertThat(
+                  file.endsWith(EXTENSION_FILE_NAME) ? List.of() : findFailures(connection, file))
+              .isEmpty();
+        }
+      }
+    }
+  }
+
+  private static List<String> findFailures(Connection connection, Path file) throws IOException {
+    SqlCluster.useNewSchema(connection);
+    List<String> failures = new ArrayList<>();
+    for (SltRecord record : SltRecord.parseRecords(Files.readAllLines(file))) {
+      Outcome outcome =
+          record.isQuery() || record.expectsError()
+              ? Outcome.executeSql(connection, record.sql())
+              : Outcome.requireSuccess(connection, record.sql());
+      List<String> lines = outcome.getLines(record.header().contains("rowsort"));
+      boolean isExpected =
+          record.expectsError()
+              ? outcome.describeError().startsWith(record.header().getLast())
+              : outcome.error() == null
+                  && (!record.isQuery() || lines.equals(record.expectedLines()));
+      if (!isExpected) {
+        failures.add(
+            "\n%s:%d: %s\n  expected %s\n  actual   %s"
+                .formatted(
+                    file.getFileName(),
+                    record.lineNumber(),
+                    record.sql(),
+                    record.isQuery() ? record.expectedLines() : record.header(),
+                    outcome.error() == null ? lines : outcome.describeError()));
+      }
+    }
+    return failures;
+  }
+}
