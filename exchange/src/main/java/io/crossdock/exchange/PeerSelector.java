@@ -49,10 +49,13 @@ final class PeerSelector {
     return candidates.contains(peer) && !failedAtNanos.containsKey(peer);
   }
 
-  /** Returns the peer for the next replica, or null if none is usable. */
+  /** Returns the peer for the next replica, one that has failed recently only if all have. */
   synchronized @Nullable NodeAddress selectPeer() {
     List<NodeAddress> peers =
         new ArrayList<>(candidates.stream().filter(this::isUsable).limit(PEER_COUNT).toList());
+    if (peers.isEmpty()) {
+      peers.addAll(candidates);
+    }
     Collections.rotate(peers, rotation++);
     return peers.stream()
         .min(Comparator.comparingLong(peer -> queuedBytes.getOrDefault(peer, 0L)))

@@ -2,19 +2,24 @@ package io.crossdock.exchange;
 
 import io.crossdock.exchange.SegmentMessage.PageHeader;
 import io.crossdock.exchange.SegmentMessage.ReadBlocks;
+import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.DataType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +38,14 @@ public final class SegmentClient {
    */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(300);
   private static final Duration UNAVAILABLE_PERIOD = Duration.ofSeconds(30);
 
   private final Transport transport;
   private final BlobStore blobStore;
   private final IoScheduler ioScheduler;
   private final BlockPage.@Nullable SegmentLookup localSegments;
+  private final Set<NodeAddress> suspectedWorkers = new HashSet<>();
   private final Map<NodeAddress, Long> unavailableUntilNanos = new ConcurrentHashMap<>();
 
   public SegmentClient(Transport transport, BlobStore blobStore, IoScheduler ioScheduler) {
@@ -68,7 +75,31 @@ public final class SegmentClient {
     transport.disconnect(worker);
   }
 
+  /**
+   * Marks a worker that one master has lost as unavailable, unless it answers a probe: the other
+   * masters may still use it.
+   */
+  public void suspectWorker(NodeAddress worker) {
+    synchronized (suspectedWorkers) {
+      suspectedWorkers.add(worker);
+    }
+    ReadBlocks probe = new ReadBlocks(List.of(), new int[0], 0, 0, 0, IoClass.QUERY);
+    transport
+        .getConnection(worker)
+        .request(Lane.CONTROL, probe, PageHeader.class, PROBE_TIMEOUT)
+        .whenComplete((_, failure) -> {
+          synchronized (suspectedWorkers) {
+            if (suspectedWorkers.remove(worker) && failure != null) {
+              markUnavailable(worker);
+            }
+          }
+        });
+  }
+
   public void markAvailable(NodeAddress worker) {
+    synchronized (suspectedWorkers) {
+      suspectedWorkers.remove(worker);
+    }
     unavailableUntilNanos.remove(worker);
   }
 
@@ -106,7 +137,8 @@ public final class SegmentClient {
       implements BlockSource {
     @Override
     public CompletableFuture<BlockPage> readPage(ReadBlocks request) {
-      return BlockPage.read(request, lookup, ioScheduler);
+      return BlockPage.read(request, lookup, ioScheduler)
+          .orTimeout(2 * READ_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
   }
 

@@ -24,8 +24,8 @@ final class SegmentDisk {
   /** The unsynced bytes that may be in the page cache. Further writes use direct I/O. */
   private static final long MAX_UNSYNCED_BYTES = 32 << 20;
 
-  /** Free space of the file system that only checkpoints may use. */
-  private static final long RESERVED_FREE_BYTES = 256 << 20;
+  /** The free space of the file system that each I/O class leaves to the one before it. */
+  private static final long RESERVED_FREE_BYTES = 128 << 20;
 
   private final Path directory;
   private final FileStore fileStore;
@@ -35,6 +35,9 @@ final class SegmentDisk {
   private final AtomicLong nextFileNumber = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong unsyncedBytes = new AtomicLong();
+
+  /** The value of {@code usedBytes} at which the file system would be full, as last measured. */
+  private volatile long fileSystemLimitBytes;
 
   /**
    * Empties {@code directory}. The files of an earlier process were not synced or are also in the
@@ -47,6 +50,23 @@ final class SegmentDisk {
     Files.createDirectories(directory);
     fileStore = Files.getFileStore(directory);
     directWriter = new DirectWriter(directory);
+    measureFreeSpace();
+  }
+
+  /** Updates the free space, which other processes change too. Blocks. */
+  void measureFreeSpace() {
+    try {
+      createDirectoryIfMissing();
+      fileSystemLimitBytes = fileStore.getUsableSpace() + usedBytes.get();
+    } catch (IOException e) {
+      LOG.warn("Cannot measure the free space of {}: {}", directory, e.toString());
+    }
+  }
+
+  private void createDirectoryIfMissing() throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectories(directory);
+    }
   }
 
   long getUsedBytes() {
@@ -69,17 +89,14 @@ final class SegmentDisk {
       this.path = path;
     }
 
-    synchronized void append(List<byte[]> chunks, IoClass ioClass, boolean needsSync)
-        throws IOException {
+    synchronized void append(List<byte[]> chunks, boolean needsSync) throws IOException {
       if (isDeleted) {
         return;
       }
       long position = sizeBytes;
-      if (position == 0 && !Files.isDirectory(directory)) {
-        Files.createDirectories(directory);
-      }
+      createDirectoryIfMissing();
       long length = chunks.stream().mapToLong(chunk -> chunk.length).sum();
-      reserveSpace(length, ioClass);
+
       sizeBytes += length;
       if (needsSync) {
         DirectWriter.writeBuffered(path, position, chunks, true);
@@ -98,9 +115,8 @@ final class SegmentDisk {
 
     synchronized void delete() {
       isDeleted = true;
-      usedBytes.addAndGet(-sizeBytes);
+
       unsyncedBytes.addAndGet(-ownUnsyncedBytes);
-      sizeBytes = 0;
       ownUnsyncedBytes = 0;
       try {
         Files.deleteIfExists(path);
@@ -110,26 +126,32 @@ final class SegmentDisk {
     }
   }
 
-  /** Checkpoints may use the whole limit, shuffles and spills 90% of it, and replicas 70%. */
-  private void reserveSpace(long length, IoClass ioClass) throws IOException {
-    long classLimitBytes =
+  /**
+   * Reserves space before the bytes are written, so that a full disk fails the writer and does not
+   * lose a sealed segment. Never blocks.
+   */
+  void reserveSpace(long length, IoClass ioClass) {
+    int limitPercent =
         switch (ioClass) {
-          case CHECKPOINT -> limitBytes;
-          case QUERY, BATCH -> limitBytes / 10 * 9;
-          case REPLICATION -> limitBytes / 10 * 7;
+          case CHECKPOINT -> 100;
+          case QUERY -> 95;
+          case BATCH -> 85;
+          case REPLICATION -> 70;
         };
-    long freeBytes =
-        fileStore.getUsableSpace() - (ioClass == IoClass.CHECKPOINT ? 0 : RESERVED_FREE_BYTES);
-    if (usedBytes.addAndGet(length) > classLimitBytes || freeBytes < length) {
+    long classLimitBytes =
+        Math.min(
+            limitBytes / 100 * limitPercent,
+            fileSystemLimitBytes - RESERVED_FREE_BYTES * ioClass.ordinal());
+    if (usedBytes.addAndGet(length) > classLimitBytes) {
       throw new QueryException(
           SqlState.DISK_FULL,
-          "the exchange store in %s is full: it holds %d bytes, its limit for class %s is %d bytes, and the file system has %d bytes available to it"
+          "the exchange store in %s is full: it holds %d bytes, and its disk limit and the free space allow %d bytes for class %s"
               .formatted(
-                  directory,
-                  usedBytes.addAndGet(-length),
-                  ioClass,
-                  classLimitBytes,
-                  Math.max(0, freeBytes)));
+                  directory, usedBytes.addAndGet(-length), Math.max(0, classLimitBytes), ioClass));
     }
+  }
+
+  void releaseSpace(long length) {
+    usedBytes.addAndGet(-length);
   }
 }

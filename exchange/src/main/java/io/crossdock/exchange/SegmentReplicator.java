@@ -54,13 +54,16 @@ final class SegmentReplicator {
   }
 
   /**
-   * Replicates {@code segment} unless that is already under way. The future never fails; afterwards
+   * Replicates {@code segment} unless that is done or under way. The future never fails; afterwards
    * the segment's replica holder is null if no peer accepted it.
    */
   CompletableFuture<Void> replicate(StoredSegment segment) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     boolean isAwaited = segment.getOptions().replication() == Replication.AWAITED;
     synchronized (this) {
+      if (segment.isReplicaComplete()) {
+        return CompletableFuture.completedFuture(null);
+      }
       CompletableFuture<Void> running = unfinished.putIfAbsent(segment, result);
       if (running != null) {
         return running;
@@ -106,6 +109,7 @@ final class SegmentReplicator {
     transfer.whenComplete((_, failure) -> {
       peers.addQueuedBytes(peer, -sizeBytes);
       if (failure == null && segment.isReadable()) {
+        segment.markReplicaComplete(peer);
         replicaListener.accept(segment.getId(), peer);
         finishTransfer(segment, ioClass);
         return;

@@ -67,6 +67,7 @@ public final class SegmentStore implements AutoCloseable {
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("segment-timer").factory());
     timer.setRemoveOnCancelPolicy(true);
+    timer.scheduleWithFixedDelay(disk::measureFreeSpace, 500, 500, TimeUnit.MILLISECONDS);
     resources =
         new StoredSegment.Resources(new SegmentMemory(memoryPool), disk, ioScheduler, timer);
     peers = new PeerSelector(transport.getLocalAddress());

@@ -6,6 +6,8 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -38,6 +40,9 @@ final class StoredSegment extends SegmentContents {
 
   private static final int MAX_WRITE_BYTES = 4 << 20;
 
+  /** Moves tasks off a disk that has stalled while its worker still sends heartbeats. */
+  private static final long WRITE_TIMEOUT_SECONDS = 60;
+
   private final SegmentId id;
   private final SegmentOptions options;
   private final boolean isReplica;
@@ -55,6 +60,8 @@ final class StoredSegment extends SegmentContents {
 
   /** The peer that has the replica or is receiving it. */
   private volatile @Nullable NodeAddress replicaHolder;
+
+  private volatile boolean isReplicaComplete;
 
   StoredSegment(SegmentId id, SegmentOptions options, boolean isReplica, Resources resources) {
     this.id = id;
@@ -80,8 +87,18 @@ final class StoredSegment extends SegmentContents {
     return replicaHolder;
   }
 
-  void setReplicaHolder(@Nullable NodeAddress holder) {
+  synchronized void setReplicaHolder(@Nullable NodeAddress holder) {
+    isReplicaComplete = false;
     replicaHolder = holder;
+  }
+
+  boolean isReplicaComplete() {
+    return isReplicaComplete;
+  }
+
+  synchronized void markReplicaComplete(NodeAddress holder) {
+    replicaHolder = holder;
+    isReplicaComplete = true;
   }
 
   synchronized long getSizeBytes() {
@@ -101,6 +118,7 @@ final class StoredSegment extends SegmentContents {
   void appendChunk(byte[] bytes) {
     synchronized (this) {
       throwIfDiscarded();
+      resources.disk().reserveSpace(bytes.length, options.ioClass());
       Chunk chunk = new Chunk(sizeBytes, bytes);
       chunks.put(chunk.position, chunk);
       sizeBytes += bytes.length;
@@ -171,8 +189,13 @@ final class StoredSegment extends SegmentContents {
     resources
         .ioScheduler()
         .run(options.ioClass(), this::writeChunks)
+        .orTimeout(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .exceptionally(cause -> {
-          discard(Failures.unwrap(cause));
+          discard(
+              new QueryException(
+                  SqlState.IO_ERROR,
+                  "cannot write segment %s: %s".formatted(id, Failures.unwrap(cause)),
+                  cause));
           return null;
         });
   }
@@ -200,7 +223,7 @@ final class StoredSegment extends SegmentContents {
     if (batch.isEmpty()) {
       return; // The segment was discarded.
     }
-    file.append(batchBytes, options.ioClass(), options.blobLocation() != null);
+    file.append(batchBytes, options.blobLocation() != null);
 
     CompletableFuture<Void> finishedWrite;
     boolean isComplete;
@@ -236,6 +259,7 @@ final class StoredSegment extends SegmentContents {
       }
       failure = cause;
       pendingWrite = nextWrite;
+      resources.disk().releaseSpace(sizeBytes);
       cancelWriteTimer();
       chunks.values().forEach(chunk -> resources.memory().release(chunk, options.ioClass()));
       chunks.clear();

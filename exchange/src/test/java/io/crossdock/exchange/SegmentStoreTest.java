@@ -3,8 +3,10 @@ package io.crossdock.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.RecordCodec;
+import io.crossdock.rpc.TransportConfig;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.LocalFiles;
 import io.crossdock.vector.DataType;
@@ -249,6 +251,38 @@ class SegmentStoreTest {
   }
 
   @Test
+  void flushDoesNotResendCompleteReplica() throws IOException {
+    TestNode writer = startNode();
+    TestNode peer = startNode();
+    writer.store.setPeers(List.of(peer.getAddress()));
+    writeSegment(writer, "a", 20, AWAITED);
+    List<Path> replicaFiles = peer.listFiles();
+    writer.store.flushReplicas().join();
+    assertThat(peer.listFiles()).isEqualTo(replicaFiles);
+  }
+
+  @Test
+  void leavesUnresponsiveHolderWhenItIsSuspected() throws IOException {
+    TestNode writer = startNode();
+    TestNode reader = startNode();
+    SegmentRef segment = writeSegment(writer, "a", 20, AWAITED);
+    // A transport that never accepts connections behaves like a frozen process.
+    try (NettyTransport frozen =
+        NettyTransport.bind(new TransportConfig(new NodeAddress("127.0.0.1", 0), "secret", 1))) {
+      SegmentReader rows =
+          openReader(
+              reader,
+              List.of(segment.withHolders(List.of(frozen.getLocalAddress(), writer.getAddress()))),
+              0,
+              PARTITION_COUNT,
+              true);
+      reader.store.getClient().suspectWorker(frozen.getLocalAddress());
+      assertThat(readValues(rows, Integer.MAX_VALUE))
+          .isEqualTo(getExpectedValues(20, 0, PARTITION_COUNT));
+    }
+  }
+
+  @Test
   void movesReplicaToAnotherPeerWhenOneIsFull() throws IOException {
     TestNode writer = startNode();
     TestNode fullPeer = startNode(100_000);
@@ -263,7 +297,9 @@ class SegmentStoreTest {
   @Test
   void fullDiskFailsWriterAndLeavesRoomForSnapshot() throws Exception {
     TestNode node = startNode(2_000_000);
-    assertThatThrownBy(() -> writeSegment(node, "a", 78, AWAITED))
+    assertThatThrownBy(() ->
+            writeSegment(
+                node, "a", 78, SegmentOptions.forShuffle(IoClass.BATCH, Replication.BACKGROUND, 0)))
         .satisfies(failure ->
             assertThat(QueryException.from(failure).getSqlState()).isEqualTo(SqlState.DISK_FULL));
     waitUntil(() -> node.store.getDiskUsedBytes() == 0);

@@ -19,6 +19,9 @@ final class PeerDirectory {
   private final SegmentStore store;
   private final Map<Connection, WorkerList> lists = new HashMap<>();
 
+  /** Workers that have left a list and have not joined one since. */
+  private final Set<NodeAddress> lostWorkers = new HashSet<>();
+
   PeerDirectory(WorkerInfo localWorker, SegmentStore store) {
     this.localWorker = localWorker;
     this.store = store;
@@ -32,11 +35,13 @@ final class PeerDirectory {
     for (WorkerInfo worker : previousWorkers) {
       if (!addresses.contains(worker.address())
           && !worker.address().equals(localWorker.address())) {
-        store.getClient().markUnavailable(worker.address());
+        lostWorkers.add(worker.address());
+        store.getClient().suspectWorker(worker.address());
       }
     }
     for (WorkerInfo worker : list.workers()) {
       if (!previousWorkers.contains(worker)) {
+        lostWorkers.remove(worker.address());
         store.getClient().markAvailable(worker.address());
       }
     }
@@ -47,7 +52,9 @@ final class PeerDirectory {
     lists
         .values()
         .forEach(entry -> peers.removeIf(peer -> entry.drainingNames().contains(peer.name())));
-    peers.removeIf(peer -> peer.name().equals(localWorker.name()));
+    lostWorkers.retainAll(peers.stream().map(WorkerInfo::address).collect(Collectors.toSet()));
+    peers.removeIf(
+        peer -> peer.name().equals(localWorker.name()) || lostWorkers.contains(peer.address()));
     if (peers.stream()
         .anyMatch(peer -> !peer.failureDomain().equals(localWorker.failureDomain()))) {
       peers.removeIf(peer -> peer.failureDomain().equals(localWorker.failureDomain()));
