@@ -43,3 +43,24 @@ It passed on its first run, so we checked it with seeded defects:
 | No rollback below a rerun indeterminate stage | 109 | Two attempts mixed in one result |
 | Adopting indeterminate stages | 1199 | Two attempts mixed in one result |
 | Accepting a report without comparing its attempt id | 1401 | A simulation invariant fails |
+
+## Task counts
+
+The first version cut each worker's splits into tasks separately. On 3 workers of 2 cores, rounding gave 13 tasks for
+most large scans: a third wave with one busy core. Splits are now sorted by preferred worker and cut once, into whole
+waves. A task at the boundary of two groups reads some splits away from their cache.
+
+## Fixed cost of a query
+
+Measured in one process with 3 masters and 3 workers, as medians of 600 warm runs on a shared 32-core machine (load
+average 9 to 26, so the figures are rough):
+
+| Step | First version | Now |
+| --- | --- | --- |
+| Linearizable read on the leader | 0.11 ms | 0.02 ms |
+| The same on a follower | 1.1 ms | 0.07 to 0.28 ms |
+| One-stage query on ten rows, from text to rows, on the leader | 2.6 ms | 2.2 ms |
+
+The gain came from calling Ratis's division directly on the network thread, instead of passing through two thread
+pools. Of the session thread's CPU time, 43% is logical planning, 15% encoding messages, 11% optimization and 8% reading
+the result.

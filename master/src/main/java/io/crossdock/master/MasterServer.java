@@ -126,7 +126,7 @@ public final class MasterServer implements AutoCloseable {
         new StatementServices(
             context,
             masters,
-            new JobRegistry(admission, scheduler),
+            new JobRegistry(admission, scheduler, transport),
             systemCatalog,
             streams,
             segments);

@@ -72,9 +72,10 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   @Override
   public void send(Lane lane, Object message, ByteBuffer... payload) {
+    EncodedMessage encoded = EncodedMessage.of(message);
     enqueue(
         lane,
-        new Envelope(Kind.ONE_WAY, 0, message.getClass().getName(), RecordCodec.encode(message)),
+        new Envelope(Kind.ONE_WAY, 0, encoded.message().getClass().getName(), encoded.bytes()),
         payload);
   }
 

@@ -6,6 +6,7 @@ import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.Register;
 import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.Lane;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -190,7 +191,7 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
 
   private void broadcastWorkerList() {
     hasUnsentJoins = false;
-    MasterMessage.WorkerList list = buildWorkerList();
+    EncodedMessage list = EncodedMessage.of(buildWorkerList());
     liveWorkers.forEach(worker -> worker.connection().send(Lane.CONTROL, list));
   }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,13 +52,13 @@ public final class AdmissionController implements Membership.Listener {
   private record ClassState(Set<Ticket> running, LinkedHashSet<Ticket> queued) {}
 
   private final MasterConfig.AdmissionLimits limits;
-  private final java.util.function.IntSupplier liveMasterCount;
+  private final IntSupplier liveMasterCount;
   private final BooleanSupplier hasWorkers;
   private final Map<WorkloadClass, ClassState> states = new EnumMap<>(WorkloadClass.class);
 
   public AdmissionController(
       MasterConfig.AdmissionLimits limits,
-      java.util.function.IntSupplier liveMasterCount,
+      IntSupplier liveMasterCount,
       BooleanSupplier hasWorkers) {
     this.limits = limits;
     this.liveMasterCount = liveMasterCount;

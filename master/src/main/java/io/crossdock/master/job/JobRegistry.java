@@ -4,7 +4,11 @@ import io.crossdock.master.query.JobPlan;
 import io.crossdock.master.query.JobSpec;
 import io.crossdock.master.query.QueryScheduler;
 import io.crossdock.master.query.RunningJob;
+import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.Transport;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,6 +26,14 @@ public final class JobRegistry {
   private static final int HISTORY_SIZE = 5000;
   private static final int MAX_REMEMBERED_SQL_LENGTH = 4000;
 
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Asks a master to cancel one of its session jobs. */
+  public record CancelSessionJob(String jobId) {}
+
+  /** The reply to {@link CancelSessionJob}. */
+  public record CancelReply(boolean wasActive) {}
+
   /** A job from its admission request to its end. One thread drives it. */
   public final class TrackedJob {
     private final String jobId;
@@ -30,10 +42,17 @@ public final class JobRegistry {
     private final String sql;
     private final Instant submittedAt = Instant.now();
     private final AdmissionController.Ticket ticket;
+    private final Cancellation cancellation;
     private volatile @Nullable Instant startedAt;
     private volatile @Nullable RunningJob running;
 
-    private TrackedJob(String jobId, WorkloadClass workloadClass, String userName, String sql) {
+    private TrackedJob(
+        String jobId,
+        WorkloadClass workloadClass,
+        String userName,
+        String sql,
+        Cancellation cancellation) {
+      this.cancellation = cancellation;
       this.jobId = jobId;
       this.workloadClass = workloadClass;
       this.userName = userName;
@@ -45,7 +64,7 @@ public final class JobRegistry {
     }
 
     /** Blocks until the job is admitted, then starts its tasks. */
-    public RunningJob start(JobPlan plan, Cancellation cancellation) {
+    public RunningJob start(JobPlan plan) {
       cancellation.waitFor(ticket.getAdmission());
       startedAt = Instant.now();
       RunningJob job = scheduler.submitJob(new JobSpec(jobId, workloadClass, plan, null));
@@ -100,15 +119,43 @@ public final class JobRegistry {
   private final Map<String, TrackedJob> activeJobs = new ConcurrentHashMap<>();
   private final Queue<JobSummary> history = new ArrayDeque<>();
 
-  public JobRegistry(AdmissionController admission, QueryScheduler scheduler) {
+  public JobRegistry(AdmissionController admission, QueryScheduler scheduler, Transport transport) {
     this.admission = admission;
     this.scheduler = scheduler;
+    transport.registerHandler(
+        CancelSessionJob.class,
+        (request, context) -> context.reply(new CancelReply(cancelLocalJob(request.jobId()))));
+  }
+
+  /** Returns whether this master or one of {@code peers} had the job and cancelled it. Blocks. */
+  public boolean cancelJob(String jobId, List<Connection> peers) {
+    return cancelLocalJob(jobId)
+        || peers.stream()
+            .anyMatch(peer ->
+                peer.request(
+                        Lane.CONTROL, new CancelSessionJob(jobId), CancelReply.class, PEER_TIMEOUT)
+                    .handle(
+                        (response, failure) -> failure == null && response.message().wasActive())
+                    .join());
+  }
+
+  private boolean cancelLocalJob(String jobId) {
+    TrackedJob job = activeJobs.get(jobId);
+    if (job != null) {
+      job.cancellation.cancel(
+          new QueryException(SqlState.QUERY_CANCELED, "canceling statement due to CANCEL JOB"));
+    }
+    return job != null;
   }
 
   /** Enqueues a job, which the caller must finish. Throws 53000 if the queue is full. */
   public TrackedJob enqueueJob(
-      String jobId, WorkloadClass workloadClass, String userName, String sql) {
-    TrackedJob job = new TrackedJob(jobId, workloadClass, userName, sql);
+      String jobId,
+      WorkloadClass workloadClass,
+      String userName,
+      String sql,
+      Cancellation cancellation) {
+    TrackedJob job = new TrackedJob(jobId, workloadClass, userName, sql, cancellation);
     activeJobs.put(jobId, job);
     return job;
   }

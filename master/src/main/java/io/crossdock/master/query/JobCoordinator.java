@@ -61,7 +61,7 @@ final class JobCoordinator {
   private @Nullable QueryException failure;
   private int deliveredTaskCount;
   private int resultWindow = 1;
-  private @Nullable TaskFinished lastDeliveredReport;
+  private Task.@Nullable Commit lastDeliveredCommit;
   private boolean mayHaveOrphanedReplicas;
   private boolean needsDispatch;
   private boolean isEnded;
@@ -221,7 +221,7 @@ final class JobCoordinator {
           case LOST_INPUT -> {
             // With an outdated commit list, the attempt may have missed a copy that exists.
             if (hadCurrentInputs && report.lostInput() != null) {
-              stage.inputs.forEach(input -> discardSegment(input, report.lostInput()));
+              stage.inputs.forEach(input -> input.handleUnreadableSegment(report.lostInput()));
             }
             yield ++task.lostInputCount >= MAX_LOST_INPUTS_PER_TASK;
           }
@@ -257,7 +257,7 @@ final class JobCoordinator {
       return CompletableFuture.failedFuture(requireNonNull(failure));
     }
     if (hasReadPrevious) {
-      root.markDelivered(root.tasks.get(deliveredTaskCount++), requireNonNull(lastDeliveredReport));
+      root.markDelivered(root.tasks.get(deliveredTaskCount++), requireNonNull(lastDeliveredCommit));
       needsDispatch = true;
     }
     outputRequest = new CompletableFuture<>();
@@ -266,14 +266,8 @@ final class JobCoordinator {
 
   /** The client could not read the first row of {@code segment}. */
   void handleOutputLost(SegmentId segment) {
-    discardSegment(root, segment);
+    root.handleUnreadableSegment(segment);
     needsDispatch = true;
-  }
-
-  private static void discardSegment(StageRun stage, SegmentId segment) {
-    stage.tasks.stream()
-        .filter(task -> task.output != null && task.output.id().equals(segment))
-        .forEach(stage::discardOutput);
   }
 
   /**
@@ -339,7 +333,7 @@ final class JobCoordinator {
    */
   private void rollBackConsumers(StageRun stage) {
     for (StageRun consumer : stage.consumers) {
-      if (consumer.isRoot() && lastDeliveredReport != null) {
+      if (consumer.isRoot() && lastDeliveredCommit != null) {
         endJob(
             new QueryException(
                 SqlState.IO_ERROR,
@@ -367,7 +361,8 @@ final class JobCoordinator {
     if (available.isEmpty()) {
       return;
     }
-    StageLayout layout = stage.chooseLayout(new TaskSizer(available), workers);
+    StageLayout layout =
+        stage.chooseLayout(new TaskSizer(available, spec.plan().sizeFactor()), workers);
     resultWindow =
         RESULT_TASKS_AHEAD_PER_CORE * available.stream().mapToInt(LiveWorker::coreCount).sum();
     if (spec.durability() == null) {
@@ -402,7 +397,7 @@ final class JobCoordinator {
         continue;
       }
       if (task != null) {
-        lastDeliveredReport = task.committed;
+        lastDeliveredCommit = task.committed;
       }
       outputRequest.complete(Optional.ofNullable(task == null ? null : task.output));
       outputRequest = null;

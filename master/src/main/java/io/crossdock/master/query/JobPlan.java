@@ -14,15 +14,18 @@ import java.util.Map;
  * Everything that determines a job's answer: the stages, their time and their splits.
  *
  * @param splitsByScanId the splits of every scan of the plan
+ * @param sizeFactor divides the minimum size of a task; above 1 only in tests of distributed plans
  */
-public record JobPlan(DistributedPlan plan, Map<Integer, List<Split>> splitsByScanId) {
+public record JobPlan(
+    DistributedPlan plan, Map<Integer, List<Split>> splitsByScanId, int sizeFactor) {
   /** Lists the splits of {@code plan}'s scans. Blocks. */
-  public static JobPlan resolveSplits(DistributedPlan plan, ScanPlanner scanPlanner) {
+  public static JobPlan resolveSplits(
+      DistributedPlan plan, ScanPlanner scanPlanner, int sizeFactor) {
     Map<Integer, List<Split>> splits = new HashMap<>();
     for (Stage stage : plan.stages()) {
       stage.getScans().forEach(scan -> splits.put(scan.scanId(), scanPlanner.planSplits(scan)));
     }
-    return new JobPlan(plan, splits);
+    return new JobPlan(plan, splits, sizeFactor);
   }
 
   List<Split> getSplits(int scanId) {

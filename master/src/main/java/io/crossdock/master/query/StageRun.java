@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.exchange.Replication;
+import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
@@ -13,6 +14,8 @@ import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
+import io.crossdock.rpc.EncodedMessage;
+import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,8 +57,12 @@ final class StageRun {
   private final JobSpec job;
   private final Set<WorkerSlots> usedWorkers = new LinkedHashSet<>();
   private final Map<WorkerSlots, Long> sentInputVersions = new LinkedHashMap<>();
+
+  /** Summed over the tasks, so that memory does not grow with tasks times partitions. */
+  private final long[] partitionBytes;
+
   private PendingTasks pending = new PendingTasks();
-  private @Nullable StartStage startMessage;
+  private @Nullable EncodedMessage startMessage;
   private long startMessageVersion;
   private int committedCount;
   private int unreplicatedCount;
@@ -66,6 +73,7 @@ final class StageRun {
   StageRun(JobSpec job, Stage stage) {
     this.job = job;
     this.stage = stage;
+    partitionBytes = new long[stage.partitionCount()];
   }
 
   boolean isRoot() {
@@ -122,14 +130,12 @@ final class StageRun {
         new long[divided.isEmpty() ? 0 : divided.getFirst().stage.partitionCount()];
     Map<String, Long> bytesByWorker = new TreeMap<>();
     for (StageRun input : divided) {
+      addElements(input.partitionBytes, partitionBytes);
       for (Task task : input.tasks) {
-        TaskFinished report = requireNonNull(task.committed);
-        for (int partition = 0; partition < report.partitionBytes().length; partition++) {
-          partitionBytes[partition] += report.partitionBytes()[partition];
-        }
         WorkerSlots holder = task.holders.isEmpty() ? null : workers.get(task.holders.getFirst());
         if (holder != null) {
-          bytesByWorker.merge(holder.getWorker().name(), report.metrics().outputBytes(), Long::sum);
+          bytesByWorker.merge(
+              holder.getWorker().name(), requireNonNull(task.committed).outputBytes(), Long::sum);
         }
       }
     }
@@ -160,7 +166,7 @@ final class StageRun {
   void startAttempt(Task task, WorkerSlots worker) {
     long inputVersion = getInputVersion();
     if (!Objects.equals(sentInputVersions.put(worker, inputVersion), inputVersion)) {
-      worker.sendMessage(getStartMessage(inputVersion));
+      worker.getWorker().connection().send(Lane.CONTROL, getStartMessage(inputVersion));
     }
     usedWorkers.add(worker);
     AttemptId id =
@@ -186,23 +192,51 @@ final class StageRun {
 
   /** Commits {@code report} as the task's only result. */
   void commitTask(Task task, TaskFinished report, List<NodeAddress> holders) {
-    checkState(task.committed == null, "task of %s is already committed", report.attempt());
-    endAttempt(task);
-    task.committed = report;
+    if (!task.hasReportedSizes) {
+      task.hasReportedSizes = true;
+      addElements(report.partitionBytes(), partitionBytes);
+    }
+    recordCommit(
+        task,
+        new Task.Commit(report.attempt(), report.metrics().outputBytes(), report.writtenFiles()));
     task.output = report.output();
     task.holders.addAll(holders);
-    committedCount++;
     unreplicatedCount += countUnreplicated(task);
     outputVersion++;
   }
 
+  private void recordCommit(Task task, Task.Commit commit) {
+    checkState(task.committed == null, "task of %s is already committed", commit.attempt());
+    endAttempt(task);
+    task.committed = commit;
+    committedCount++;
+  }
+
+  private static void addElements(long[] values, long[] sums) {
+    for (int i = 0; i < values.length; i++) {
+      sums[i] += values[i];
+    }
+  }
+
+  /** Readers learn of an unplanned holder only when they need it, to spare new commit lists. */
   void addHolder(Task task, NodeAddress holder) {
     if (task.hasStoredOutput() && !task.holders.contains(holder)) {
       unreplicatedCount -= countUnreplicated(task);
       task.holders.add(holder);
       unreplicatedCount += countUnreplicated(task);
-      if (!requireNonNull(task.output).holders().contains(holder)) {
+    }
+  }
+
+  /** A reader found no copy of {@code segment} on the holders that its current reference lists. */
+  void handleUnreadableSegment(SegmentId segment) {
+    for (Task task : tasks) {
+      if (task.output == null || !task.output.id().equals(segment)) {
+        continue;
+      }
+      if (task.hasStoredOutput() && !task.output.holders().containsAll(task.holders)) {
         publishHolders(task);
+      } else {
+        discardOutput(task);
       }
     }
   }
@@ -234,12 +268,12 @@ final class StageRun {
     pending.addTask(task);
   }
 
-  /** The client has read the output of {@code report}, so the task never runs again. */
-  void markDelivered(Task task, TaskFinished report) {
+  /** The client has read the output of {@code commit}, so the task never runs again. */
+  void markDelivered(Task task, Task.Commit commit) {
     if (task.committed == null) {
       // The output was declared lost while the client read it.
       cancelAttempt(task);
-      commitTask(task, report, List.of());
+      recordCommit(task, commit);
       rebuildPendingTasks();
     }
     forgetOutput(task);
@@ -314,7 +348,7 @@ final class StageRun {
     return task.hasStoredOutput() && task.holders.size() < 2 ? 1 : 0;
   }
 
-  private StartStage getStartMessage(long inputVersion) {
+  private EncodedMessage getStartMessage(long inputVersion) {
     if (startMessage != null && startMessageVersion == inputVersion) {
       return startMessage;
     }
@@ -331,19 +365,21 @@ final class StageRun {
     int inlineBytes = isRoot() ? INLINE_RESULT_BYTES_PER_STAGE : INLINE_SHUFFLE_BYTES_PER_STAGE;
     startMessageVersion = inputVersion;
     startMessage =
-        new StartStage(
-            job.jobId(),
-            job.getEpoch(),
-            job.durability() != null,
-            job.workloadClass(),
-            stage,
-            job.plan().plan().context(),
-            replicatedSplits,
-            commitLists,
-            // A rerun can order rows differently, so a partly delivered result needs its replica
-            // too.
-            stage.isIndeterminate() || isRoot() ? Replication.AWAITED : Replication.BACKGROUND,
-            Math.min(MAX_INLINE_BYTES_PER_TASK, inlineBytes / tasks.size()));
+        EncodedMessage.of(
+            new StartStage(
+                job.jobId(),
+                job.getEpoch(),
+                job.durability() != null,
+                job.workloadClass(),
+                stage,
+                job.plan().plan().context(),
+                replicatedSplits,
+                commitLists,
+                // A rerun can order rows differently, so a partly delivered result needs its
+                // replica
+                // too.
+                stage.isIndeterminate() || isRoot() ? Replication.AWAITED : Replication.BACKGROUND,
+                Math.min(MAX_INLINE_BYTES_PER_TASK, inlineBytes / tasks.size())));
     return startMessage;
   }
 }

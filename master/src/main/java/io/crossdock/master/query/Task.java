@@ -1,8 +1,8 @@
 package io.crossdock.master.query;
 
 import io.crossdock.exchange.SegmentRef;
+import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.AttemptId;
-import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class Task {
   /** A running attempt. {@code inputVersion} identifies the commit lists that it was given. */
   record Attempt(AttemptId id, WorkerSlots worker, long inputVersion) {}
+
+  /** What the coordinator keeps of a successful attempt's report. */
+  record Commit(AttemptId attempt, long outputBytes, List<WrittenFile> writtenFiles) {}
 
   final int index;
   final StageLayout.TaskInput input;
@@ -25,7 +28,8 @@ final class Task {
   int attemptCount;
   int lostInputCount;
   @Nullable Attempt running;
-  @Nullable TaskFinished committed;
+  @Nullable Commit committed;
+  boolean hasReportedSizes;
 
   /** The committed output as readers are given it; null if it has no rows. */
   @Nullable SegmentRef output;

@@ -9,10 +9,8 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class TaskSizer {
   static final long MIN_TASK_ROWS = 100_000;
   static final long MAX_TASK_ROWS = 4_000_000;
-  static final long MIN_TASK_BYTES = 256 << 10;
+  static final long MIN_TASK_BYTES = 96 << 10;
   static final long MAX_TASK_BYTES = 256 << 20;
 
   /** A second wave of scan tasks lets idle workers take over from slow ones. */
-  private static final int SCAN_TASKS_PER_CORE = 2;
+  private static final int SCAN_WAVE_COUNT = 2;
 
   /** A core's share of worker memory, divided by this, bounds a task's encoded input. */
   private static final int MEMORY_EXPANSION_FACTOR = 8;
@@ -39,9 +37,11 @@ final class TaskSizer {
   private final List<LiveWorker> workers;
   private final long[] workerHashes;
   private final long coreCount;
+  private final int sizeFactor;
 
   /** Requires at least one worker. */
-  TaskSizer(List<LiveWorker> workers) {
+  TaskSizer(List<LiveWorker> workers, int sizeFactor) {
+    this.sizeFactor = sizeFactor;
     this.workers = workers;
     workerHashes =
         workers.stream()
@@ -54,8 +54,8 @@ final class TaskSizer {
    * Lays out a stage that divides splits.
    *
    * @param keepsOrder whether each task gets a contiguous run of splits, so that a result or a
-   *     written table keeps the order of its source. Otherwise each split goes to its own preferred
-   *     worker
+   *     written table keeps the order of its source. Otherwise the splits are first grouped by
+   *     preferred worker
    */
   StageLayout divideSplits(JobPlan plan, List<Integer> scanIds, boolean keepsOrder) {
     List<SizedSplit> splits = new ArrayList<>();
@@ -70,20 +70,26 @@ final class TaskSizer {
                 findPreferredWorker(split)));
       }
     }
-    long totalRows = sumRows(splits);
-    long taskRows =
-        Math.clamp(totalRows / (SCAN_TASKS_PER_CORE * coreCount), MIN_TASK_ROWS, MAX_TASK_ROWS);
+    if (!keepsOrder) {
+      splits.sort(
+          Comparator.comparing(
+              SizedSplit::preferredWorker, Comparator.nullsFirst(Comparator.naturalOrder())));
+    }
+    long[] rowCounts = splits.stream().mapToLong(SizedSplit::rowCount).toArray();
+    long totalRows = Arrays.stream(rowCounts).sum();
     List<TaskInput> tasks = new ArrayList<>();
-    if (keepsOrder || totalRows <= MIN_TASK_ROWS) {
-      addScanTasks(splits, taskRows, tasks);
-    } else {
-      Map<String, List<SizedSplit>> splitsByWorker = new TreeMap<>();
-      for (SizedSplit split : splits) {
-        splitsByWorker
-            .computeIfAbsent(Objects.toString(split.preferredWorker(), ""), _ -> new ArrayList<>())
-            .add(split);
-      }
-      splitsByWorker.values().forEach(group -> addScanTasks(group, taskRows, tasks));
+    int start = 0;
+    for (int end :
+        cutEvenly(
+            rowCounts, chooseTaskCount(totalRows, MIN_TASK_ROWS, MAX_TASK_ROWS, SCAN_WAVE_COUNT))) {
+      List<SizedSplit> run = splits.subList(start, end);
+      tasks.add(
+          new TaskInput(
+              run.stream().map(SizedSplit::reference).toList(),
+              0,
+              0,
+              run.isEmpty() ? null : run.get(run.size() / 2).preferredWorker()));
+      start = end;
     }
     return new StageLayout(tasks);
   }
@@ -102,10 +108,8 @@ final class TaskSizer {
     long maxBytes =
         Math.clamp(memoryPerCore / MEMORY_EXPANSION_FACTOR, MIN_TASK_BYTES, MAX_TASK_BYTES);
     long totalBytes = Arrays.stream(partitionBytes).sum();
-    // Whole waves, so that no core idles during the last one.
-    long waveCount = Math.max(1, Math.ceilDiv(totalBytes, maxBytes * coreCount));
     int[] ends =
-        cutEvenly(partitionBytes, Math.min(waveCount * coreCount, totalBytes / MIN_TASK_BYTES));
+        cutEvenly(partitionBytes, chooseTaskCount(totalBytes, MIN_TASK_BYTES, maxBytes, 1));
     List<TaskInput> tasks = new ArrayList<>();
     int start = 0;
     for (int end : ends) {
@@ -115,19 +119,17 @@ final class TaskSizer {
     return new StageLayout(tasks);
   }
 
-  private static void addScanTasks(List<SizedSplit> splits, long taskRows, List<TaskInput> tasks) {
-    long[] rowCounts = splits.stream().mapToLong(SizedSplit::rowCount).toArray();
-    int start = 0;
-    for (int end : cutEvenly(rowCounts, Math.round((double) sumRows(splits) / taskRows))) {
-      List<SizedSplit> run = splits.subList(start, end);
-      tasks.add(
-          new TaskInput(
-              run.stream().map(SizedSplit::reference).toList(),
-              0,
-              0,
-              run.isEmpty() ? null : run.getFirst().preferredWorker()));
-      start = end;
+  /**
+   * Beyond one task per core, the count is whole waves, so that no core idles during the last one.
+   */
+  private long chooseTaskCount(
+      long totalSize, long minTaskSize, long maxTaskSize, int minWaveCount) {
+    long maxTaskCount = totalSize / Math.ceilDiv(minTaskSize, sizeFactor);
+    if (maxTaskCount < coreCount) {
+      return maxTaskCount;
     }
+    long waveCount = Math.max(minWaveCount, Math.ceilDiv(totalSize, maxTaskSize * coreCount));
+    return Math.min(waveCount, maxTaskCount / coreCount) * coreCount;
   }
 
   /** Returns the end indexes of one to {@code runCount} contiguous runs of about equal weight. */
@@ -149,10 +151,6 @@ final class TaskSizer {
       runWeight += weights[i];
     }
     return ends.add(weights.length).build().toArray();
-  }
-
-  private static long sumRows(List<SizedSplit> splits) {
-    return splits.stream().mapToLong(SizedSplit::rowCount).sum();
   }
 
   private static long estimateRows(Split split) {

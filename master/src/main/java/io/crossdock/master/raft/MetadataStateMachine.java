@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -110,9 +111,12 @@ final class MetadataStateMachine extends BaseStateMachine {
                 return;
               }
               Path file = snapshot.getFile().getPath();
-              if (snapshot.hasMd5()) {
-                MD5FileUtil.verifySavedMD5(
-                    file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+              if (snapshot.hasMd5()
+                  && !snapshot
+                      .getFile()
+                      .getFileDigest()
+                      .equals(MD5FileUtil.computeMd5ForFile(file.toFile()))) {
+                throw new CorruptedFileException(file.toFile(), "its MD5 digest does not match");
               }
               store.importImage(Files.readAllBytes(file));
               setLastAppliedTermIndex(snapshot.getTermIndex());

@@ -2,6 +2,7 @@ package io.crossdock.master.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.master.MasterConfig;
 import io.crossdock.master.MasterConfig.StartupMode;
@@ -27,6 +28,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +46,7 @@ import java.util.function.Consumer;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -52,6 +55,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -115,19 +119,56 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     new TreeMap<>(config.masters())
         .forEach((name, address) ->
             peers.add(RaftPeer.newBuilder().setId(name).setAddress(address.toString()).build()));
-    server =
+    RaftServer.Builder builder =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.name()))
             .setGroup(RaftGroup.valueOf(GROUP_ID, peers))
             .setOption(RaftStorage.StartupOption.RECOVER)
-            .setStateMachine(new MetadataStateMachine(store))
             .setProperties(buildProperties(directory, snapshotInterval))
-            .setParameters(parameters)
-            .build();
-    server.start();
+            .setParameters(parameters);
+    server = startOrDiscardLog(builder, directory);
     division = server.getDivision(GROUP_ID);
     transport.registerHandler(RaftMessage.class, this::handleMessage);
     executor.execute(this::openGuard);
+  }
+
+  /**
+   * A log that fails its checksums is a lost disk, which the guard and the other masters repair.
+   */
+  private RaftServer startOrDiscardLog(RaftServer.Builder builder, Path directory)
+      throws IOException {
+    try {
+      return startServer(builder);
+    } catch (IOException | RuntimeException e) {
+      boolean isCorrupt =
+          Throwables.getCausalChain(e).stream()
+              .anyMatch(cause ->
+                  cause instanceof ChecksumException || cause instanceof CorruptedFileException);
+      if (!isCorrupt || config.masters().size() < 3 || config.startupMode() != StartupMode.JOIN) {
+        throw new IOException(
+            "could not open the metadata log in %s: %s".formatted(directory, e.getMessage()), e);
+      }
+      Path corruptDirectory =
+          directory.resolveSibling("raft-corrupt-" + Instant.now().toEpochMilli());
+      LOGGER.error(
+          "The metadata log is corrupt. Moving it to {} and copying it from the other masters",
+          corruptDirectory,
+          e);
+      Files.move(directory, corruptDirectory);
+      return startServer(builder);
+    }
+  }
+
+  private RaftServer startServer(RaftServer.Builder builder) throws IOException {
+    RaftServer started = builder.setStateMachine(new MetadataStateMachine(store)).build();
+    try {
+      started.start();
+      return started;
+    } catch (IOException | RuntimeException e) {
+      started.close();
+      store.importImage(new MetadataStore().exportImage());
+      throw e;
+    }
   }
 
   private static RaftProperties buildProperties(Path directory, int snapshotInterval) {

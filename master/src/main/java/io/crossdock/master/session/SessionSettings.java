@@ -65,6 +65,7 @@ public record SessionSettings(Map<String, String> values) {
           new Definition("server_encoding", "UTF8", true, null),
           new Definition("server_version", "16.0", true, null),
           new Definition("server_version_num", "160000", false, null),
+          new Definition("size_estimate_factor", "1", false, allowAny("[1-9][0-9]{0,8}")),
           new Definition("standard_conforming_strings", "on", true, allowOnly("on", "on|true")),
           new Definition(
               "statement_timeout",
@@ -154,6 +155,10 @@ public record SessionSettings(Map<String, String> values) {
   /** Returns the statement timeout; zero means none. */
   public Duration getStatementTimeout() {
     return parseDuration(getValue("statement_timeout"));
+  }
+
+  public int getSizeEstimateFactor() {
+    return Integer.parseInt(getValue("size_estimate_factor"));
   }
 
   public WorkloadClass getWorkloadClass(WorkloadClass defaultClass) {

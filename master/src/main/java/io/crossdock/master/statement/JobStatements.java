@@ -103,6 +103,14 @@ final class JobStatements {
         .put(DurableJob.KEYSPACE, job.name(), job.withNewRun(scheduledTime, Instant.now()));
   }
 
+  /**
+   * Cancels the session job whose id is {@code name}, on any master, unless a job has that name.
+   */
+  static boolean tryCancelSessionJob(String name, StatementScope scope) {
+    return scope.transaction().get(DurableJob.KEYSPACE, name).isEmpty()
+        && scope.services().jobs().cancelJob(name, scope.services().masters().getPeerConnections());
+  }
+
   /** Cancels the running run and the queued ones. The schedule continues. */
   static void cancelJob(String name, StatementScope scope) {
     DurableJob job = getJob(scope.transaction(), name);

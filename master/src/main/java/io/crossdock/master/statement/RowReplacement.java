@@ -47,7 +47,8 @@ record RowReplacement(PlanNode keptRows, int scanId, Set<String> affectedFiles) 
       throw QueryException.createUnsupported("a subquery on a table in REPLACE WHERE");
     }
     Set<String> affectedFiles = new TreeSet<>();
-    JobPlan.resolveSplits(newRows.distribute(matching, scope), scope.getScanPlanner())
+    scope
+        .resolveSplits(newRows.distribute(matching, scope))
         .splitsByScanId()
         .values()
         .forEach(splits -> splits.forEach(split -> affectedFiles.add(getPath(split))));
@@ -68,7 +69,7 @@ record RowReplacement(PlanNode keptRows, int scanId, Set<String> affectedFiles) 
     splits.computeIfPresent(
         scanId,
         (_, all) -> all.stream().filter(split -> affectedFiles.contains(getPath(split))).toList());
-    return new JobPlan(job.plan(), splits);
+    return new JobPlan(job.plan(), splits, job.sizeFactor());
   }
 
   private static String getPath(Split split) {

@@ -1,18 +1,24 @@
 package io.crossdock.master.statement;
 
+import com.google.common.math.LongMath;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
+import io.crossdock.vector.ScalarValue;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 
 /**
- * Plans the scans of every kind of source: files itself through the table store, Kafka and series.
+ * Plans the scans of every kind of source.
+ *
+ * @param sizeFactor multiplies the estimates, so that tests get distributed plans for small tables
  */
-record SourceScanPlanner(ScanPlanner files, StreamService streams) implements ScanPlanner {
+record SourceScanPlanner(ScanPlanner files, StreamService streams, int sizeFactor)
+    implements ScanPlanner {
   /** The optimizer's guess, because a topic's size is known only when its splits are listed. */
   private static final long ASSUMED_TOPIC_ROWS = 100_000_000;
 
@@ -21,6 +27,29 @@ record SourceScanPlanner(ScanPlanner files, StreamService streams) implements Sc
 
   @Override
   public TableStatistics getStatistics(ScanSource source) {
+    TableStatistics actual = readStatistics(source);
+    if (sizeFactor == 1) {
+      return actual;
+    }
+    Map<String, TableStatistics.ColumnStatistics> columns = new HashMap<>();
+    actual
+        .columns()
+        .forEach((name, column) ->
+            columns.put(
+                name,
+                new TableStatistics.ColumnStatistics(
+                    scaleCount(column.distinctCount()),
+                    scaleCount(column.nullCount()),
+                    ScalarValue.ofNull(),
+                    ScalarValue.ofNull())));
+    return new TableStatistics(scaleCount(actual.rowCount()), columns);
+  }
+
+  private long scaleCount(long count) {
+    return LongMath.saturatedMultiply(count, sizeFactor);
+  }
+
+  private TableStatistics readStatistics(ScanSource source) {
     return switch (source) {
       case ScanSource.IcebergTable _, ScanSource.ParquetFiles _ -> files.getStatistics(source);
       case ScanSource.Kafka _ -> new TableStatistics(ASSUMED_TOPIC_ROWS, Map.of());
@@ -35,7 +64,9 @@ record SourceScanPlanner(ScanPlanner files, StreamService streams) implements Sc
       case ScanSource.Kafka kafka -> streams.planSourceSplits(kafka.definition());
       case ScanSource.Series series -> {
         long splitRows =
-            Math.max(MIN_SERIES_SPLIT_ROWS, Math.ceilDiv(series.count(), MAX_SERIES_SPLITS));
+            Math.max(
+                Math.ceilDiv(MIN_SERIES_SPLIT_ROWS, sizeFactor),
+                Math.ceilDiv(series.count(), MAX_SERIES_SPLITS));
         yield LongStream.range(0, Math.ceilDiv(series.count(), splitRows))
             .<Split>mapToObj(i ->
                 new Split.Series(

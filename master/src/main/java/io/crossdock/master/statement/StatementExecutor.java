@@ -104,6 +104,9 @@ public final class StatementExecutor {
         JobStatements.waitForJob(wait.name(), scope, cancellation);
         yield MaterializedResult.ofCommand("WAIT FOR JOB");
       }
+      case Statement.CancelJob cancel
+          when JobStatements.tryCancelSessionJob(cancel.name(), scope) ->
+          MaterializedResult.ofCommand("CANCEL JOB");
       default -> MaterializedResult.ofCommand(stageCommand(parsed, scope));
     };
   }
@@ -139,7 +142,7 @@ public final class StatementExecutor {
       DistributedPlan plan,
       StatementScope scope,
       Cancellation cancellation) {
-    JobPlan jobPlan = JobPlan.resolveSplits(plan, scope.getScanPlanner());
+    JobPlan jobPlan = scope.resolveSplits(plan);
     TrackedJob tracked =
         services
             .jobs()
@@ -147,13 +150,14 @@ public final class StatementExecutor {
                 services.context().ownership().generateJobId(),
                 scope.settings().getWorkloadClass(WorkloadClass.INTERACTIVE),
                 scope.userName(),
-                sql);
+                sql,
+                cancellation);
     try {
       return new QueryResult(
           columns,
           plan.getRootStage().root().getOutputTypes(),
           tracked,
-          tracked.start(jobPlan, cancellation),
+          tracked.start(jobPlan),
           services.segments(),
           cancellation);
     } catch (RuntimeException e) {
@@ -179,9 +183,10 @@ public final class StatementExecutor {
                 plan.writeId(),
                 scope.settings().getWorkloadClass(WorkloadClass.BATCH),
                 scope.userName(),
-                sql);
+                sql,
+                cancellation);
     transaction.addEndListener(error -> tracked.finish(error.orElse(null)));
-    RunningJob job = tracked.start(plan.job(), cancellation);
+    RunningJob job = tracked.start(plan.job());
     List<WrittenFile> files = cancellation.waitFor(job.getCompletion());
     job.release();
     transaction.refreshView();

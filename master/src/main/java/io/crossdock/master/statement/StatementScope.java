@@ -3,8 +3,10 @@ package io.crossdock.master.statement;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.query.JobPlan;
 import io.crossdock.master.session.SessionSettings;
 import io.crossdock.master.system.SystemCatalog;
+import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.sql.QualifiedName;
@@ -116,7 +118,12 @@ public record StatementScope(
 
   @Override
   public ScanPlanner getScanPlanner() {
-    return new SourceScanPlanner(services.context().tableStore(), services.streams());
+    return new SourceScanPlanner(
+        services.context().tableStore(), services.streams(), settings.getSizeEstimateFactor());
+  }
+
+  JobPlan resolveSplits(DistributedPlan plan) {
+    return JobPlan.resolveSplits(plan, getScanPlanner(), settings.getSizeEstimateFactor());
   }
 
   @Override

@@ -133,7 +133,7 @@ public record WritePlan(
                     && source.metadataLocation().equals(location));
     DistributedPlan plan =
         query.distribute(new PlanNode.TableWrite(input, target, input.getOutputColumns()), scope);
-    JobPlan job = JobPlan.resolveSplits(plan, scope.getScanPlanner());
+    JobPlan job = scope.resolveSplits(plan);
     return new WritePlan(
         FORMAT_VERSION,
         writeId,

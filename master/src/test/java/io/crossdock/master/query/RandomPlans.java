@@ -32,7 +32,8 @@ final class RandomPlans {
     generator.addStage(random.nextInt(4), 1, isWrite);
     return new JobPlan(
         new DistributedPlan(generator.stages, new EvaluationContext(0, 0, "UTC", "user")),
-        generator.splits);
+        generator.splits,
+        1);
   }
 
   /** Returns the number of splits or partitions that the tasks of a stage divide. */

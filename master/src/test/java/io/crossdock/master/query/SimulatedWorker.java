@@ -20,6 +20,7 @@ import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FailureKind;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Response;
@@ -249,7 +250,8 @@ final class SimulatedWorker implements Connection {
 
   @Override
   public void send(Lane lane, Object message, ByteBuffer... payload) {
-    inbox.add((MasterMessage) message);
+    inbox.add(
+        (MasterMessage) (message instanceof EncodedMessage encoded ? encoded.message() : message));
   }
 
   @Override

@@ -23,7 +23,7 @@ class TaskSizerTest {
 
   @Test
   void sizesPartitionRangesForCoresAndMemory() {
-    TaskSizer sizer = new TaskSizer(createWorkers(4));
+    TaskSizer sizer = new TaskSizer(createWorkers(4), 1);
     assertThat(sizer.dividePartitions(fillPartitions(100), "worker-2").tasks())
         .singleElement()
         .isEqualTo(new StageLayout.TaskInput(List.of(), 0, 256, "worker-2"));
@@ -32,12 +32,15 @@ class TaskSizerTest {
   }
 
   @Test
-  void lossOfAWorkerMovesOnlyItsSplits() {
+  void lossOfAWorkerMovesFewOtherSplits() {
     Map<Integer, String> before = placeSplits(createWorkers(4));
     Map<Integer, String> after = placeSplits(createWorkers(3));
     assertThat(Collections.frequency(before.values(), "worker-4")).isBetween(200, 300);
     before.values().removeIf("worker-4"::equals);
-    assertThat(after).containsAllEntriesOf(before);
+    // The splits of a task that spans two workers' groups are the exception.
+    assertThat(
+            before.entrySet().stream().filter(entry -> !after.entrySet().contains(entry)).count())
+        .isLessThan(75);
   }
 
   private static Map<Integer, String> placeSplits(List<LiveWorker> workers) {
@@ -46,8 +49,8 @@ class TaskSizerTest {
             .<Split>mapToObj(i -> new Split.File(FileSplit.ofFile("file-" + i, 1, 100_000, null)))
             .toList();
     Map<Integer, String> placement = new HashMap<>();
-    new TaskSizer(workers)
-        .divideSplits(new JobPlan(null, Map.of(0, splits)), List.of(0), false)
+    new TaskSizer(workers, 1)
+        .divideSplits(new JobPlan(null, Map.of(0, splits), 1), List.of(0), false)
         .tasks()
         .forEach(task ->
             task.splits()

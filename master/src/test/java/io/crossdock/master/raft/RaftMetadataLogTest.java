@@ -12,6 +12,7 @@ import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.TransportConfig;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -91,6 +92,31 @@ class RaftMetadataLogTest {
             .orElseThrow());
     incrementCounter(follower, 1);
     assertThat(readCounter(follower)).isEqualTo(121);
+  }
+
+  @Test
+  void corruptLogOrSnapshotIsCopiedFromThePeers() throws IOException {
+    int expected = 0;
+    for (String fileNamePattern : List.of("log_.*", "snapshot\\.[0-9_]+")) {
+      incrementCounter("a", 20);
+      expected += 20;
+      assertThat(readCounter("c")).isEqualTo(expected);
+      stopMaster("c");
+      try (Stream<Path> paths = Files.walk(directory.resolve("c/raft"))) {
+        for (Path file :
+            paths.filter(path -> path.getFileName().toString().matches(fileNamePattern)).toList()) {
+          // The name of the keyspace is inside the checksummed bytes of an entry or a snapshot.
+          Files.writeString(
+              file,
+              Files.readString(file, StandardCharsets.ISO_8859_1).replace("counters", "countorz"),
+              StandardCharsets.ISO_8859_1);
+        }
+      }
+      startMaster("c", StartupMode.JOIN);
+      assertThat(readCounter("c")).isEqualTo(expected);
+    }
+    assertThat(directory.resolve("c").toFile().list((_, name) -> name.startsWith("raft-corrupt-")))
+        .hasSize(2);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.master.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
@@ -140,8 +141,7 @@ class SessionTest {
     try (StatementResult result =
         session.execute(session.parse("SELECT i FROM pinned").getFirst())) {
       runSql(other, "DROP TABLE pinned");
-      com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(
-          Duration.ofSeconds(3));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
       assertThat(Path.of(location)).exists();
       assertThat(readRows(result)).hasSize(1000);
     }
@@ -185,8 +185,27 @@ class SessionTest {
             .isEmpty());
     session.cancel();
     query.join();
+    query =
+        CompletableFuture.runAsync(
+            () -> assertSqlState(session, ENDLESS_QUERY, "57014"), Thread::startVirtualThread);
+    String runningJobs = "SELECT job_id FROM system.jobs WHERE state = 'running'";
+    waitUntil(() -> !runSql(other, runningJobs).isEmpty());
+    runSql(other, "CANCEL JOB \"%s\"".formatted(runSql(other, runningJobs).getFirst()));
+    query.join();
     assertSqlState(session, "SET statement_timeout = '100ms'; " + ENDLESS_QUERY, "57014");
     waitUntil(() -> runSql(other, "SELECT count(*) FROM system.tasks").equals(List.of("0")));
+  }
+
+  @Test
+  void sizeEstimateFactorDistributesSmallInputs() {
+    runSql(session, "CREATE TABLE small AS SELECT i FROM generate_series(1, 50) t(i)");
+    runSql(session, "INSERT INTO small SELECT i + 50 FROM small");
+    String query = "SELECT count(*) FROM small a JOIN small b ON a.i = b.i + 50";
+    assertThat(runSql(session, "SET size_estimate_factor = 1000000; " + query))
+        .containsExactly("SET", "50");
+    assertThat(runSql(session, "EXPLAIN ANALYZE " + query))
+        .filteredOn(line -> line.matches("Stage \\d+: tasks=[2-9].*"))
+        .hasSizeGreaterThan(2);
   }
 
   @Test
