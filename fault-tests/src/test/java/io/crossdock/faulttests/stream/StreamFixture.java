@@ -116,23 +116,26 @@ final class StreamFixture implements AutoCloseable {
         event == null ? null : event.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
   }
 
-  /** Runs a statement that creates one table, and returns the table's directory. */
-  Path createTable(String sql) throws IOException, SQLException {
+  /** Runs a statement that creates tables, and returns their directories. */
+  List<Path> createTables(String sql) throws IOException, SQLException {
     Set<Path> previous = listTableDirectories();
     executeSql(sql);
     return listTableDirectories().stream()
         .filter(directory -> !previous.contains(directory))
-        .findFirst()
-        .orElseThrow();
+        .toList();
   }
 
   /** Returns {@link Long#MAX_VALUE} if a deletion interferes with the count. */
-  static long countDataFiles(Path directory) {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      return paths.filter(path -> path.toString().endsWith(".parquet")).count();
-    } catch (IOException | UncheckedIOException _) {
-      return Long.MAX_VALUE;
+  static long countDataFiles(List<Path> directories) {
+    long fileCount = 0;
+    for (Path directory : directories) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        fileCount += paths.filter(path -> path.toString().endsWith(".parquet")).count();
+      } catch (IOException | UncheckedIOException _) {
+        return Long.MAX_VALUE;
+      }
     }
+    return fileCount;
   }
 
   private Set<Path> listTableDirectories() throws IOException {

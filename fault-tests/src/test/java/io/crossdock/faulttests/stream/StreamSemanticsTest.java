@@ -356,8 +356,8 @@ class StreamSemanticsTest {
   @Test
   void compactsSinkFilesBesideInserts() throws Exception {
     fixture.createSource("appended", 2, "v INTEGER");
-    Path directory =
-        fixture.createTable(
+    List<Path> directories =
+        fixture.createTables(
             "CREATE TABLE history (ts TIMESTAMP, v BIGINT, note VARCHAR) WITH (partitioning = 'day(ts)', sorted_by = 'v')");
     fixture.executeSql(
         "CREATE SINK history_sink INTO history (v, ts) AS SELECT v, ts FROM appended");
@@ -373,7 +373,7 @@ class StreamSemanticsTest {
     }
     TestCluster.waitUntil(
         "the small files are merged and deleted",
-        () -> StreamFixture.countDataFiles(directory) < roundCount * 3 / 2);
+        () -> StreamFixture.countDataFiles(directories) < roundCount * 3 / 2);
     assertRows("SELECT count(*), sum(v), count(note) FROM history", "63|930|3");
     fixture.executeSql("DROP SINK history_sink");
     assertRows("SELECT count(*) FROM history", "63");

@@ -206,13 +206,10 @@ final class CheckpointCoordinator {
   private void startEpoch() {
     if (start == null) {
       start = checkpointLog.beginEpoch();
-      // The previous owner may be frozen, and so never stop its tasks.
-      StreamCommand stopPrevious =
-          new StreamCommand.Stop(new JobEpoch(job.jobId(), job.epoch() - 1));
-      environment.getLiveWorkers().forEach(worker -> environment.sendCommand(worker, stopPrevious));
     }
     List<NodeAddress> usableWorkers = getUsableWorkers();
     if (start.outputs().isEmpty()) {
+      releaseOtherWorkers(List.of());
       transitionTo(State.IDLE, Long.MAX_VALUE);
     } else if (usableWorkers.isEmpty()) {
       deadlineMillis = environment.getMonotonicMillis() + RETRY_DELAY_MILLIS;
@@ -258,6 +255,7 @@ final class CheckpointCoordinator {
               outputStates.stream().map(states -> states.get(workerIndex)).toList(),
               interval));
     }
+    releaseOtherWorkers(workers);
     history.recordDeployment(
         workers.size() + keyGroupWorkers.values().stream().mapToInt(List::size).sum());
     LOGGER.info(
@@ -269,6 +267,14 @@ final class CheckpointCoordinator {
     transitionTo(
         State.RUNNING,
         environment.getMonotonicMillis() + Math.min(intervalMillis, MAX_FIRST_INTERVAL_MILLIS));
+  }
+
+  /** The previous owner may be frozen, and so never stop its tasks. */
+  private void releaseOtherWorkers(List<NodeAddress> usedWorkers) {
+    StreamCommand stop = new StreamCommand.Stop(new JobEpoch(job.jobId(), job.epoch() - 1), true);
+    environment.getLiveWorkers().stream()
+        .filter(worker -> !usedWorkers.contains(worker))
+        .forEach(worker -> environment.sendCommand(worker, stop));
   }
 
   /** Returns what each worker needs to restore {@code output}. */
@@ -303,13 +309,16 @@ final class CheckpointCoordinator {
   private void triggerCheckpoint() {
     Deployment current = getDeployment();
     nextTriggerMillis = environment.getMonotonicMillis() + current.intervalMillis();
+    long startMillis = environment.getEpochMillis();
+    long checkpointId = interval.checkpointId();
+    interval = buildInterval(checkpointId + 1, interval.nowMicros());
     pending =
         new PendingCheckpoint(
-            interval,
-            environment.getEpochMillis(),
+            checkpointId,
+            interval.nowMicros(),
+            startMillis,
             current.workers().size(),
             current.keyGroupWorkers());
-    interval = buildInterval(pending.getId() + 1, interval.nowMicros());
     StreamCommand trigger = new StreamCommand.TriggerCheckpoint(job, pending.getId(), interval);
     current.workers().forEach(worker -> environment.sendCommand(worker, trigger));
     transitionTo(
@@ -414,7 +423,7 @@ final class CheckpointCoordinator {
     if (deployment != null) {
       deployment
           .workers()
-          .forEach(worker -> environment.sendCommand(worker, new StreamCommand.Stop(job)));
+          .forEach(worker -> environment.sendCommand(worker, new StreamCommand.Stop(job, false)));
     }
     deployment = null;
     pending = null;

@@ -1,6 +1,5 @@
 package io.crossdock.master.stream;
 
-import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.StreamReport.Acknowledgement;
 import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
 import io.crossdock.protocol.stream.StreamReport.SourceCheckpointed;
@@ -18,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class PendingCheckpoint {
   private record KeyGroupId(String outputId, int keyGroup) {}
 
-  private final CheckpointInterval interval;
+  private final long id;
+  private final long nowMicros;
   private final long startMillis;
   private final Set<Integer> pendingSources = new TreeSet<>();
   private final Map<KeyGroupId, Integer> pendingKeyGroupWorkers = new HashMap<>();
@@ -27,11 +27,13 @@ final class PendingCheckpoint {
 
   /** {@code keyGroupWorkers} has the worker index of each key group, by output id. */
   PendingCheckpoint(
-      CheckpointInterval interval,
+      long id,
+      long nowMicros,
       long startMillis,
       int workerCount,
       Map<String, List<Integer>> keyGroupWorkers) {
-    this.interval = interval;
+    this.id = id;
+    this.nowMicros = nowMicros;
     this.startMillis = startMillis;
     IntStream.range(0, workerCount).forEach(pendingSources::add);
     keyGroupWorkers.forEach((outputId, workerIndexes) -> {
@@ -68,11 +70,12 @@ final class PendingCheckpoint {
   }
 
   long getId() {
-    return interval.checkpointId();
+    return id;
   }
 
+  /** Returns the time up to which this checkpoint has expired windows. */
   long getNowMicros() {
-    return interval.nowMicros();
+    return nowMicros;
   }
 
   List<SourceCheckpointed> getSources() {

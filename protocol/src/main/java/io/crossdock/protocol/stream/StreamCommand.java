@@ -55,6 +55,10 @@ public sealed interface StreamCommand {
       JobEpoch job, long compactionId, WriteTarget target, List<List<FileSplit>> fileGroups)
       implements StreamCommand {}
 
-  /** Stops the tasks of this and every earlier epoch. */
-  record Stop(JobEpoch job) implements StreamCommand {}
+  /**
+   * Stops the tasks of this and every earlier epoch.
+   *
+   * @param deletesLocalSnapshots true if the next epoch does not use the worker
+   */
+  record Stop(JobEpoch job, boolean deletesLocalSnapshots) implements StreamCommand {}
 }

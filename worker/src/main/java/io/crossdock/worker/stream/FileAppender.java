@@ -8,6 +8,8 @@ import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.storage.IoClass;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.memory.MemoryClass;
+import io.crossdock.vector.memory.MemoryReservation;
 import io.crossdock.worker.WorkerContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,11 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class FileAppender implements AutoCloseable {
   private final WorkerContext worker;
   private final WriteTarget target;
+  private final MemoryReservation memory;
   private @Nullable TableWriter writer;
 
   FileAppender(WorkerContext worker, WriteTarget target) {
     this.worker = worker;
     this.target = target;
+    memory = worker.memoryPool().createReservation(MemoryClass.STREAM);
   }
 
   void appendBatch(RowBatch batch) {
@@ -32,6 +36,7 @@ final class FileAppender implements AutoCloseable {
           new TableWriter(target, worker.blobStore(), worker.ioScheduler(), IoClass.CHECKPOINT);
     }
     writer.appendBatch(batch);
+    memory.forceResize(writer.getRetainedBytes());
   }
 
   /** Makes the following steps wait while the writer is behind. */
@@ -46,15 +51,16 @@ final class FileAppender implements AutoCloseable {
   CompletableFuture<List<WrittenFile>> finish() {
     TableWriter finishing = writer;
     if (finishing == null) {
+      memory.close();
       return CompletableFuture.completedFuture(List.of());
     }
     CompletableFuture<List<WrittenFile>> files = finishing.finish();
     writer = null;
-    return files.whenComplete((_, _) -> finishing.close());
+    return files.whenComplete((_, _) -> Resources.closeAll(finishing, memory));
   }
 
   @Override
   public void close() {
-    Resources.closeAll(writer);
+    Resources.closeAll(writer, memory);
   }
 }

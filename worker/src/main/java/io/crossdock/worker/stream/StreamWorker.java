@@ -37,7 +37,13 @@ public final class StreamWorker implements AutoCloseable {
 
   private synchronized void handleCommand(StreamCommand command, Connection master) {
     JobEpoch job = command.job();
-    if (job.epoch() < minimumEpochs.getOrDefault(job.jobId(), 0L)) {
+    long minimumEpoch = minimumEpochs.getOrDefault(job.jobId(), 0L);
+    if (command instanceof StreamCommand.Stop stop
+        && stop.deletesLocalSnapshots()
+        && (!jobs.containsKey(job.jobId()) || job.epoch() >= minimumEpoch)) {
+      context.segmentStore().deleteSegments(job.jobId(), "");
+    }
+    if (job.epoch() < minimumEpoch) {
       return;
     }
     DeployedJob deployed = jobs.get(job.jobId());

@@ -1,0 +1,85 @@
+package io.crossdock.faulttests.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.faulttests.TestCluster;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Views whose state is much larger than the memory of their workers. */
+class StreamStateTest {
+  private static final int EVENT_COUNT = 1_200_000;
+  private static final int EVENTS_PER_SEND = 50_000;
+  private static final String QUERY =
+      """
+      SELECT window_start, k, count(*) AS n, sum(v) AS total, max(ts) AS last_time
+      FROM TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND, INTERVAL '40' SECOND)) GROUP BY window_start, k\
+      """;
+  private static final String CHECKSUM =
+      "SELECT count(*), sum(n), sum(total * (k + 1)), sum(n * extract(epoch FROM window_start)), sum(extract(epoch FROM last_time)) FROM ";
+
+  private static String formatEvent(long seconds, long key) {
+    return "{'ts': '%s', 'k': %d, 'v': %d}"
+        .formatted(Instant.ofEpochSecond(1_767_225_600L + seconds), key, key % 97);
+  }
+
+  @Test
+  void evictsAndReloadsWindowsForLateEvents() throws Exception {
+    try (StreamFixture fixture =
+        new StreamFixture("stream-state", "--masters=1", "--worker-memory=320MB")) {
+      fixture.createSource("events", 2, "k BIGINT, v BIGINT");
+      List<Path> directories = fixture.createTables("CREATE MATERIALIZED VIEW totals AS " + QUERY);
+      // These two make one range span all later events, so it has to be split.
+      fixture.sendEvents("events", 0, formatEvent(0, 1), formatEvent(2_000_000_000, 1));
+      fixture.waitUntilCommitted("totals");
+      fixture.executeSql("PAUSE JOB totals");
+      for (int first = 0; first < EVENT_COUNT; first += EVENTS_PER_SEND) {
+        fixture.sendEvents(
+            "events",
+            first / EVENTS_PER_SEND % 2,
+            LongStream.range(first, first + EVENTS_PER_SEND)
+                .mapToObj(i -> formatEvent(i / 500, i * 7919 % 1_000_003))
+                .toArray(String[]::new));
+      }
+      fixture.executeSql("RESUME JOB totals");
+      verifyView(fixture);
+
+      for (int round = 0; round < 2; round++) {
+        fixture.sendEvents(
+            "events",
+            1,
+            LongStream.range(0, 200)
+                .map(i -> i * (EVENT_COUNT / 200))
+                .mapToObj(i -> formatEvent(i / 500, i * 7919 % 1_000_003))
+                .toArray(String[]::new));
+        if (round == 1) {
+          fixture.getCluster().destroyNode("worker-1");
+        }
+        verifyView(fixture);
+      }
+
+      // Once the watermark has passed them, the 4.8 million rows settle in one file per range.
+      fixture.sendEvents("events", 0, formatEvent(2_000_000_100, 1));
+      TestCluster.waitUntil(
+          "the cold ranges are compacted",
+          () -> {
+            fixture.sendEvents("events", 0, formatEvent(2_000_000_100, 1));
+            return StreamFixture.countDataFiles(directories) < 100;
+          });
+      verifyView(fixture);
+      assertThat(
+              fixture.queryRows(
+                  "SELECT error FROM system.checkpoints WHERE error LIKE '%memory%' OR error LIKE '%heap%'"))
+          .isEmpty();
+    }
+  }
+
+  private static void verifyView(StreamFixture fixture) throws Exception {
+    fixture.waitUntilCommitted("totals");
+    assertThat(fixture.queryRows(CHECKSUM + "totals"))
+        .isEqualTo(fixture.queryRows(CHECKSUM + "(" + QUERY + ") AS expected"));
+  }
+}

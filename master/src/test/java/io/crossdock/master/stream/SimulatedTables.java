@@ -1,0 +1,100 @@
+package io.crossdock.master.stream;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.catalog.Garbage;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.protocol.stream.FileChanges;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Tables whose files hold event ids. A file exists until the simulation deletes it as garbage. */
+final class SimulatedTables implements StreamTables {
+  static final String EMPTY_LOCATION = "metadata-0";
+
+  private final Map<String, Set<String>> snapshots =
+      new HashMap<>(Map.of(EMPTY_LOCATION, Set.of()));
+  private final Map<String, List<Long>> files = new HashMap<>();
+  private final Runnable faultInjector;
+  private int fileCount;
+
+  SimulatedTables(Runnable faultInjector) {
+    this.faultInjector = faultInjector;
+  }
+
+  WrittenFile writeFile(String directory, List<Long> eventIds) {
+    String path = directory + "/" + fileCount++;
+    files.put(path, List.copyOf(eventIds));
+    return new WrittenFile(path, 1, eventIds.size(), List.of(), List.of(), List.of());
+  }
+
+  /** Returns null if the file was deleted. */
+  @Nullable List<Long> readFile(String path) {
+    return files.get(path);
+  }
+
+  Set<String> listFiles(String metadataLocation) {
+    return requireNonNull(snapshots.get(metadataLocation));
+  }
+
+  Set<String> listStoredFiles() {
+    return files.keySet();
+  }
+
+  void deleteGarbage(Garbage garbage) {
+    garbage.files().forEach(files::remove);
+    Set<String> directories = new HashSet<>(garbage.directories());
+    files.keySet().removeIf(path -> directories.contains(path.substring(0, path.lastIndexOf('/'))));
+  }
+
+  @Override
+  public PreparedCommit prepareCommit(
+      String baseLocation, FileChanges changes, boolean expiresSnapshots) {
+    faultInjector.run();
+    return prepareSnapshot(baseLocation, changes);
+  }
+
+  /** Retains no old snapshot, which is the earliest that a removed file can be deleted. */
+  PreparedCommit prepareSnapshot(String baseLocation, FileChanges changes) {
+    Set<String> paths = new TreeSet<>(listFiles(baseLocation));
+    assertThat(paths.containsAll(changes.removedFiles()))
+        .as("the table has the removed files %s", changes.removedFiles())
+        .isTrue();
+    changes.removedFiles().forEach(paths::remove);
+    changes.addedFiles().forEach(file -> paths.add(file.path()));
+    String location = "metadata-" + snapshots.size();
+    snapshots.put(location, paths);
+    return new PreparedCommit(location, changes.removedFiles());
+  }
+
+  @Override
+  public List<List<FileSplit>> findSmallFiles(String metadataLocation, String outputId) {
+    return List.of(
+        listFiles(metadataLocation).stream()
+            .filter(path -> OutputSpec.isAppendedFile(outputId, path))
+            .map(path -> FileSplit.ofFile(path, 1, 1, null))
+            .toList());
+  }
+
+  @Override
+  public boolean containsWholeFiles(String metadataLocation, List<String> paths) {
+    return listFiles(metadataLocation).containsAll(paths);
+  }
+
+  @Override
+  public CheckpointInterval.JoinedTable bindScan(
+      String outputId, PlanNode.TableScan scan, @Nullable Relation table) {
+    throw new AssertionError("the simulated outputs have no joins");
+  }
+}
