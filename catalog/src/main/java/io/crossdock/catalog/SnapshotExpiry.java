@@ -1,10 +1,15 @@
 package io.crossdock.catalog;
 
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.io.FileIO;
 
@@ -18,7 +23,7 @@ final class SnapshotExpiry {
   static Set<String> expireSnapshots(
       StagedTable table,
       int retainedSnapshotCount,
-      Function<Snapshot, List<ManifestContents>> manifestLoader) {
+      Function<Collection<ManifestFile>, List<ManifestContents>> manifestLoader) {
     List<Snapshot> oldSnapshots = table.current().snapshots();
     table
         .getTable()
@@ -31,27 +36,35 @@ final class SnapshotExpiry {
         oldSnapshots.stream()
             .filter(snapshot -> table.current().snapshot(snapshot.snapshotId()) == null)
             .toList();
-    Set<String> files = listReachableFiles(expiredSnapshots, table.io(), manifestLoader);
-    files.removeAll(listReachableFiles(table.current().snapshots(), table.io(), manifestLoader));
+    Map<String, ManifestFile> retainedManifests =
+        indexManifests(table.current().snapshots(), table.io());
+    Map<String, ManifestFile> expiredManifests = indexManifests(expiredSnapshots, table.io());
+    expiredManifests.keySet().removeAll(retainedManifests.keySet());
+
+    Set<String> files = new HashSet<>();
+    visitFiles(manifestLoader.apply(expiredManifests.values()), files::add);
+    // After an append that merged no manifests, there is no candidate to look for.
+    if (!files.isEmpty()) {
+      visitFiles(manifestLoader.apply(retainedManifests.values()), files::remove);
+    }
+    files.addAll(expiredManifests.keySet());
+    expiredSnapshots.forEach(snapshot -> files.add(snapshot.manifestListLocation()));
     return files;
   }
 
-  private static Set<String> listReachableFiles(
-      List<Snapshot> snapshots,
-      FileIO fileIo,
-      Function<Snapshot, List<ManifestContents>> manifestLoader) {
-    Set<String> files = new HashSet<>();
-    Set<ManifestContents> visitedManifests = new HashSet<>();
-    for (Snapshot snapshot : snapshots) {
-      files.add(snapshot.manifestListLocation());
-      snapshot.allManifests(fileIo).forEach(manifest -> files.add(manifest.path()));
-      for (ManifestContents manifest : manifestLoader.apply(snapshot)) {
-        if (visitedManifests.add(manifest)) {
-          manifest.getDataFiles().forEach(file -> files.add(file.location()));
-          manifest.getDeleteFiles().forEach(file -> files.add(file.location()));
-        }
-      }
+  private static Map<String, ManifestFile> indexManifests(List<Snapshot> snapshots, FileIO fileIo) {
+    Map<String, ManifestFile> manifests = new HashMap<>();
+    snapshots.forEach(snapshot ->
+        snapshot
+            .allManifests(fileIo)
+            .forEach(manifest -> manifests.put(manifest.path(), manifest)));
+    return manifests;
+  }
+
+  private static void visitFiles(List<ManifestContents> manifests, Consumer<String> visitor) {
+    for (ManifestContents manifest : manifests) {
+      manifest.getDataFiles().forEach(file -> visitor.accept(file.location()));
+      manifest.getDeleteFiles().forEach(file -> visitor.accept(file.location()));
     }
-    return files;
   }
 }

@@ -15,6 +15,7 @@ import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +27,6 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Iceberg tables and Parquet files on the blob store. Thread-safe; every method can block.
@@ -91,7 +91,7 @@ public final class TableStore implements ScanPlanner {
     IcebergTable table = tables.getIfPresent(metadataLocation);
     if (table == null) {
       TableMetadata metadata = parseMetadata(metadataLocation);
-      table = new IcebergTable(metadata, () -> loadManifests(metadata, metadata.currentSnapshot()));
+      table = new IcebergTable(metadata, () -> loadCurrentManifests(metadata));
       tables.put(metadataLocation, table);
       // A view has a new version every few seconds, and the one before it is rarely read again.
       metadata.previousFiles().forEach(previous -> tables.invalidate(previous.file()));
@@ -112,13 +112,18 @@ public final class TableStore implements ScanPlanner {
     }
   }
 
+  private List<ManifestContents> loadCurrentManifests(TableMetadata metadata) {
+    Snapshot snapshot = metadata.currentSnapshot();
+    return snapshot == null
+        ? List.of()
+        : loadManifests(metadata, snapshot.allManifests(readOnlyIo).reversed());
+  }
+
+  /** Returns the contents of those of {@code files} that have live entries. */
   private List<ManifestContents> loadManifests(
-      TableMetadata metadata, @Nullable Snapshot snapshot) {
-    if (snapshot == null) {
-      return List.of();
-    }
+      TableMetadata metadata, Collection<ManifestFile> files) {
     List<ManifestFile> liveManifests =
-        snapshot.allManifests(readOnlyIo).reversed().stream()
+        files.stream()
             .filter(manifest -> manifest.hasAddedFiles() || manifest.hasExistingFiles())
             .toList();
     Map<String, ManifestContents> contents =
@@ -188,9 +193,7 @@ public final class TableStore implements ScanPlanner {
     Set<String> unreferencedFiles =
         new TreeSet<>(
             SnapshotExpiry.expireSnapshots(
-                staged,
-                retainedSnapshotCount,
-                snapshot -> loadManifests(base.getMetadata(), snapshot)));
+                staged, retainedSnapshotCount, files -> loadManifests(base.getMetadata(), files)));
     // Each retained snapshot had a version of its own, and perhaps one more from an expiry.
     long oldestRetainedVersion =
         StagedTable.parseVersion(baseLocation) - 2L * retainedSnapshotCount;

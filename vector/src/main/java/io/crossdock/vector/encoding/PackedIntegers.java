@@ -2,9 +2,10 @@ package io.crossdock.vector.encoding;
 
 import static io.crossdock.vector.encoding.ByteSink.INTS;
 import static io.crossdock.vector.encoding.ByteSink.LONGS;
-import static io.crossdock.vector.encoding.ByteSink.SHORTS;
 
 import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class PackedIntegers {
   private static final int HEADER_BYTES = 9;
+  private static final VectorSpecies<Byte> SPECIES = ByteVector.SPECIES_PREFERRED;
+  private static final byte[][] INT_BYTE_INDEXES = createByteIndexes(Integer.BYTES);
+  private static final byte[][] LONG_BYTE_INDEXES = createByteIndexes(Long.BYTES);
 
   private PackedIntegers() {}
 
@@ -72,20 +76,8 @@ final class PackedIntegers {
       for (int i = 0; i < count; i++) {
         output[i] = base + ((long) LONGS.get(bytes, loadStart + rows[i] * width) >>> shift);
       }
-    } else if (width == 1) {
-      for (int i = 0; i < count; i++) {
-        output[i] = base + (bytes[start + i] & 0xFF);
-      }
-    } else if (width == 2) {
-      for (int i = 0; i < count; i++) {
-        output[i] = base + ((short) SHORTS.get(bytes, start + 2 * i) & 0xFFFF);
-      }
-    } else if (width == 4) {
-      for (int i = 0; i < count; i++) {
-        output[i] = base + Integer.toUnsignedLong((int) INTS.get(bytes, start + 4 * i));
-      }
     } else {
-      for (int i = 0; i < count; i++) {
+      for (int i = widenToLongs(bytes, start, width, base, count, output); i < count; i++) {
         output[i] = base + ((long) LONGS.get(bytes, loadStart + i * width) >>> shift);
       }
     }
@@ -104,18 +96,63 @@ final class PackedIntegers {
       for (int i = 0; i < count; i++) {
         output[i] = base + ((int) INTS.get(bytes, loadStart + rows[i] * width) >>> shift);
       }
-    } else if (width == 1) {
-      for (int i = 0; i < count; i++) {
-        output[i] = base + (bytes[start + i] & 0xFF);
-      }
-    } else if (width == 2) {
-      for (int i = 0; i < count; i++) {
-        output[i] = base + ((short) SHORTS.get(bytes, start + 2 * i) & 0xFFFF);
-      }
     } else {
-      for (int i = 0; i < count; i++) {
+      for (int i = widenToInts(bytes, start, width, base, count, output); i < count; i++) {
         output[i] = base + ((int) INTS.get(bytes, loadStart + i * width) >>> shift);
       }
     }
+  }
+
+  /** Decodes the leading values that whole vector loads can cover, and returns their count. */
+  private static int widenToLongs(
+      byte[] bytes, int start, int width, long base, int count, long[] output) {
+    int laneCount = SPECIES.length() / Long.BYTES;
+    int vectorCount = getVectorCount(bytes, start, laneCount * width, count / laneCount);
+    ByteVector indexes = ByteVector.fromArray(SPECIES, LONG_BYTE_INDEXES[width], 0);
+    long mask = -1L >>> (Long.SIZE - 8 * width);
+    for (int i = 0; i < vectorCount; i++) {
+      indexes
+          .selectFrom(ByteVector.fromArray(SPECIES, bytes, start + i * laneCount * width))
+          .reinterpretAsLongs()
+          .and(mask)
+          .add(base)
+          .intoArray(output, i * laneCount);
+    }
+    return vectorCount * laneCount;
+  }
+
+  /** Like {@link #widenToLongs}, for a width of at most 4. */
+  private static int widenToInts(
+      byte[] bytes, int start, int width, int base, int count, int[] output) {
+    int laneCount = SPECIES.length() / Integer.BYTES;
+    int vectorCount = getVectorCount(bytes, start, laneCount * width, count / laneCount);
+    ByteVector indexes = ByteVector.fromArray(SPECIES, INT_BYTE_INDEXES[width], 0);
+    int mask = -1 >>> (Integer.SIZE - 8 * width);
+    for (int i = 0; i < vectorCount; i++) {
+      indexes
+          .selectFrom(ByteVector.fromArray(SPECIES, bytes, start + i * laneCount * width))
+          .reinterpretAsInts()
+          .and(mask)
+          .add(base)
+          .intoArray(output, i * laneCount);
+    }
+    return vectorCount * laneCount;
+  }
+
+  /** Returns how many loads, {@code stride} bytes apart, end within the array. */
+  private static int getVectorCount(byte[] bytes, int start, int stride, int maxCount) {
+    return Math.clamp(
+        Math.floorDiv(bytes.length - SPECIES.length() - start, stride) + 1, 0, maxCount);
+  }
+
+  /** Returns, for each width, the input byte that each byte of a vector of such lanes takes. */
+  private static byte[][] createByteIndexes(int laneBytes) {
+    byte[][] indexes = new byte[laneBytes + 1][SPECIES.length()];
+    for (int width = 1; width <= laneBytes; width++) {
+      for (int i = 0; i < SPECIES.length(); i++) {
+        indexes[width][i] = (byte) (i / laneBytes * width + i % laneBytes);
+      }
+    }
+    return indexes;
   }
 }
