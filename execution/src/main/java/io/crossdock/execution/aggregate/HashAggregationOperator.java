@@ -29,6 +29,9 @@ public final class HashAggregationOperator implements Operator {
   private static final int PARTITION_COUNT = 64;
   private static final int MAX_DEPTH = 6;
 
+/** An array that grows exists twice while it is copied. */
+private static final int GROWTH_FACTOR = 2;
+
   /** Partitions, of which those from {@code nextPartition} have not been aggregated. */
   private static final class Level {
     final PartitionedRows rows;
@@ -72,18 +75,14 @@ public final class HashAggregationOperator implements Operator {
       if (missingCount > 0) {
         overflow.addRows(batch, missingRows, missingCount);
       }
-      if (!memory.tryReserve(states.getRetainedBytes())) {
-        overflow.startSpilling();
-        memory.requireBytes(states.getRetainedBytes());
-      }
+      long requiredBytes = GROWTH_FACTOR * states.getRetainedBytes(); if (!memory.tryReserve(requiredBytes)) { overflow.startSpilling(); memory.requireBytes(requiredBytes); }
       return;
     }
     states.addBatch(batch);
     long byteCount = states.getRetainedBytes();
     if (node.groupKeys().isEmpty() || levels.size() == MAX_DEPTH) {
-      memory.requireBytes(byteCount);
-    } else if (byteCount > MAX_TABLE_BYTES || !memory.tryReserve(2 * byteCount)) {
-      memory.forceReserve(byteCount);
+      memory.requireBytes(GROWTH_FACTOR * byteCount);
+    } else if (byteCount > MAX_TABLE_BYTES || !memory.tryReserve(GROWTH_FACTOR * byteCount)) { memory.forceReserve(GROWTH_FACTOR * byteCount);
       overflow =
           new PartitionedRows(
               node.input().getOutputTypes(),
