@@ -1,13 +1,18 @@
 package io.crossdock.execution.aggregate;
 
+import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.execution.sort.BatchSorter;
+import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
-import io.crossdock.plan.SortKey;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.ValueOrder;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps all input rows, for the functions that need a group's values in order. Not mergeable. */
 final class CollectingAccumulator extends ListAccumulator {
@@ -22,14 +27,21 @@ final class CollectingAccumulator extends ListAccumulator {
 
   private final Finisher finisher;
   private final int requiredArgument;
-  private final List<SortKey> sortKeys;
-  private final int argumentCount;
-  private final boolean isSorted;
 
-  /** One vector per input. A repeated input shares its vector, and a literal is a constant. */
-  private final List<ColumnVector> inputs = new ArrayList<>();
+  /** The positions of the distinct input columns, which are the ones that are stored. */
+  private final int[] storedInputs;
 
-  private final List<Integer> storedInputs = new ArrayList<>();
+  private final RowBuffer storedRows;
+
+  /** The rows of the group that is being read. */
+  private final RowBuffer groupRows;
+
+  /** The arguments, as columns of {@link #groupRows} or constants. */
+  private final List<ColumnVector> groupArguments = new ArrayList<>();
+
+  /** Breaks ties by the arguments, so that a sorted call does not depend on the input order. */
+  private final @Nullable BatchSorter sorter;
+
   private int[] keptRows = new int[0];
 
   /**
@@ -39,21 +51,27 @@ final class CollectingAccumulator extends ListAccumulator {
       AggregateRegistry.Options options, int requiredArgument, Finisher finisher) {
     this.finisher = finisher;
     this.requiredArgument = requiredArgument;
-    sortKeys = options.sortKeys();
-    argumentCount = options.arguments().size();
-    isSorted = options.isDistinct() || !sortKeys.isEmpty();
-    List<Expression> expressions = new ArrayList<>(options.arguments());
-    sortKeys.forEach(key -> expressions.add(key.column()));
-    for (Expression expression : expressions) {
-      if (expression instanceof Expression.Literal literal) {
-        inputs.add(ConstantVector.of(literal.type(), literal.value(), 0));
-      } else if (expressions.indexOf(expression) < inputs.size()) {
-        inputs.add(inputs.get(expressions.indexOf(expression)));
-      } else {
-        storedInputs.add(inputs.size());
-        inputs.add(FlatVector.create(expression.type()));
-      }
+    List<Expression> inputs = new ArrayList<>(options.arguments());
+    options.sortKeys().forEach(key -> inputs.add(key.column()));
+    List<Column> columns =
+        inputs.stream()
+            .filter(Column.class::isInstance)
+            .map(Column.class::cast)
+            .distinct()
+            .toList();
+    storedInputs = columns.stream().mapToInt(inputs::indexOf).toArray();
+    storedRows = new RowBuffer(ColumnLayout.getTypes(columns));
+    groupRows = new RowBuffer(ColumnLayout.getTypes(columns));
+    for (Expression argument : options.arguments()) {
+      groupArguments.add(
+          argument instanceof Expression.Literal literal
+              ? ConstantVector.of(literal.type(), literal.value(), 0)
+              : groupRows.getColumn(columns.indexOf((Column) argument)));
     }
+    sorter =
+        options.isDistinct() || !options.sortKeys().isEmpty()
+            ? new BatchSorter(columns, options.sortKeys())
+            : null;
   }
 
   @Override
@@ -68,9 +86,8 @@ final class CollectingAccumulator extends ListAccumulator {
         linkEntry(groupIds[row]);
       }
     }
-    for (int index : storedInputs) {
-      inputs.get(index).getBase().appendRows(arguments.get(index), keptRows, 0, count);
-    }
+    storedRows.appendRows(
+        new RowBatch(arguments, rowCount).selectColumns(storedInputs), keptRows, 0, count);
   }
 
   @Override
@@ -82,59 +99,27 @@ final class CollectingAccumulator extends ListAccumulator {
         results.appendNull();
         continue;
       }
-      if (isSorted) {
-        sortRange(rows.clone(), rows, 0, rows.length);
-      }
-      finisher.appendResult(inputs, rows, results);
+      groupRows.clear();
+      groupRows.appendRows(storedRows.getBatch(), rows, 0, rows.length);
+      Arrays.setAll(rows, row -> row);
+      finisher.appendResult(
+          groupArguments,
+          sorter == null ? rows : sorter.sortRows(groupRows.getBatch(), rows.length),
+          results);
     }
-  }
-
-  /** Merge-sorts a range into {@code target}. Both arrays start with the same contents. */
-  private void sortRange(int[] source, int[] target, int start, int end) {
-    if (end - start < 2) {
-      return;
-    }
-    int middle = (start + end) >>> 1;
-    sortRange(/* source= */ target, /* target= */ source, start, middle);
-    sortRange(/* source= */ target, /* target= */ source, middle, end);
-    for (int i = start, left = start, right = middle; i < end; i++) {
-      boolean takesLeft =
-          right == end || (left < middle && compareRows(source[left], source[right]) <= 0);
-      target[i] = takesLeft ? source[left++] : source[right++];
-    }
-  }
-
-  /**
-   * Compares by the sort keys and then by the arguments, so that the result does not depend on the
-   * input order.
-   */
-  private int compareRows(int left, int right) {
-    for (int i = 0; i < sortKeys.size(); i++) {
-      ColumnVector column = inputs.get(argumentCount + i);
-      if (column.isNull(left) != column.isNull(right)) {
-        return column.isNull(left) == sortKeys.get(i).nullsFirst() ? -1 : 1;
-      }
-      int order = ValueOrder.compareRows(column, left, column, right);
-      if (order != 0) {
-        return sortKeys.get(i).isAscending() ? order : -order;
-      }
-    }
-    int order = 0;
-    for (int i = 0; i < argumentCount && order == 0; i++) {
-      order = ValueOrder.compareRows(inputs.get(i), left, inputs.get(i), right);
-    }
-    return order;
   }
 
   @Override
   public void clear() {
     super.clear();
-    storedInputs.forEach(index -> inputs.get(index).getBase().clear());
+    storedRows.clear();
   }
 
+  /** Includes the scratch memory for reading the largest group, beyond what growth needs. */
   @Override
   public long getRetainedBytes() {
     return super.getRetainedBytes()
-        + storedInputs.stream().mapToLong(index -> inputs.get(index).getRetainedBytes()).sum();
+        + storedRows.getRetainedBytes()
+        + (long) getMaxEntryCount() * Long.BYTES;
   }
 }

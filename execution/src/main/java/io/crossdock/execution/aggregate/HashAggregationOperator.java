@@ -29,8 +29,8 @@ public final class HashAggregationOperator implements Operator {
   private static final int PARTITION_COUNT = 64;
   private static final int MAX_DEPTH = 6;
 
-/** An array that grows exists twice while it is copied. */
-private static final int GROWTH_FACTOR = 2;
+  /** An array that grows exists twice while it is copied. */
+  private static final int GROWTH_FACTOR = 2;
 
   /** Partitions, of which those from {@code nextPartition} have not been aggregated. */
   private static final class Level {
@@ -75,14 +75,19 @@ private static final int GROWTH_FACTOR = 2;
       if (missingCount > 0) {
         overflow.addRows(batch, missingRows, missingCount);
       }
-      long requiredBytes = GROWTH_FACTOR * states.getRetainedBytes(); if (!memory.tryReserve(requiredBytes)) { overflow.startSpilling(); memory.requireBytes(requiredBytes); }
+      long requiredBytes = GROWTH_FACTOR * states.getRetainedBytes();
+      if (!memory.tryReserve(requiredBytes)) {
+        overflow.startSpilling();
+        memory.requireBytes(requiredBytes);
+      }
       return;
     }
     states.addBatch(batch);
     long byteCount = states.getRetainedBytes();
     if (node.groupKeys().isEmpty() || levels.size() == MAX_DEPTH) {
       memory.requireBytes(GROWTH_FACTOR * byteCount);
-    } else if (byteCount > MAX_TABLE_BYTES || !memory.tryReserve(GROWTH_FACTOR * byteCount)) { memory.forceReserve(GROWTH_FACTOR * byteCount);
+    } else if (byteCount > MAX_TABLE_BYTES || !memory.tryReserve(GROWTH_FACTOR * byteCount)) {
+      memory.forceReserve(GROWTH_FACTOR * byteCount);
       overflow =
           new PartitionedRows(
               node.input().getOutputTypes(),

@@ -9,12 +9,17 @@ abstract class ListAccumulator extends AbstractAccumulator {
   private final IntVector previousEntries = new IntVector(DataType.INTEGER);
   private int[] lastEntries = new int[0];
   private int[] entryCounts = new int[0];
+  private int maxEntryCount;
 
   /** Adds the entry with the next id to a group. */
   final void linkEntry(int groupId) {
     previousEntries.appendInt(lastEntries[groupId]);
     lastEntries[groupId] = previousEntries.getSize() - 1;
-    entryCounts[groupId]++;
+    maxEntryCount = Math.max(maxEntryCount, ++entryCounts[groupId]);
+  }
+
+  final int getMaxEntryCount() {
+    return maxEntryCount;
   }
 
   /** Returns the entries of a group in the order of their addition. */
@@ -32,6 +37,7 @@ abstract class ListAccumulator extends AbstractAccumulator {
   public void clear() {
     super.clear();
     previousEntries.clear();
+    maxEntryCount = 0;
   }
 
   @Override

@@ -61,11 +61,11 @@ final class BuildColumn {
   }
 
   /**
-   * Returns the first {@code count} of {@code rows} in one of the two scratch vectors. Strings are
-   * not copied.
+   * Returns the first {@code count} of {@code rows} in one of the two scratch vectors. Strings and
+   * nested values are not copied.
    */
   ColumnVector gatherRows(int[] rows, int count, FlatVector flat, DictionaryVector dictionary) {
-    if (type.getPhysicalType() != PhysicalType.BYTES) {
+    if (type.getPhysicalType() != PhysicalType.BYTES && !type.isNested()) {
       flat.clear();
       flat.appendRows(values, rows, 0, count);
       return flat;

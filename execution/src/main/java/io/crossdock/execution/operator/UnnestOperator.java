@@ -10,7 +10,6 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
-import io.crossdock.vector.RowSelector;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,7 +17,7 @@ import java.util.List;
 public final class UnnestOperator extends TransformOperator {
   private final PlanNode.Unnest node;
   private final List<Evaluator> evaluators;
-  private final RowSelector selector;
+  private final RowRepeater repeater;
   private final RowBuffer elements;
   private final LongVector ordinalities = new LongVector(DataType.BIGINT);
   private final List<ColumnVector> arrays = new ArrayList<>();
@@ -30,13 +29,14 @@ public final class UnnestOperator extends TransformOperator {
     this.node = node;
     ExpressionCompiler compiler = new ExpressionCompiler(node.input().getOutputColumns(), context);
     evaluators = node.arrays().stream().map(compiler::compile).toList();
-    selector = new RowSelector(node.input().getOutputTypes());
+    repeater = new RowRepeater(node.input().getOutputTypes());
     elements = new RowBuffer(ColumnLayout.getTypes(node.elementColumns()));
   }
 
   @Override
   protected RowBatch transformBatch(RowBatch batch) {
     if (inputRow == 0 && elementIndex == 0) {
+      repeater.startBatch();
       arrays.clear();
       evaluators.forEach(evaluator -> arrays.add(evaluator.evaluate(batch)));
     }
@@ -50,7 +50,10 @@ public final class UnnestOperator extends TransformOperator {
       inputRow = 0;
       releaseInput();
     }
-    List<ColumnVector> columns = new ArrayList<>(selector.selectRows(batch, rows, count).columns());
+    List<ColumnVector> columns = new ArrayList<>();
+    for (int i = 0; i < batch.getColumnCount(); i++) {
+      columns.add(repeater.repeatRows(i, batch.getColumn(i), rows, count));
+    }
     columns.addAll(elements.getBatch().columns());
     if (node.ordinalityColumn() != null) {
       columns.add(ordinalities);

@@ -1,8 +1,11 @@
 package io.crossdock.execution.sort;
 
+import io.crossdock.plan.Column;
+import io.crossdock.plan.SortKey;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -10,7 +13,7 @@ import java.util.stream.IntStream;
  * index into a {@code long} and sorts those, which the JDK does with SIMD instructions. Only rows
  * that are still tied go on to the next word.
  */
-final class BatchSorter {
+public final class BatchSorter {
   private static final int INSERTION_SORT_LIMIT = 6;
   // Bounds the recursion on long common prefixes and on wide rows.
   private static final int MAX_DEPTH = 64;
@@ -22,12 +25,17 @@ final class BatchSorter {
   private int indexBits;
   private int limit;
 
+  /** Orders rows of {@code columns} by {@code keys}, and then by the other columns. */
+  public BatchSorter(List<Column> columns, List<SortKey> keys) {
+    this(RowOrder.of(columns, keys));
+  }
+
   BatchSorter(RowOrder order) {
     this.order = order;
   }
 
   /** Returns a new permutation of the rows, of which the first {@code sortedCount} are in order. */
-  int[] sortRows(RowBatch input, long sortedCount) {
+  public int[] sortRows(RowBatch input, long sortedCount) {
     batch = input;
     rows = IntStream.range(0, input.rowCount()).toArray();
     words = words.length < rows.length ? new long[rows.length] : words;
