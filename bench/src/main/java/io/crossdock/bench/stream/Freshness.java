@@ -44,6 +44,21 @@ final class Freshness {
             .mapToDouble(sample -> sample.visibleSeconds() - sample.sentSeconds()));
   }
 
+  /** Like summarizeDelays, without the time from the fault to the end of its recovery interval. */
+  Distribution summarizeHealthyDelays(double faultSeconds, double recoveryEndSeconds) {
+    return Distribution.of(
+        samples.stream()
+            .filter(sample ->
+                sample.sentSeconds() < faultSeconds || sample.sentSeconds() >= recoveryEndSeconds)
+            .mapToDouble(sample ->
+                Math.min(
+                        sample.visibleSeconds(),
+                        sample.sentSeconds() < faultSeconds
+                            ? faultSeconds
+                            : Double.POSITIVE_INFINITY)
+                    - sample.sentSeconds()));
+  }
+
   /** Returns the time until every view shows, in every partition, an event sent after the fault. */
   double measureResumption(double faultSeconds) {
     double markerSeconds =

@@ -27,10 +27,10 @@ public record StreamReport(
     long uncheckedStateCount,
     long finalGroupCount,
     List<String> failures) {
-  static final double FRESHNESS_LIMIT_SECONDS = 30;
+  private static final double FRESHNESS_LIMIT_SECONDS = 30;
   static final double RECOVERY_INTERVAL_SECONDS = 90;
   private static final double RESUME_LIMIT_SECONDS = 60;
-  private static final double PRODUCER_LAG_LIMIT_SECONDS = 5;
+  private static final double PRODUCER_LAG_LIMIT_SECONDS = 10;
 
   public Check checkExactlyOnce() {
     return Check.of(

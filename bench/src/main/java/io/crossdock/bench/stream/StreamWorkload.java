@@ -223,9 +223,8 @@ public final class StreamWorkload implements AutoCloseable {
         production.getEventCount(),
         production.maxLagSeconds(),
         freshness.summarizeDelays(seconds -> seconds >= warmupSeconds),
-        freshness.summarizeDelays(seconds ->
-            seconds + StreamReport.FRESHNESS_LIMIT_SECONDS < faultSeconds
-                || seconds >= faultSeconds + StreamReport.RECOVERY_INTERVAL_SECONDS),
+        freshness.summarizeHealthyDelays(
+            faultSeconds, faultSeconds + StreamReport.RECOVERY_INTERVAL_SECONDS),
         freshness.measureResumption(faultSeconds),
         views.stream()
             .mapToDouble(view -> findAllVisibleSeconds(view, production))

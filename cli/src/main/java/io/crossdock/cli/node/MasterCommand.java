@@ -1,5 +1,6 @@
 package io.crossdock.cli.node;
 
+import io.crossdock.cli.CommandException;
 import io.crossdock.frontend.http.MasterHealth;
 import io.crossdock.frontend.http.WebServer;
 import io.crossdock.frontend.postgres.PostgresServer;
@@ -7,6 +8,7 @@ import io.crossdock.master.MasterConfig;
 import io.crossdock.master.MasterConfig.AdmissionLimits;
 import io.crossdock.master.MasterConfig.StartupMode;
 import io.crossdock.master.MasterServer;
+import io.crossdock.rpc.NodeAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -104,6 +106,12 @@ public final class MasterCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Logger logger = LoggerFactory.getLogger(MasterCommand.class);
+    NodeAddress localAddress = node.parseMasterAddresses().get(node.name);
+    if (localAddress == null) {
+      throw new CommandException("--masters has no entry for --name " + node.name);
+    }
+    node.checkListenHost(localAddress.host());
+    node.checkListenHost(listenHost);
     MasterServer master =
         MasterServer.start(
             new MasterConfig(

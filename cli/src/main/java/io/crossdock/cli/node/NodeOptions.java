@@ -6,8 +6,10 @@ import io.crossdock.cli.CommandException;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.S3Config;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,9 +80,31 @@ final class NodeOptions {
       description = "The secret of that access key.")
   private @Nullable Path s3SecretAccessKeyFile;
 
+  @Option(
+      names = "--allow-plaintext",
+      description = "Permit an address beyond loopback, although traffic is not encrypted.")
+  private boolean allowsPlaintext;
+
+  /** Returns {@code host}, unless listening on it would expose unencrypted traffic by default. */
+  String checkListenHost(String host) throws IOException {
+    if (!allowsPlaintext
+        && !Arrays.stream(InetAddress.getAllByName(host))
+            .allMatch(InetAddress::isLoopbackAddress)) {
+      throw new CommandException(
+          host
+              + " is not a loopback address and traffic is not encrypted; on a trusted network, pass --allow-plaintext");
+    }
+    return host;
+  }
+
   Map<String, NodeAddress> parseMasterAddresses() {
     Map<String, NodeAddress> addresses = new LinkedHashMap<>();
-    masterAddresses.forEach((master, address) -> addresses.put(master, NodeAddress.parse(address)));
+    try {
+      masterAddresses.forEach(
+          (master, address) -> addresses.put(master, NodeAddress.parse(address)));
+    } catch (IllegalArgumentException exception) {
+      throw new CommandException("invalid --masters: " + exception.getMessage(), exception);
+    }
     return addresses;
   }
 

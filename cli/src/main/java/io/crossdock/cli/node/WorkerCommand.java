@@ -86,7 +86,7 @@ public final class WorkerCommand implements Callable<Integer> {
         WorkerServer.start(
             new WorkerConfig(
                 node.name,
-                new NodeAddress(host, port),
+                new NodeAddress(node.checkListenHost(host), port),
                 List.copyOf(node.parseMasterAddresses().values()),
                 node.dataDirectory,
                 node.readNodeSecret(),

@@ -1,24 +1,67 @@
 package io.crossdock.frontend.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.Resources;
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.crossdock.master.session.SessionFactory;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Serves a master's HTTP endpoints. */
+/** Serves health, metrics, the web UI and its API. All but health need a SQL user's password. */
 public final class WebServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WebServer.class);
   private static final JsonMapper JSON = new JsonMapper();
+  private static final int MAX_BODY_BYTES = 1_024;
+  private static final int MAX_FINISHED_JOB_COUNT = 100;
+  private static final String CANCEL_PATH = "/api/cancel";
+
+  /** A browser sends this header only from the UI's own origin, which prevents request forgery. */
+  private static final String FORGERY_GUARD_HEADER = "X-Requested-With";
+
+  private record Reply(int status, String contentType, byte[] body) {
+    static Reply ofJson(int status, Object value) {
+      return new Reply(status, "application/json", JSON.writeValueAsBytes(value));
+    }
+
+    static Reply ofError(int status, String message) {
+      return ofJson(status, Map.of("error", message));
+    }
+
+    static Reply ofResource(String fileName, String contentType) throws IOException {
+      return new Reply(
+          200,
+          contentType + "; charset=utf-8",
+          Resources.toByteArray(Resources.getResource("web/" + fileName)));
+    }
+  }
 
   private final HttpServer server;
+  private final SessionFactory sessionFactory;
   private final Supplier<MasterHealth> healthSupplier;
 
-  private WebServer(HttpServer server, Supplier<MasterHealth> healthSupplier) {
+  private WebServer(
+      HttpServer server, SessionFactory sessionFactory, Supplier<MasterHealth> healthSupplier) {
     this.server = server;
+    this.sessionFactory = sessionFactory;
     this.healthSupplier = healthSupplier;
   }
 
@@ -28,27 +71,118 @@ public final class WebServer implements AutoCloseable {
       Supplier<MasterHealth> healthSupplier)
       throws IOException {
     HttpServer server = HttpServer.create(address, 0);
-    WebServer webServer = new WebServer(server, healthSupplier);
+    WebServer webServer = new WebServer(server, sessionFactory, healthSupplier);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext("/health", webServer::sendHealth);
+    server.createContext("/", webServer::handleExchange);
     server.start();
     return webServer;
   }
 
-  private void sendHealth(HttpExchange exchange) throws IOException {
+  private void handleExchange(HttpExchange exchange) throws IOException {
     try (exchange) {
-      MasterHealth health = healthSupplier.get();
-      byte[] body =
-          JSON.writeValueAsBytes(
-              Map.of(
-                  "status",
-                  health.isReady() ? "ready" : "unavailable",
-                  "worker_count",
-                  health.workerCount()));
-      exchange.getResponseHeaders().set("Content-Type", "application/json");
-      exchange.sendResponseHeaders(health.isReady() ? 200 : 503, body.length);
-      exchange.getResponseBody().write(body);
+      Reply reply = createReply(exchange);
+      Headers headers = exchange.getResponseHeaders();
+      headers.set("Content-Type", reply.contentType());
+      headers.set("Cache-Control", "no-store");
+      headers.set("X-Content-Type-Options", "nosniff");
+      headers.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+      if (reply.status() == 401) {
+        headers.set("WWW-Authenticate", "Basic realm=\"Crossdock\", charset=\"UTF-8\"");
+      }
+      boolean hasBody = !exchange.getRequestMethod().equals("HEAD");
+      exchange.sendResponseHeaders(reply.status(), hasBody ? reply.body().length : -1);
+      if (hasBody) {
+        exchange.getResponseBody().write(reply.body());
+      }
     }
+  }
+
+  private Reply createReply(HttpExchange exchange) throws IOException {
+    String path = exchange.getRequestURI().getPath();
+    Set<String> allowedMethods = path.equals(CANCEL_PATH) ? Set.of("POST") : Set.of("GET", "HEAD");
+    if (!allowedMethods.contains(exchange.getRequestMethod())) {
+      exchange.getResponseHeaders().set("Allow", String.join(", ", allowedMethods));
+      return Reply.ofError(405, "method not allowed");
+    }
+    if (path.equals("/health")) {
+      MasterHealth health = healthSupplier.get();
+      return Reply.ofJson(
+          health.isReady() ? 200 : 503,
+          Map.of(
+              "status",
+              health.isReady() ? "ready" : "unavailable",
+              "worker_count",
+              health.workerCount()));
+    }
+    try (SessionClient client =
+        SessionClient.logIn(sessionFactory, exchange.getRequestHeaders().getFirst("Authorization"))
+            .orElse(null)) {
+      return client == null
+          ? Reply.ofError(401, "log in with the name and password of a SQL user")
+          : routeRequest(path, exchange, client);
+    } catch (RuntimeException exception) {
+      QueryException error = QueryException.from(exception);
+      if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+        LOGGER.error("An HTTP request failed", exception);
+      }
+      int status =
+          switch (error.getSqlState()) {
+            case INSUFFICIENT_PRIVILEGE -> 403;
+            case UNDEFINED_OBJECT, UNDEFINED_TABLE -> 404;
+            case SYNTAX_ERROR, WRONG_OBJECT_TYPE, FEATURE_NOT_SUPPORTED -> 400;
+            case INTERNAL_ERROR -> 500;
+            default -> 503;
+          };
+      return Reply.ofError(status, error.getMessage());
+    }
+  }
+
+  private static Reply routeRequest(String path, HttpExchange exchange, SessionClient client)
+      throws IOException {
+    return switch (path) {
+      case "/" -> Reply.ofResource("index.html", "text/html");
+      case "/app.js" -> Reply.ofResource("app.js", "text/javascript");
+      case "/app.css" -> Reply.ofResource("app.css", "text/css");
+      case "/metrics" ->
+          new Reply(
+              200,
+              PrometheusMetrics.CONTENT_TYPE,
+              PrometheusMetrics.renderMetrics(client::readSystemTable).getBytes(UTF_8));
+      case "/api/jobs" -> Reply.ofJson(200, selectRecentJobs(client.readSystemTable("jobs")));
+      case "/api/nodes", "/api/tasks", "/api/checkpoints", "/api/source_offsets" ->
+          Reply.ofJson(200, client.readSystemTable(path.substring("/api/".length())));
+      case CANCEL_PATH -> cancelJob(exchange, client);
+      default -> Reply.ofError(404, "not found");
+    };
+  }
+
+  /** Returns the unfinished jobs and the latest finished ones, newest first within each. */
+  private static List<Map<String, @Nullable Object>> selectRecentJobs(
+      List<Map<String, @Nullable Object>> jobs) {
+    Predicate<Map<String, @Nullable Object>> isActive =
+        job -> "queued".equals(job.get("state")) || "running".equals(job.get("state"));
+    List<Map<String, @Nullable Object>> sortedJobs =
+        jobs.stream()
+            .sorted(Comparator.comparing(job -> (Instant) requireNonNull(job.get("submitted_at"))))
+            .toList()
+            .reversed();
+    return Stream.concat(
+            sortedJobs.stream().filter(isActive),
+            sortedJobs.stream().filter(isActive.negate()).limit(MAX_FINISHED_JOB_COUNT))
+        .toList();
+  }
+
+  /** The body is a job's name or id. */
+  private static Reply cancelJob(HttpExchange exchange, SessionClient client) throws IOException {
+    if (!exchange.getRequestHeaders().containsKey(FORGERY_GUARD_HEADER)) {
+      return Reply.ofError(403, "the header " + FORGERY_GUARD_HEADER + " is required");
+    }
+    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
+    if (body.length > MAX_BODY_BYTES) {
+      return Reply.ofError(413, "the body exceeds " + MAX_BODY_BYTES + " bytes");
+    }
+    client.cancelJob(new String(body, UTF_8));
+    return Reply.ofJson(200, Map.of("status", "cancelled"));
   }
 
   @Override

@@ -1,0 +1,126 @@
+package io.crossdock.frontend.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.ScramMechanism;
+import com.ongres.scram.common.StringPreparation;
+import io.crossdock.master.session.ResultColumn;
+import io.crossdock.master.session.ScramVerifier;
+import io.crossdock.master.session.Session;
+import io.crossdock.master.session.SessionFactory;
+import io.crossdock.master.session.StatementResult;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.text.ValueText;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the statements of one HTTP request in a session of its user, with that user's privileges.
+ */
+final class SessionClient implements AutoCloseable {
+  private static final String BASIC_PREFIX = "Basic ";
+
+  private final Session session;
+
+  private SessionClient(Session session) {
+    this.session = session;
+  }
+
+  /** Returns nothing unless {@code authorization} is a Basic header with a valid password. */
+  static Optional<SessionClient> logIn(
+      SessionFactory sessionFactory, @Nullable String authorization) {
+    if (authorization == null
+        || !authorization.regionMatches(true, 0, BASIC_PREFIX, 0, BASIC_PREFIX.length())) {
+      return Optional.empty();
+    }
+    try {
+      String[] credentials =
+          new String(
+                  Base64.getDecoder().decode(authorization.substring(BASIC_PREFIX.length())), UTF_8)
+              .split(":", 2);
+      return sessionFactory
+          .findScramVerifier(credentials[0])
+          .filter(verifier -> credentials.length == 2 && matchesPassword(verifier, credentials[1]))
+          .map(_ ->
+              new SessionClient(
+                  sessionFactory.openSession(
+                      credentials[0], Map.of("application_name", "crossdock http"))));
+    } catch (IllegalArgumentException exception) {
+      return Optional.empty(); // The header is not Base64, or the password is empty.
+    }
+  }
+
+  private static boolean matchesPassword(ScramVerifier verifier, String password) {
+    ScramMechanism mechanism = ScramMechanism.SCRAM_SHA_256;
+    byte[] saltedPassword =
+        ScramFunctions.saltedPassword(
+            mechanism,
+            StringPreparation.POSTGRESQL_PREPARATION,
+            password.toCharArray(),
+            verifier.salt(),
+            verifier.iterationCount());
+    return MessageDigest.isEqual(
+        ScramFunctions.serverKey(mechanism, saltedPassword), verifier.serverKey());
+  }
+
+  /**
+   * Returns all rows of a system table, by column name. The master evaluates this query itself, so
+   * it needs no worker and does not appear in {@code system.jobs}.
+   */
+  List<Map<String, @Nullable Object>> readSystemTable(String tableName) {
+    List<Map<String, @Nullable Object>> rows = new ArrayList<>();
+    try (StatementResult result =
+        session.execute(session.parse("SELECT * FROM system." + tableName).getFirst())) {
+      List<ResultColumn> columns = requireNonNull(result.getColumns());
+      for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
+        for (int row = 0; row < batch.rowCount(); row++) {
+          Map<String, @Nullable Object> values = new LinkedHashMap<>();
+          for (int index = 0; index < columns.size(); index++) {
+            values.put(columns.get(index).name(), readValue(batch.getColumn(index), row));
+          }
+          rows.add(values);
+        }
+      }
+    }
+    session.sync();
+    return rows;
+  }
+
+  private static @Nullable Object readValue(ColumnVector column, int row) {
+    if (column.isNull(row)) {
+      return null;
+    }
+    return switch (column.getType().kind()) {
+      case BOOLEAN -> column.getBoolean(row);
+      case SMALLINT, INTEGER, BIGINT -> column.getLong(row);
+      case REAL, DOUBLE -> column.getDouble(row);
+      case TIMESTAMPTZ -> Instant.EPOCH.plus(column.getLong(row), ChronoUnit.MICROS);
+      default -> ValueText.format(column, row, ZoneOffset.UTC);
+    };
+  }
+
+  /** Cancels the durable job with this name, or the session job with this id. */
+  void cancelJob(String nameOrId) {
+    session
+        .execute(session.parse("CANCEL JOB \"" + nameOrId.replace("\"", "\"\"") + "\"").getFirst())
+        .close();
+    session.sync();
+  }
+
+  @Override
+  public void close() {
+    session.close();
+  }
+}
