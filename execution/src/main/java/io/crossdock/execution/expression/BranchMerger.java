@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class BranchMerger {
   private final FlatVector branchValues;
   private final FlatVector result;
+private final RowMarks marks = new RowMarks();
   private int @Nullable [] inputRows;
   private int[] openRows = new int[0];
   private int[] openPositions = new int[0];
@@ -49,22 +50,24 @@ final class BranchMerger {
   }
 
   /** Assigns {@code values} to {@code takenRows}, a subsequence of the open rows. */
-  void takeRows(int[] takenRows, int takenCount, ColumnVector values) {
+  void takeRows(RowBatch batch, int[] takenRows, int takenCount, ColumnVector values) {
     int valueIndex = branchValues.getSize();
     int step = appendValues(values, takenCount);
-    int taken = 0;
+    byte[] takenMarks = marks.markRows(batch, takenRows, takenCount);
+ int taken = 0;
     int remainingCount = 0;
     for (int i = 0; i < openCount; i++) {
       int row = openRows[i];
       int position = openPositions[i];
-      int isTaken = taken < takenCount && takenRows[taken] == row ? 1 : 0;
+      int isTaken = takenMarks[row];
       // A row that stays open is assigned again later.
       valueIndexes[position] = valueIndex + taken * step;
       openRows[remainingCount] = row;
       openPositions[remainingCount] = position;
       taken += isTaken;
       remainingCount += 1 - isTaken;
-    }
+}
+ marks.clearRows(takenRows, takenCount);
     openCount = remainingCount;
   }
 

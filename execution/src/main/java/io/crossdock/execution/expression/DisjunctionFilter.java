@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** {@code OR} as a filter. A term sees only the rows that no earlier term selected. */
 final class DisjunctionFilter implements RowFilter {
   private final List<RowFilter> terms;
+  private final RowMarks marks = new RowMarks();
   private int[] openRows = new int[0];
   private int[] selectedRows = new int[0];
 
@@ -27,21 +28,22 @@ final class DisjunctionFilter implements RowFilter {
               .get(i)
               .selectRows(batch, openCount == count ? rows : openRows, openCount, selectedRows);
       if (selectedCount > 0) {
-        openCount = removeRows(openRows, openCount, selectedRows, selectedCount, openRows);
+        openCount = removeRows(batch, openRows, openCount, selectedRows, selectedCount, openRows);
       }
     }
-    return removeRows(selection, count, openRows, openCount, output);
+    return removeRows(batch, selection, count, openRows, openCount, output);
   }
 
-  /** Writes {@code rows} without their subsequence {@code removedRows} and returns the count. */
-  private static int removeRows(
-      int[] rows, int count, int[] removedRows, int removedCount, int[] output) {
-    int removed = 0;
+  /** Writes {@code rows} without {@code removedRows} and returns their count. */
+  private int removeRows(RowBatch batch, int[] rows, int count, int[] removedRows, int removedCount, int[] output) {
+    byte[] isRemoved = marks.markRows(batch, removedRows, removedCount);
+    int outputCount = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i];
-      output[i - removed] = row;
-      removed += removed < removedCount && removedRows[removed] == row ? 1 : 0;
+      output[outputCount] = row;
+      outputCount += 1 - isRemoved[row];
     }
-    return count - removedCount;
+    marks.clearRows(removedRows, removedCount);
+    return outputCount;
   }
 }

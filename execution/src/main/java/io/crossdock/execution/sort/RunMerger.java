@@ -55,8 +55,8 @@ final class RunMerger implements SourceOperator {
     if (heapSize == 1) {
       SortedRun run = runs[heap[0]];
       int count = Math.min(maxCount, run.end - run.position);
-      output.appendRows(run.batch, run.rows, run.position, count);
       run.position += count;
+ run.copyPassedRows(count, output);
       restoreHeap();
     } else {
       copyPickedRows(pickRows(maxCount));
@@ -86,7 +86,7 @@ final class RunMerger implements SourceOperator {
       return false;
     }
     if (run.position < run.end) {
-      run.prefix = order.computePrefix(run.batch, run.rows[run.position]);
+      run.prefix = order.computePrefix(run.batch, run.getCurrentRow());
       int slot = heapSize++;
       for (; slot > 0 && precedes(runIndex, heap[(slot - 1) / 2]); slot = (slot - 1) / 2) {
         heap[slot] = heap[(slot - 1) / 2];
@@ -116,7 +116,7 @@ final class RunMerger implements SourceOperator {
       // From here on, the entry is the index in staging of the run's next row.
       takenCounts[i] = staging.getRowCount();
       if (takenCount > 0) {
-        staging.appendRows(runs[i].batch, runs[i].rows, runs[i].position - takenCount, takenCount);
+        runs[i].copyPassedRows(takenCount, staging);
       }
     }
     for (int i = 0; i < count; i++) {
@@ -130,7 +130,7 @@ final class RunMerger implements SourceOperator {
     int runIndex = heap[0];
     SortedRun run = runs[runIndex];
     if (run.position < run.end) {
-      run.prefix = order.computePrefix(run.batch, run.rows[run.position]);
+      run.prefix = order.computePrefix(run.batch, run.getCurrentRow());
     } else {
       pendingRuns.add(runIndex);
       runIndex = heap[--heapSize];
@@ -155,7 +155,7 @@ final class RunMerger implements SourceOperator {
     return left.prefix != right.prefix
         ? left.prefix < right.prefix
         : order.compareRows(
-                left.batch, left.rows[left.position], right.batch, right.rows[right.position], 0)
+                left.batch, left.getCurrentRow(), right.batch, right.getCurrentRow(), 0)
             < 0;
   }
 }

@@ -73,7 +73,7 @@ public sealed class SortOperator implements Operator permits TopNOperator {
     long bufferBytes = buffer.getRetainedBytes();
     boolean fits = memory.tryReserve(memoryRunBytes + bufferBytes + buffer.getRowCount() * 12L);
     if (!fits || buffer.getRowCount() >= MAX_RUN_ROWS || bufferBytes >= MAX_RUN_BYTES) {
-      sortBuffer();
+      sortBuffer(fits);
     }
     if (!fits) {
       startSpill(memoryRuns);
@@ -127,23 +127,32 @@ public sealed class SortOperator implements Operator permits TopNOperator {
     Resources.closeAll(resources);
   }
 
-  private void sortBuffer() {
+  /** With {@code expectsMoreRuns}, copies the rows in order so that the merge reads sequentially. */
+  private void sortBuffer(boolean expectsMoreRuns) {
     int rowCount = buffer.getRowCount();
-    if (rowCount > 0) {
-      RowBatch batch = buffer.getBatch();
-      memoryRuns.add(
-          new SortedRun(batch, sorter.sortRows(batch, limit), (int) Math.min(rowCount, limit)));
-      memoryRunBytes += buffer.getRetainedBytes() + (long) rowCount * Integer.BYTES;
-      bytesPerBatch =
-          buffer.getRetainedBytes()
-              * RowBatch.MAX_ROW_COUNT
-              / Math.max(rowCount, RowBatch.MAX_ROW_COUNT);
+    if (rowCount == 0) {
+      return;
+    }
+    int[] rows = sorter.sortRows(buffer.getBatch(), limit);
+    int keptCount = (int) Math.min(rowCount, limit);
+    bytesPerBatch = buffer.getRetainedBytes() * RowBatch.MAX_ROW_COUNT / Math.max(rowCount, RowBatch.MAX_ROW_COUNT);
+    if (expectsMoreRuns) {
+      RowBuffer sorted = new RowBuffer(types);
+      sorted.appendRows(buffer.getBatch(), rows, 0, keptCount);
+      memoryRuns.add(new SortedRun(sorted.getBatch(), null, keptCount));
+      memoryRunBytes += sorted.getRetainedBytes();
+      buffer.clear();
+    } else {
+      memoryRuns.add(new SortedRun(buffer.getBatch(), rows, keptCount));
+      memoryRunBytes += buffer.getRetainedBytes();
+    }
+    if (!expectsMoreRuns || buffer.getRetainedBytes() >= MAX_RUN_BYTES) {
       buffer = new RowBuffer(types);
     }
   }
 
   private void startFinalMerge() {
-    sortBuffer();
+    sortBuffer(false);
     if (!spilledRuns.isEmpty() && !memoryRuns.isEmpty()) {
       // Spilling the rest frees its memory for the read buffers and for later operators.
       startSpill(memoryRuns);

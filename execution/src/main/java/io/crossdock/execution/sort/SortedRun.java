@@ -1,5 +1,6 @@
 package io.crossdock.execution.sort;
 
+import io.crossdock.vector.RowBuffer;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.operator.SpillFile;
@@ -10,19 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A sorted sequence of rows, in memory or spilled, and a cursor over it. It is read once. */
 final class SortedRun implements AutoCloseable {
-  private static final int[] IDENTITY = IntStream.range(0, RowBatch.MAX_ROW_COUNT).toArray();
+  
 
   private final @Nullable SpillFile file;
   private @Nullable SourceOperator reader;
 
-  // The rows at hand are rows[position] to rows[end - 1] of batch.
+  // The rows at hand are those from position to before end of batch, in the order of rows if set.
   RowBatch batch;
-  int[] rows;
-  int position;
+  int @Nullable [] rows;
+ int position;
   int end;
   long prefix;
 
-  SortedRun(RowBatch batch, int[] rows, int rowCount) {
+  SortedRun(RowBatch batch, int @Nullable [] rows, int rowCount) {
     file = null;
     this.batch = batch;
     this.rows = rows;
@@ -33,7 +34,20 @@ final class SortedRun implements AutoCloseable {
   SortedRun(SpillFile file) {
     this.file = file;
     batch = RowBatch.of(0);
-    rows = IDENTITY;
+    
+  }
+
+  int getCurrentRow() {
+    return rows == null ? position : rows[position];
+  }
+
+  /** Copies the {@code count} rows before the position. */
+  void copyPassedRows(int count, RowBuffer output) {
+    if (rows == null) {
+      output.appendRange(batch, position - count, count);
+    } else {
+      output.appendRows(batch, rows, position - count, count);
+    }
   }
 
   /** Tries to make a row available. Returns true if there is one or the run has ended. */

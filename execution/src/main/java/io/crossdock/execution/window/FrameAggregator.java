@@ -1,5 +1,7 @@
 package io.crossdock.execution.window;
 
+import io.crossdock.vector.ConstantVector;
+import org.jspecify.annotations.Nullable;
 import io.crossdock.execution.aggregate.Accumulator;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.aggregate.AggregateSignature;
@@ -34,6 +36,7 @@ final class FrameAggregator implements WindowEvaluator {
   private final Accumulator accumulator;
   private final RowBuffer states;
   private final FlatVector result;
+ private final @Nullable BlockSummaries summaries;
   // Entry k holds the state of each aligned block of FAN_OUT^(k + 1) rows.
   private final List<RowBuffer> levels = new ArrayList<>();
   private final int[] ranges = new int[CAPACITY * FrameFinder.FRAME_LENGTH];
@@ -42,6 +45,9 @@ final class FrameAggregator implements WindowEvaluator {
   private final int[] pendingNodes = new int[CAPACITY];
   private final int[] pendingGroups = new int[CAPACITY];
   private int pendingCount;
+ private long version;
+ // The state of the rows that are in every frame but not in memory.
+ private @Nullable List<FlatVector> outsideState;
 
   FrameAggregator(
       WindowCall call,
@@ -59,12 +65,15 @@ final class FrameAggregator implements WindowEvaluator {
     accumulator = AggregateRegistry.createAccumulator(call.name(), call.arguments());
     states = new RowBuffer(signature.stateTypes());
     result = FlatVector.create(call.output().type());
+ summaries = signature.isMergeable() && (frames.isStartUnbounded() || frames.isEndUnbounded()) ? new BlockSummaries(call, signature) : null;
   }
 
   @Override
   public ColumnVector evaluateRows(int[] rows, int count) {
-    if (rows[0] == 0) {
+    if (version != partitions.getVersion()) {
+      version = partitions.getVersion();
       levels.clear();
+      outsideState = summarizeOutside();
     }
     int rangeCount = findDistinctFrames(rows, count) * FrameFinder.FRAME_LENGTH / 2;
     long totalLength = 0;
@@ -81,7 +90,11 @@ final class FrameAggregator implements WindowEvaluator {
       buildLevel();
     }
     accumulator.clear();
-    accumulator.ensureGroupCount(groupOfRow[count - 1] + 1);
+    int groupCount = groupOfRow[count - 1] + 1;
+    accumulator.ensureGroupCount(groupCount);
+    if (outsideState != null) {
+      accumulator.mergeStates(IntStream.range(0, groupCount).toArray(), outsideState.stream().map(state -> new ConstantVector(state, groupCount)).toList(), groupCount);
+    }
     for (int level = 0; level <= topLevel; level++) {
       for (int i = 0; i < rangeCount; i++) {
         addRangeEnds(i, level, level == topLevel);
@@ -90,6 +103,38 @@ final class FrameAggregator implements WindowEvaluator {
     }
     accumulator.readResults(groupOfRow, count, result);
     return result;
+  }
+
+  @Override
+  public int findInputStart(int row) {
+    return frames.findBoundaries(row, summaries != null).min().orElseThrow();
+  }
+
+  @Override
+  public int findInputEnd(int row) {
+    return frames.findBoundaries(row, summaries != null).max().orElseThrow();
+  }
+
+  @Override
+  public void summarizeRows(RowBatch batch, long firstRow) {
+    if (summaries != null) {
+      int[] rows = IntStream.range(0, batch.rowCount()).filter(row -> passesFilter(batch, row)).toArray();
+      summaries.addRows(firstRow, batch.rowCount(), rows, arguments.stream().map(argument -> argument.evaluate(batch, rows, rows.length)).toList());
+    }
+  }
+
+  private @Nullable List<FlatVector> summarizeOutside() {
+    Partitions.Part part = partitions.getPart();
+    if (part == null || summaries == null) {
+      return null;
+    }
+    return summaries.mergeOutside(
+        frames.isStartUnbounded() ? part.precedingRowCount() : 0,
+        frames.isEndUnbounded() ? part.precedingRowCount() + partitions.getBatch().rowCount() : part.totalRowCount());
+  }
+
+  private boolean passesFilter(RowBatch batch, int row) {
+    return filterIndex < 0 || (!batch.getColumn(filterIndex).isNull(row) && batch.getColumn(filterIndex).getBoolean(row));
   }
 
   /** Gives consecutive rows with equal frames one group, and returns the group count. */
@@ -143,12 +188,9 @@ final class FrameAggregator implements WindowEvaluator {
   }
 
   private void addNode(int level, int node, int group) {
-    if (level == 0 && filterIndex >= 0) {
-      ColumnVector filter = partitions.getBatch().getColumn(filterIndex);
-      if (filter.isNull(node) || !filter.getBoolean(node)) {
-        return;
-      }
-    }
+    if (level == 0 && !passesFilter(partitions.getBatch(), node)) {
+ return;
+}
     pendingNodes[pendingCount] = node;
     pendingGroups[pendingCount++] = group;
     if (pendingCount == CAPACITY) {

@@ -1,5 +1,6 @@
 package io.crossdock.execution.window;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.execution.expression.ConstantFolder;
@@ -27,6 +28,8 @@ final class FrameFinder {
   private final WindowCall.Exclusion exclusion;
   private final BoundFinder startFinder;
   private final BoundFinder endFinder;
+ private final boolean isStartUnbounded;
+ private final boolean isEndUnbounded;
 
   FrameFinder(
       WindowCall.Frame frame,
@@ -35,8 +38,30 @@ final class FrameFinder {
       EvaluationContext context) {
     this.partitions = partitions;
     exclusion = frame.exclusion();
+    // Without an order, all rows are peers.
+    boolean hasOnlyPeers = node.sortKeys().isEmpty() && frame.mode() != WindowCall.FrameMode.ROWS;
+    isStartUnbounded = frame.start().kind() == WindowCall.BoundKind.UNBOUNDED_PRECEDING || (hasOnlyPeers && frame.start().kind() == WindowCall.BoundKind.CURRENT_ROW);
+    isEndUnbounded = frame.end().kind() == WindowCall.BoundKind.UNBOUNDED_FOLLOWING || (hasOnlyPeers && frame.end().kind() == WindowCall.BoundKind.CURRENT_ROW);
     startFinder = createFinder(frame.mode(), frame.start(), false, node, context);
     endFinder = createFinder(frame.mode(), frame.end(), true, node, context);
+  }
+
+  boolean isStartUnbounded() {
+    return isStartUnbounded;
+  }
+
+  boolean isEndUnbounded() {
+    return isEndUnbounded;
+  }
+
+  /** Returns the positions that determine the frame of {@code row}, optionally without its unbounded sides. */
+  IntStream findBoundaries(int row, boolean omitsUnbounded) {
+    boolean usesPeers = exclusion == WindowCall.Exclusion.GROUP || exclusion == WindowCall.Exclusion.TIES;
+    return IntStream.of(
+        omitsUnbounded && isStartUnbounded ? row : startFinder.findBound(row),
+        omitsUnbounded && isEndUnbounded ? row : endFinder.findBound(row),
+        usesPeers ? partitions.getPeerStart(row) : row,
+        usesPeers ? partitions.getPeerEnd(row) : row + 1);
   }
 
   /** Writes the ascending ranges of {@code row} to {@code ranges} at {@code offset}. */

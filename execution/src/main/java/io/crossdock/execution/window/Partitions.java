@@ -1,12 +1,19 @@
 package io.crossdock.execution.window;
 
+import org.jspecify.annotations.Nullable;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ValueOrder;
 
-/** Complete, sorted partitions in one flat batch, divided into peer groups. Ends are exclusive. */
+/** Sorted partitions in one flat batch, divided into peer groups. Ends are exclusive. The batch holds complete partitions, or a part of one spilled partition. */
 final class Partitions {
+  /** Where the rows of the batch are in a spilled partition. */
+  record Part(long precedingRowCount, long precedingGroupCount, long totalRowCount) {}
+
+  private final int[] sortColumns;
+  private @Nullable Part part;
+  private long version;
   private RowBatch batch = RowBatch.of(0);
   private int[] groupOfRow = new int[0];
   private int[] partitionOfGroup = new int[0];
@@ -17,7 +24,11 @@ final class Partitions {
   /** The bytes per row that this class and the frame indexes need at most. */
   static final int BYTES_PER_ROW = 32;
 
-  /** Sets {@code changes[i]} where row {@code i} differs from the row before in {@code columns}. */
+  Partitions(int[] sortColumns) {
+ this.sortColumns = sortColumns;
+}
+
+/** Sets {@code changes[i]} where row {@code i} differs from the row before in {@code columns}. */
   static void markChanges(RowBatch batch, int[] columns, int from, int to, boolean[] changes) {
     for (int columnIndex : columns) {
       ColumnVector column = batch.getColumn(columnIndex);
@@ -35,7 +46,9 @@ final class Partitions {
   }
 
   /** {@code changes} marks the rows that start a partition, and is overwritten. */
-  void reset(RowBatch rows, boolean[] changes, int[] sortColumns) {
+  void reset(RowBatch rows, boolean[] changes) {
+ version++;
+ part = null;
     batch = rows;
     int rowCount = rows.rowCount();
     if (groupOfRow.length < rowCount) {
@@ -66,6 +79,30 @@ final class Partitions {
     firstGroupOfPartition[partitionCount] = groupCount;
   }
 
+  void resetToPart(RowBatch rows, Part newPart) {
+    reset(rows, new boolean[rows.rowCount()]);
+    part = newPart;
+  }
+
+  /** Returns a number that changes when the rows are replaced. */
+  long getVersion() {
+    return version;
+  }
+
+  /** Returns null if the partitions are complete. */
+  @Nullable Part getPart() {
+    return part;
+  }
+
+  /** Returns the number of rows before the batch's row {@code position} in the partition of {@code row}. */
+  long countPrecedingRows(int row, int position) {
+    return position - getPartitionStart(row) + (part == null ? 0 : part.precedingRowCount());
+  }
+
+  long getPartitionSize(int row) {
+    return part == null ? getPartitionEnd(row) - getPartitionStart(row) : part.totalRowCount();
+  }
+
   RowBatch getBatch() {
     return batch;
   }
@@ -87,8 +124,8 @@ final class Partitions {
   }
 
   /** Returns the number of peer groups before the row's in its partition. */
-  int countPrecedingGroups(int row) {
-    return groupOfRow[row] - firstGroupOfPartition[partitionOfGroup[groupOfRow[row]]];
+  long countPrecedingGroups(int row) {
+ return (part == null ? 0 : part.precedingGroupCount()) + groupOfRow[row] - firstGroupOfPartition[partitionOfGroup[groupOfRow[row]]];
   }
 
   /** Returns the start of the group {@code distance} after the row's, limited to its partition. */

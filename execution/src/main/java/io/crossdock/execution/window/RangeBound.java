@@ -79,8 +79,8 @@ final class RangeBound {
     if (offset.value() instanceof ScalarValue.DoubleValue(double distance)) {
       double value = keys.getDouble(row);
       double shifted = subtracts ? value - distance : value + distance;
-      // An infinite offset from the opposite infinity reaches every number.
-      double target = Double.isNaN(shifted) ? -value : shifted;
+      // As in PostgreSQL, an infinite offset from the opposite infinity excludes no number.
+      double target = Double.isNaN(shifted) && !Double.isNaN(value) ? (isEnd == key.isAscending() ? distance : -distance) : shifted;
       return other -> ValueOrder.compareDoubles(keys.getDouble(other), target);
     }
     if (type.isNumber()

@@ -1,5 +1,6 @@
 package io.crossdock.execution.window;
 
+import io.crossdock.plan.Expression;
 import io.crossdock.execution.expression.Evaluator;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.ColumnVector;
@@ -11,17 +12,20 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 
 /** The functions that depend only on a row's position in its partition. */
 final class RankingEvaluator implements WindowEvaluator {
   private final String name;
+ private final boolean hasConstantArguments;
   private final Partitions partitions;
   private final List<Evaluator> arguments;
   private final FlatVector result;
 
   RankingEvaluator(WindowCall call, Partitions partitions, List<Evaluator> arguments) {
     name = call.name();
+ hasConstantArguments = call.arguments().stream().allMatch(Expression.Literal.class::isInstance);
     this.partitions = partitions;
     this.arguments = arguments;
     result = FlatVector.create(call.output().type());
@@ -31,31 +35,45 @@ final class RankingEvaluator implements WindowEvaluator {
   public ColumnVector evaluateRows(int[] rows, int count) {
     result.clear();
     switch (name) {
-      case "row_number" -> appendRanks(rows, count, row -> row - partitions.getPartitionStart(row));
+      case "row_number" -> appendRanks(rows, count, row -> partitions.countPrecedingRows(row, row));
       case "rank" ->
           appendRanks(
-              rows, count, row -> partitions.getPeerStart(row) - partitions.getPartitionStart(row));
+              rows, count, row -> partitions.countPrecedingRows(row, partitions.getPeerStart(row)));
       case "dense_rank" -> appendRanks(rows, count, partitions::countPrecedingGroups);
       case "ntile" -> appendBuckets(rows, count);
       default -> {
         boolean isCumulative = name.equals("cume_dist");
         for (int i = 0; i < count; i++) {
-          int start = partitions.getPartitionStart(rows[i]);
-          double size = partitions.getPartitionEnd(rows[i]) - start;
+          int row = rows[i];
+ double size = (double) partitions.getPartitionSize(row);
           ((DoubleVector) result)
               .appendDouble(
                   isCumulative
-                      ? (partitions.getPeerEnd(rows[i]) - start) / size
-                      : (partitions.getPeerStart(rows[i]) - start) / Math.max(1, size - 1));
+                      ? (double) partitions.countPrecedingRows(row, partitions.getPeerEnd(row)) / size
+                      : (double) partitions.countPrecedingRows(row, partitions.getPeerStart(row)) / Math.max(1, size - 1));
         }
       }
     }
     return result;
   }
 
-  private void appendRanks(int[] rows, int count, IntUnaryOperator zeroBasedRank) {
+  @Override
+  public int findInputStart(int row) {
+    return switch (name) {
+      case "rank", "percent_rank" -> partitions.getPeerStart(row);
+      case "ntile" -> hasConstantArguments ? row : 0;
+      default -> row;
+    };
+  }
+
+  @Override
+  public int findInputEnd(int row) {
+    return name.equals("cume_dist") ? partitions.getPeerEnd(row) : row + 1;
+  }
+
+  private void appendRanks(int[] rows, int count, IntToLongFunction zeroBasedRank) {
     for (int i = 0; i < count; i++) {
-      ((LongVector) result).appendLong(zeroBasedRank.applyAsInt(rows[i]) + 1L);
+      ((LongVector) result).appendLong(zeroBasedRank.applyAsLong(rows[i]) + 1);
     }
   }
 
@@ -73,8 +91,8 @@ final class RankingEvaluator implements WindowEvaluator {
         throw new QueryException(
             SqlState.INVALID_ARGUMENT_FOR_NTILE, "argument of ntile must be greater than zero");
       }
-      int size = partitions.getPartitionEnd(rows[i]) - starts[i];
-      int position = rows[i] - starts[i];
+      long size = partitions.getPartitionSize(rows[i]);
+ long position = partitions.countPrecedingRows(rows[i], rows[i]);
       // The first buckets take one row more each.
       long smallSize = size / bucketCount;
       long largeCount = size % bucketCount;

@@ -1,66 +1,51 @@
 package io.crossdock.execution.window;
 
-import io.crossdock.execution.expression.Evaluator;
-import io.crossdock.execution.expression.ExpressionCompiler;
+import java.util.Arrays;
+import io.crossdock.plan.Column;
 import io.crossdock.execution.operator.ColumnLayout;
+import java.util.concurrent.CompletableFuture;
+import io.crossdock.vector.DataType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.OperatorMemory;
-import io.crossdock.execution.operator.Resources;
-import io.crossdock.execution.sort.SortOperator;
-import io.crossdock.plan.Column;
-import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.SortKey;
-import io.crossdock.plan.WindowCall;
-import io.crossdock.vector.ColumnVector;
+import io.crossdock.execution.operator.Resources;
 import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.RowBuffer;
-import io.crossdock.vector.RowSelector;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import io.crossdock.plan.SortKey;
+import io.crossdock.execution.sort.SortOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-
 /**
- * Sorts its input, which can spill, and evaluates window calls over whole partitions of the sorted
- * rows. The largest partition must fit in memory; otherwise the task fails with 53200.
+ * Sorts its input and evaluates window calls over whole partitions of the sorted rows. Both the
+ * sort and a single large partition can spill.
  */
 public final class WindowOperator implements Operator {
-  private final SortOperator sort;
+  private final OperatorContext context;
+  private final List<DataType> types;
   private final int[] partitionColumns;
-  private final int[] sortColumns;
-  private final Partitions partitions = new Partitions();
-  private final List<WindowEvaluator> evaluators = new ArrayList<>();
+  private final WindowCalls calls;
+  private final SortOperator sort;
   private final OperatorMemory memory;
-  private final RowSelector outputSelector;
-  private final int[] outputRows = new int[RowBatch.MAX_ROW_COUNT];
-  // The sorted rows that have not been returned, and which of them start a partition.
-  private RowBuffer buffer;
-  private RowBuffer spare;
+  // The sorted rows that have not been returned. Among the first markedCount, startsPartition
+  // is true where a row after the first starts a partition.
+  private RowQueue rows;
   private boolean[] startsPartition = new boolean[0];
+  private int markedCount;
   // The rows before completeCount are whole partitions; those before nextRow have been returned.
   private int completeCount;
   private int nextRow;
+  // Precedes the queued rows. Until it is sealed, the first of them belongs to it.
+  private @Nullable SpilledPartition spilled;
 
   public WindowOperator(PlanNode.Window node, OperatorContext context) {
+    this.context = context;
     List<Column> columns = node.input().getOutputColumns();
+    types = ColumnLayout.getTypes(columns);
     partitionColumns = ColumnLayout.getIndexes(columns, node.partitionKeys());
-    sortColumns =
-        ColumnLayout.getIndexes(columns, node.sortKeys().stream().map(SortKey::column).toList());
-    node.calls()
-        .forEach(call ->
-            evaluators.add(
-                createEvaluator(call, node, partitions, context.getEvaluationContext())));
-    buffer = new RowBuffer(ColumnLayout.getTypes(columns));
-    spare = new RowBuffer(ColumnLayout.getTypes(columns));
-    outputSelector = new RowSelector(ColumnLayout.getTypes(columns));
-    List<SortKey> keys =
-        Stream.concat(
-                node.partitionKeys().stream().map(SortKey::ofAscending), node.sortKeys().stream())
-            .toList();
+    calls = new WindowCalls(node, context.getEvaluationContext());
+    rows = new RowQueue(types);
+    List<SortKey> keys = Stream.concat(node.partitionKeys().stream().map(SortKey::ofAscending), node.sortKeys().stream()).toList();
     sort = new SortOperator(columns, keys, Long.MAX_VALUE, context);
     memory = new OperatorMemory(context);
   }
@@ -82,74 +67,47 @@ public final class WindowOperator implements Operator {
 
   @Override
   public @Nullable RowBatch pollOutput() {
-    if (nextRow == completeCount && memory.getBlockingFuture() == null) {
-      dropReturnedRows();
+    if (spilled != null && spilled.isFinished()) {
+      spilled.close();
+      spilled = null;
+    }
+    if (spilled != null && spilled.isSealed()) {
+      return spilled.pollOutput();
+    }
+    if (nextRow == completeCount && (spilled == null || spilled.getBlockingFuture() == null)) {
+      dropRows(completeCount);
       readSortedRows();
     }
-    int count = Math.min(RowBatch.MAX_ROW_COUNT, completeCount - nextRow);
-    if (count == 0) {
+    if (nextRow == completeCount) {
       return null;
     }
-    for (int i = 0; i < count; i++) {
-      outputRows[i] = nextRow++;
-    }
-    RowBatch rows = partitions.getBatch();
-    List<ColumnVector> columns =
-        new ArrayList<>(outputSelector.selectRows(rows, outputRows, count).columns());
-    evaluators.forEach(evaluator -> columns.add(evaluator.evaluateRows(outputRows, count)));
-    return new RowBatch(columns, count);
+    RowBatch output = calls.evaluateRows(nextRow, completeCount);
+    nextRow += output.rowCount();
+    return output;
   }
 
   @Override
   public boolean isFinished() {
-    return sort.isFinished() && nextRow == buffer.getRowCount();
+    return sort.isFinished() && nextRow == rows.getRowCount() && (spilled == null || spilled.isFinished());
   }
 
   @Override
   public @Nullable CompletableFuture<?> getBlockingFuture() {
-    if (nextRow < completeCount) {
-      return null;
-    }
-    CompletableFuture<?> memoryFuture = memory.getBlockingFuture();
-    return memoryFuture != null ? memoryFuture : sort.getBlockingFuture();
+    CompletableFuture<?> future = spilled == null ? null : spilled.getBlockingFuture();
+    boolean readsSort = nextRow == completeCount && (spilled == null || !spilled.isSealed());
+    return future == null && readsSort ? sort.getBlockingFuture() : future;
   }
 
   @Override
   public void close() {
-    Resources.closeAll(sort, memory);
+    Resources.closeAll(spilled, sort, memory);
   }
 
-  private static WindowEvaluator createEvaluator(
-      WindowCall call, PlanNode.Window node, Partitions partitions, EvaluationContext context) {
-    List<Column> columns = node.input().getOutputColumns();
-    ExpressionCompiler compiler = new ExpressionCompiler(columns, context);
-    List<Evaluator> arguments = call.arguments().stream().map(compiler::compile).toList();
-    FrameFinder frames = new FrameFinder(call.frame(), node, partitions, context);
-    return switch (call.name()) {
-      case "row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile" ->
-          new RankingEvaluator(call, partitions, arguments);
-      case "lag", "lead", "first_value", "last_value", "nth_value" ->
-          new ValueEvaluator(call, partitions, arguments, frames);
-      default ->
-          new FrameAggregator(
-              call,
-              partitions,
-              arguments,
-              frames,
-              call.filter() == null ? -1 : ColumnLayout.getIndex(columns, call.filter()));
-    };
-  }
-
-  /** Keeps only the last partition, which may be incomplete. */
-  private void dropReturnedRows() {
-    if (completeCount > 0) {
-      RowBuffer previous = buffer;
-      buffer = spare;
-      spare = previous;
-      buffer.clear();
-      buffer.appendRange(
-          previous.getBatch(), completeCount, previous.getRowCount() - completeCount);
-      Arrays.fill(startsPartition, 0, previous.getRowCount(), false);
+  private void dropRows(int count) {
+    if (count > 0) {
+      rows.dropRows(count);
+      Arrays.fill(startsPartition, 0, markedCount, false);
+      markedCount = 0;
       completeCount = 0;
       nextRow = 0;
     }
@@ -158,28 +116,49 @@ public final class WindowOperator implements Operator {
   private void readSortedRows() {
     RowBatch batch = sort.isFinished() ? null : sort.pollOutput();
     if (batch != null) {
-      int firstNewRow = buffer.getRowCount();
-      buffer.appendBatch(batch);
-      int rowCount = buffer.getRowCount();
-      if (startsPartition.length < rowCount) {
-        startsPartition = Arrays.copyOf(startsPartition, rowCount + rowCount / 2);
-      }
-      Partitions.markChanges(
-          buffer.getBatch(), partitionColumns, firstNewRow, rowCount, startsPartition);
-      for (int i = firstNewRow; i < rowCount; i++) {
-        completeCount = startsPartition[i] ? i : completeCount;
-      }
-      memory.requireBytes(
-          buffer.getRetainedBytes()
-              + spare.getRetainedBytes()
-              + (long) rowCount * Partitions.BYTES_PER_ROW);
+      rows.appendBatch(batch);
     }
-    if (sort.isFinished()) {
-      completeCount = buffer.getRowCount();
+    int rowCount = rows.getRowCount();
+    if (startsPartition.length <= rowCount) {
+      startsPartition = Arrays.copyOf(startsPartition, rowCount + rowCount / 2 + 1);
     }
-    if (completeCount > 0) {
-      partitions.reset(
-          new RowBatch(buffer.getBatch().columns(), completeCount), startsPartition, sortColumns);
+    Partitions.markChanges(rows.getRows(rowCount), partitionColumns, markedCount, rowCount, startsPartition);
+    int firstEnd = 0;
+    int lastEnd = 0;
+    for (int i = markedCount; i <= rowCount; i++) {
+      if (i == rowCount ? sort.isFinished() : startsPartition[i]) {
+        firstEnd = firstEnd == 0 ? i : firstEnd;
+        lastEnd = i;
+      }
+    }
+    markedCount = rowCount;
+    boolean fits = memory.tryReserve(rows.getRequiredBytes());
+    if (spilled != null || (!fits && lastEnd == 0 && rowCount > RowBatch.MAX_ROW_COUNT)) {
+      spillFirstPartition(firstEnd);
+    } else if (lastEnd > 0) {
+      completeCount = lastEnd;
+      calls.partitions.reset(rows.getRows(lastEnd), startsPartition);
+    }
+  }
+
+  /** Spills the rows before {@code end}, which is 0 if the partition continues after the queue. */
+  private void spillFirstPartition(int end) {
+    boolean isNew = spilled == null;
+    if (spilled == null) {
+      spilled = new SpilledPartition(calls, types, context);
+    }
+    // The last row stays, to be compared with the next.
+    int count = end > 0 ? end : rows.getRowCount() - 1;
+    spilled.appendRows(rows.getRows(count));
+    dropRows(count);
+    if (end > 0) {
+      spilled.seal();
+    }
+    if (isNew) {
+      RowBatch remainingRows = rows.getRows(rows.getRowCount());
+      rows = new RowQueue(types);
+      rows.appendBatch(remainingRows);
+      memory.forceReserve(rows.getRequiredBytes());
     }
   }
 }

@@ -1,0 +1,53 @@
+package io.crossdock.execution.window;
+
+import io.crossdock.execution.aggregate.Accumulator;
+import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.execution.aggregate.AggregateSignature;
+import java.util.Arrays;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.FlatVector;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.crossdock.plan.WindowCall;
+/** The state of an aggregate for each block of a {@link SpilledPartition}. */
+final class BlockSummaries {
+  private final Accumulator blocks;
+  private final Accumulator total;
+  private final List<FlatVector> states;
+  private int blockCount;
+
+  BlockSummaries(WindowCall call, AggregateSignature signature) {
+    blocks = AggregateRegistry.createAccumulator(call.name(), call.arguments());
+    total = AggregateRegistry.createAccumulator(call.name(), call.arguments());
+    states = signature.stateTypes().stream().map(FlatVector::create).toList();
+  }
+
+  /** Adds the {@code rows} of a batch that starts at {@code firstRow} of the partition. */
+  void addRows(long firstRow, int batchRowCount, int[] rows, List<ColumnVector> arguments) {
+    if (firstRow == 0) {
+      blocks.clear();
+    }
+    blockCount = Math.toIntExact(Math.ceilDiv(firstRow + batchRowCount, SpilledPartition.BLOCK_ROWS));
+    blocks.ensureGroupCount(blockCount);
+    if (rows.length > 0) {
+      blocks.addRows(Arrays.stream(rows).map(row -> (int) ((firstRow + row) / SpilledPartition.BLOCK_ROWS)).toArray(), arguments, rows.length);
+    }
+  }
+
+  /** Returns one state for the blocks outside the rows from {@code start} to before {@code end}. */
+  List<FlatVector> mergeOutside(long start, long end) {
+    int[] selected =
+        IntStream.concat(
+                IntStream.range(0, (int) (start / SpilledPartition.BLOCK_ROWS)),
+                IntStream.range((int) Math.ceilDiv(end, SpilledPartition.BLOCK_ROWS), blockCount))
+            .toArray();
+    total.clear();
+    total.ensureGroupCount(1);
+    if (selected.length > 0) {
+      blocks.readStates(selected, selected.length, states);
+      total.mergeStates(new int[selected.length], states, selected.length);
+    }
+    total.readStates(new int[1], 1, states);
+    return states;
+  }
+}

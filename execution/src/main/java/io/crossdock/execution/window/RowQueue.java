@@ -1,0 +1,42 @@
+package io.crossdock.execution.window;
+
+import io.crossdock.vector.DataType;
+import java.util.List;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
+/** Rows that are appended at the end and dropped at the start. */
+final class RowQueue {
+  private RowBuffer buffer;
+  private RowBuffer spare;
+
+  RowQueue(List<DataType> types) {
+    buffer = new RowBuffer(types);
+    spare = new RowBuffer(types);
+  }
+
+  void appendBatch(RowBatch batch) {
+    buffer.appendBatch(batch);
+  }
+
+  void dropRows(int count) {
+    RowBuffer previous = buffer;
+    buffer = spare;
+    spare = previous;
+    buffer.clear();
+    buffer.appendRange(previous.getBatch(), count, previous.getRowCount() - count);
+  }
+
+  int getRowCount() {
+    return buffer.getRowCount();
+  }
+
+  /** Returns a view of the first {@code count} rows. Its vectors may be longer. */
+  RowBatch getRows(int count) {
+    return new RowBatch(buffer.getBatch().columns(), count);
+  }
+
+  /** Returns the memory that holding and evaluating the rows takes. */
+  long getRequiredBytes() {
+    return buffer.getRetainedBytes() + spare.getRetainedBytes() + (long) getRowCount() * Partitions.BYTES_PER_ROW;
+  }
+}
