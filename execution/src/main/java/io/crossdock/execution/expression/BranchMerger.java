@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class BranchMerger {
   private final FlatVector branchValues;
   private final FlatVector result;
-private final RowMarks marks = new RowMarks();
+  private final RowMarks marks = new RowMarks();
   private int @Nullable [] inputRows;
   private int[] openRows = new int[0];
   private int[] openPositions = new int[0];
@@ -54,7 +54,7 @@ private final RowMarks marks = new RowMarks();
     int valueIndex = branchValues.getSize();
     int step = appendValues(values, takenCount);
     byte[] takenMarks = marks.markRows(batch, takenRows, takenCount);
- int taken = 0;
+    int taken = 0;
     int remainingCount = 0;
     for (int i = 0; i < openCount; i++) {
       int row = openRows[i];
@@ -66,8 +66,8 @@ private final RowMarks marks = new RowMarks();
       openPositions[remainingCount] = position;
       taken += isTaken;
       remainingCount += 1 - isTaken;
-}
- marks.clearRows(takenRows, takenCount);
+    }
+    marks.clearRows(takenRows, takenCount);
     openCount = remainingCount;
   }
 

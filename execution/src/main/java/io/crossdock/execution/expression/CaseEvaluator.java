@@ -36,7 +36,8 @@ final class CaseEvaluator implements Evaluator {
         return branch.result().evaluate(batch, rows, count);
       }
       if (takenCount > 0) {
-        merger.takeRows(batch, takenRows, takenCount, branch.result().evaluate(batch, takenRows, takenCount));
+        merger.takeRows(
+            batch, takenRows, takenCount, branch.result().evaluate(batch, takenRows, takenCount));
       }
     }
     return merger.finishBatch(batch, defaultResult);

@@ -35,7 +35,8 @@ final class DisjunctionFilter implements RowFilter {
   }
 
   /** Writes {@code rows} without {@code removedRows} and returns their count. */
-  private int removeRows(RowBatch batch, int[] rows, int count, int[] removedRows, int removedCount, int[] output) {
+  private int removeRows(
+      RowBatch batch, int[] rows, int count, int[] removedRows, int removedCount, int[] output) {
     byte[] isRemoved = marks.markRows(batch, removedRows, removedCount);
     int outputCount = 0;
     for (int i = 0; i < count; i++) {

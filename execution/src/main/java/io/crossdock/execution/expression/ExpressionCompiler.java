@@ -85,7 +85,10 @@ public final class ExpressionCompiler {
       case Expression.Cast cast ->
           createKernelEvaluator(
               cast, Casts.bindKernel(cast.operand().type(), cast.type(), context));
-      case Expression.Comparison comparison -> createKernelEvaluator(comparison.mapChildren(ExpressionCompiler::normalizeJson), Comparisons.bindKernel(comparison.operator()));
+      case Expression.Comparison comparison ->
+          createKernelEvaluator(
+              comparison.mapChildren(ExpressionCompiler::normalizeJson),
+              Comparisons.bindKernel(comparison.operator()));
       case Expression.InList list ->
           createKernelEvaluator(list, Comparisons.bindInList(list.operand().type(), list.values()));
       case Expression.And and -> new LogicalEvaluator(createOperands(and), false);
@@ -103,9 +106,15 @@ public final class ExpressionCompiler {
                     ((RowVector) arguments[0]).getFields().get(access.fieldIndex()), 0, rowCount);
         yield createKernelEvaluator(access, new BoundKernel(kernel, Set.of()));
       }
-      case Expression.Case(List<Expression.When> branches, Expression.Literal(DataType type, ScalarValue.LongValue(long falseValue)))
-          when type.equals(DataType.INTEGER) && branches.size() == 1 && branches.getFirst().result() instanceof Expression.Literal(_, ScalarValue.LongValue(long trueValue)) ->
-          new IndicatorEvaluator(createFilter(branches.getFirst().condition()), (int) trueValue, (int) falseValue);
+      case Expression.Case(
+              List<Expression.When> branches,
+              Expression.Literal(DataType type, ScalarValue.LongValue(long falseValue)))
+          when type.equals(DataType.INTEGER)
+              && branches.size() == 1
+              && branches.getFirst().result()
+                  instanceof Expression.Literal(_, ScalarValue.LongValue(long trueValue)) ->
+          new IndicatorEvaluator(
+              createFilter(branches.getFirst().condition()), (int) trueValue, (int) falseValue);
       case Expression.Case conditional ->
           new CaseEvaluator(
               conditional.branches().stream()
@@ -244,7 +253,9 @@ public final class ExpressionCompiler {
 
   /** Only jsonb has comparisons, so JSON operands are compared in its normal form. */
   private static Expression normalizeJson(Expression operand) {
-    return operand.type().equals(DataType.JSON) ? FunctionRegistry.createCall("jsonb", List.of(operand)) : operand;
+    return operand.type().equals(DataType.JSON)
+        ? FunctionRegistry.createCall("jsonb", List.of(operand))
+        : operand;
   }
 
   private static void negateBooleans(FlatVector[] arguments, int rowCount, FlatVector result) {

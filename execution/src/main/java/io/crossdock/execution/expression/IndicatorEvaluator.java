@@ -1,11 +1,12 @@
 package io.crossdock.execution.expression;
 
-import java.util.Arrays;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.IntVector;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.vector.RowBatch;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** {@code CASE WHEN condition THEN 1 ELSE 0 END}, or the same with other INTEGER constants. */
 final class IndicatorEvaluator implements Evaluator {
   private final RowFilter condition;

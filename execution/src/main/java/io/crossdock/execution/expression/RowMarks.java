@@ -1,6 +1,7 @@
 package io.crossdock.execution.expression;
 
 import io.crossdock.vector.RowBatch;
+
 /** A reusable set of the rows of a batch, which loops can test without a branch. */
 final class RowMarks {
   private byte[] marks = new byte[0];

@@ -88,6 +88,18 @@ final class ArrayFunctions {
             "anyarray, bigint -> integer",
             row -> findDimensionLength(row) == null ? null : 1,
             INFALLIBLE);
+    table
+        .define("trim_array", "Removes the last n elements.")
+        .addRowFunction(
+            "anyarray, bigint -> anyarray",
+            row -> {
+              if (row.getLong(1) < 0 || row.getLong(1) > row.getLength(0)) {
+                throw new QueryException(
+                    SqlState.ARRAY_SUBSCRIPT_ERROR,
+                    "number of elements to trim must be between 0 and " + row.getLength(0));
+              }
+              return row.getElements(0).subList(0, row.getLength(0) - (int) row.getLong(1));
+            });
     defineConcatenation(table);
     defineSearch(table);
     defineQuantifiedComparisons(table);

@@ -2,6 +2,7 @@ package io.crossdock.execution.function;
 
 import static io.crossdock.execution.function.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.Kernels.getLongs;
+import static io.crossdock.execution.function.Kernels.getLow;
 import static io.crossdock.execution.function.Kernels.resetLongs;
 import static io.crossdock.vector.text.Dates.MICROS_PER_DAY;
 import static io.crossdock.vector.text.Dates.MICROS_PER_HOUR;
@@ -22,7 +23,9 @@ import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.EnumSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** {@code extract}, {@code date_part} and {@code date_trunc}. */
 final class DateTimeFields {
@@ -32,6 +35,7 @@ final class DateTimeFields {
     void appendResult(DateTimeUnit unit, Arguments row, FlatVector result);
   }
 
+  private static final DataType CALENDAR_FIELD = DataType.ofNumeric(10, 0);
   private static final DataType WHOLE_FIELD = DataType.ofNumeric(18, 0);
   private static final DataType FRACTIONAL_FIELD = DataType.ofNumeric(24, 6);
 
@@ -47,7 +51,7 @@ final class DateTimeFields {
       extract.add(
           "text, " + type + " -> numeric",
           DateTimeFields::deriveFieldType,
-          mapUnit(DateTimeFields::appendField));
+          DateTimeFields::createExtractKernel);
       datePart.add("text, " + type + " -> double", mapUnit(DateTimeFields::appendField));
     }
     table
@@ -66,8 +70,7 @@ final class DateTimeFields {
   }
 
   private static DataType deriveFieldType(List<DataType> types, List<Expression> arguments) {
-    String name = CallSite.findConstantText(arguments.getFirst());
-    DateTimeUnit unit = name == null ? null : DateTimeUnit.findUnit(name);
+    DateTimeUnit unit = findConstantUnit(arguments);
     if (unit == null) {
       return FRACTIONAL_FIELD;
     }
@@ -76,8 +79,38 @@ final class DateTimeFields {
       case MILLISECOND -> DataType.ofNumeric(8, 3);
       case EPOCH -> types.get(1).equals(DataType.DATE) ? WHOLE_FIELD : FRACTIONAL_FIELD;
       case JULIAN -> types.get(1).equals(DataType.DATE) ? WHOLE_FIELD : DataType.ofNumeric(30, 20);
-      default -> DataType.ofNumeric(10, 0);
+      default -> CALENDAR_FIELD;
     };
+  }
+
+  /** A constant calendar field of a date or timestamp gets a loop without per-row dispatch. */
+  private static Kernel createExtractKernel(CallSite site) {
+    DateTimeUnit unit = findConstantUnit(site.arguments());
+    boolean isDate = site.getType(1).equals(DataType.DATE);
+    if (unit == null
+        || !EnumSet.range(DateTimeUnit.DAY, DateTimeUnit.ISOYEAR).contains(unit)
+        || !(isDate || site.getType(1).equals(DataType.TIMESTAMP))
+        || !site.resultType().equals(CALENDAR_FIELD)) {
+      return mapUnit(DateTimeFields::appendField).createKernel(site);
+    }
+    Arguments row = new Arguments(site);
+    return (arguments, rowCount, result) -> {
+      long[] output = resetLongs(result, rowCount);
+      long previousDay = 0;
+      for (int i = 0; i < rowCount; i++) {
+        long day =
+            isDate
+                ? getLow(arguments[1], i)
+                : Math.floorDiv(getLow(arguments[1], i), MICROS_PER_DAY);
+        output[i] = i > 0 && day == previousDay ? output[i - 1] : computeDateField(unit, day, row);
+        previousDay = day;
+      }
+    };
+  }
+
+  private static @Nullable DateTimeUnit findConstantUnit(List<Expression> arguments) {
+    String name = CallSite.findConstantText(arguments.getFirst());
+    return name == null ? null : DateTimeUnit.findUnit(name);
   }
 
   private static KernelFactory mapUnit(UnitFunction function) {
@@ -228,8 +261,7 @@ final class DateTimeFields {
   }
 
   private static Kernel createTruncationKernel(CallSite site, boolean isUtc) {
-    String name = CallSite.findConstantText(site.arguments().getFirst());
-    DateTimeUnit constantUnit = name == null ? null : DateTimeUnit.findUnit(name);
+    DateTimeUnit constantUnit = findConstantUnit(site.arguments());
     if (isUtc && constantUnit != null && constantUnit.compareTo(DateTimeUnit.DAY) <= 0) {
       return (arguments, rowCount, result) ->
           truncateToMultiple(
@@ -273,7 +305,7 @@ final class DateTimeFields {
       return local - Math.floorMod(local + 3 * MICROS_PER_DAY, unit.getMicros());
     }
     if (unit.getMonths() == 0) {
-      throw createUnsupportedUnit(row);
+      throw createInvalidArgument("unit \"%s\" not recognized".formatted(row.getString(0)));
     }
     long date = Dates.toCivilDate(Math.floorDiv(local, MICROS_PER_DAY));
     long months = Dates.getYear(date) * 12 + Dates.getMonth(date) - 1;

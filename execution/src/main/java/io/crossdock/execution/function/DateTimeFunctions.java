@@ -89,6 +89,11 @@ final class DateTimeFunctions {
           mapToInteger(DateTimeFunctions::computeBin));
       age.addRowFunction("%1$s, %1$s? -> interval".formatted(type), DateTimeFunctions::computeAge);
     }
+    FunctionTable.Definition isFinite =
+        table.define("isfinite", "True, because there are no infinite dates.");
+    for (String type : List.of("timestamptz", "timestamp", "date", "interval")) {
+      isFinite.addRowFunction(type + " -> boolean", _ -> true, INFALLIBLE);
+    }
     for (String type : List.of("text", "date", "timestamp", "timestamptz")) {
       date.add(
           type + " -> date",

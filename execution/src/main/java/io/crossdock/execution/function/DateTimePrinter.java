@@ -90,7 +90,7 @@ final class DateTimePrinter {
               item, displayedYear % Decimals.getPowerOfTen(keyword.length()), keyword.length());
       case "Y,YYY" -> "%d,%03d".formatted(displayedYear / 1000, displayedYear % 1000);
       case "MM" -> formatNumber(item, month, 2);
-      case "DD" -> formatNumber(item, day, 2);
+      case "DD" -> formatNumber(item, day, day < 0 ? 1 : 2);
       default -> formatCalendarItem(item);
     };
   }

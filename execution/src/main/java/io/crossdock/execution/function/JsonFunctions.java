@@ -5,6 +5,7 @@ import static io.crossdock.execution.function.Kernels.mapToInteger;
 import static io.crossdock.execution.function.Trait.ACCEPTS_NULL;
 
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.text.NumberText;
@@ -27,6 +28,7 @@ final class JsonFunctions {
   static void defineFunctions(FunctionTable table) {
     defineExtraction(table);
     defineConstruction(table);
+    defineAggregates(table);
     table
         .define(
             "json_typeof, jsonb_typeof",
@@ -85,7 +87,8 @@ final class JsonFunctions {
             "json, json -> json",
             row -> concatenate(readJson(row), JsonValue.readArgument(row, 1)));
     table
-        .define("-", "Removes keys or string elements.")
+        .define("-", "Removes keys, string elements, or the element at an index.")
+        .addRowFunction("json, integer -> json", JsonFunctions::removeElement)
         .addRowFunction(
             "json, text -> json", row -> removeKeys(readJson(row), List.of(row.getString(1))))
         .addRowFunction(
@@ -184,6 +187,39 @@ final class JsonFunctions {
         "any?... -> json",
         JsonFunctions::buildObject,
         ACCEPTS_NULL);
+  }
+
+  /** The parser applies these to the {@code array_agg} of an aggregate call's arguments. */
+  private static void defineAggregates(FunctionTable table) {
+    defineVariants(
+        table,
+        "json_agg",
+        "The aggregate `json_agg(value)`: an array of the values.",
+        "anyarray -> json",
+        row ->
+            IntStream.range(row.getStart(0), row.getEnd(0))
+                .mapToObj(i -> JsonEncoder.encodeValue(row.getElementVector(0), i, row.getZone()))
+                .collect(
+                    Collectors.joining(
+                        row.getElementVector(0).getType().isNested() ? ", \n " : ", ", "[", "]")));
+    defineVariants(
+        table,
+        "json_object_agg",
+        "The aggregate `json_object_agg(key, value)`: an object of the pairs.",
+        "anyarray -> json",
+        row -> {
+          if (!(row.getElementVector(0) instanceof RowVector pairs)
+              || pairs.getFields().size() != 2) {
+            throw new QueryException(
+                SqlState.UNDEFINED_FUNCTION, "json_object_agg takes a key and a value");
+          }
+          return IntStream.range(row.getStart(0), row.getEnd(0))
+              .mapToObj(i ->
+                  JsonEncoder.encodeKey(pairs.getFields().get(0), i, row.getZone())
+                      + " : "
+                      + JsonEncoder.encodeValue(pairs.getFields().get(1), i, row.getZone()))
+              .collect(Collectors.joining(", ", "{ ", " }"));
+        });
   }
 
   /** Defines a json function and its jsonb counterpart. */
@@ -315,6 +351,15 @@ final class JsonFunctions {
             .flatMap(value ->
                 value.isArray() ? value.normalizeElements().stream() : Stream.of(value.normalize()))
             .toList());
+  }
+
+  private static String removeElement(Arguments row) {
+    JsonValue array = readJson(row);
+    if (!array.isArray()) {
+      throw createInvalidArgument(
+          "cannot delete from a JSON %s by index".formatted(array.getTypeName()));
+    }
+    return replacePath(array, List.of(Long.toString(row.getLong(1))), null, false);
   }
 
   private static String removeKeys(JsonValue value, List<String> keys) {

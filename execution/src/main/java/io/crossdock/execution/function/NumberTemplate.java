@@ -57,7 +57,7 @@ final class NumberTemplate {
     int digitCount = integerDigits + fractionDigits;
     String significant = rounded.signum() == 0 ? "" : rounded.unscaledValue().abs().toString();
     String digits =
-        value == null || significant.length() > digitCount
+        value == null || significant.length() > digitCount || integerDigits == 0
             ? "#".repeat(digitCount)
             : "0".repeat(digitCount - significant.length()) + significant;
     // Digits are printed from firstShown to before shownEnd.

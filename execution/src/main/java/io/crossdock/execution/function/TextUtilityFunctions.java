@@ -11,12 +11,15 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.text.TextBuffer;
 import io.crossdock.vector.text.Utf8;
 import io.crossdock.vector.text.ValueText;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -115,6 +118,9 @@ final class TextUtilityFunctions {
             "Formats with `%s`, `%I` (identifier) and `%L` (literal), each with an optional position and width.")
         .addRowFunction(
             "text, any?... -> text", TextUtilityFunctions::formatArguments, ACCEPTS_NULL);
+    table
+        .define("pg_size_pretty", "A byte count in bytes, kB, MB, GB, TB or PB.")
+        .addRowFunction("numeric -> text", row -> formatByteCount(row.getDecimal(0)), INFALLIBLE);
     defineBinaryFunctions(table);
   }
 
@@ -158,6 +164,16 @@ final class TextUtilityFunctions {
               }
               return row.getData(0)[row.getStart(0) + (int) row.getLong(1)] & 0xFF;
             }));
+  }
+
+  private static String formatByteCount(BigDecimal byteCount) {
+    List<String> units = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
+    BigDecimal count = byteCount;
+    int unit = 0;
+    while (unit < units.size() - 1 && Math.abs(count.doubleValue()) >= 10_240) {
+      count = byteCount.divide(BigDecimal.valueOf(1024).pow(++unit), 0, RoundingMode.HALF_UP);
+    }
+    return count.toPlainString() + " " + units.get(unit);
   }
 
   private static String padText(String text, long length, String fill, boolean padsLeft) {

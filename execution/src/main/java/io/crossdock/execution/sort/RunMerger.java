@@ -56,7 +56,7 @@ final class RunMerger implements SourceOperator {
       SortedRun run = runs[heap[0]];
       int count = Math.min(maxCount, run.end - run.position);
       run.position += count;
- run.copyPassedRows(count, output);
+      run.copyPassedRows(count, output);
       restoreHeap();
     } else {
       copyPickedRows(pickRows(maxCount));
@@ -154,8 +154,7 @@ final class RunMerger implements SourceOperator {
     SortedRun right = runs[rightIndex];
     return left.prefix != right.prefix
         ? left.prefix < right.prefix
-        : order.compareRows(
-                left.batch, left.getCurrentRow(), right.batch, right.getCurrentRow(), 0)
+        : order.compareRows(left.batch, left.getCurrentRow(), right.batch, right.getCurrentRow(), 0)
             < 0;
   }
 }

@@ -127,7 +127,9 @@ public sealed class SortOperator implements Operator permits TopNOperator {
     Resources.closeAll(resources);
   }
 
-  /** With {@code expectsMoreRuns}, copies the rows in order so that the merge reads sequentially. */
+  /**
+   * With {@code expectsMoreRuns}, copies the rows in order so that the merge reads sequentially.
+   */
   private void sortBuffer(boolean expectsMoreRuns) {
     int rowCount = buffer.getRowCount();
     if (rowCount == 0) {
@@ -135,7 +137,10 @@ public sealed class SortOperator implements Operator permits TopNOperator {
     }
     int[] rows = sorter.sortRows(buffer.getBatch(), limit);
     int keptCount = (int) Math.min(rowCount, limit);
-    bytesPerBatch = buffer.getRetainedBytes() * RowBatch.MAX_ROW_COUNT / Math.max(rowCount, RowBatch.MAX_ROW_COUNT);
+    bytesPerBatch =
+        buffer.getRetainedBytes()
+            * RowBatch.MAX_ROW_COUNT
+            / Math.max(rowCount, RowBatch.MAX_ROW_COUNT);
     if (expectsMoreRuns) {
       RowBuffer sorted = new RowBuffer(types);
       sorted.appendRows(buffer.getBatch(), rows, 0, keptCount);

@@ -1,17 +1,15 @@
 package io.crossdock.execution.sort;
 
-import io.crossdock.vector.RowBuffer;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.operator.SpillFile;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A sorted sequence of rows, in memory or spilled, and a cursor over it. It is read once. */
 final class SortedRun implements AutoCloseable {
-  
 
   private final @Nullable SpillFile file;
   private @Nullable SourceOperator reader;
@@ -19,7 +17,7 @@ final class SortedRun implements AutoCloseable {
   // The rows at hand are those from position to before end of batch, in the order of rows if set.
   RowBatch batch;
   int @Nullable [] rows;
- int position;
+  int position;
   int end;
   long prefix;
 
@@ -34,7 +32,6 @@ final class SortedRun implements AutoCloseable {
   SortedRun(SpillFile file) {
     this.file = file;
     batch = RowBatch.of(0);
-    
   }
 
   int getCurrentRow() {

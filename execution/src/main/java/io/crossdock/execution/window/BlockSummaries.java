@@ -3,12 +3,13 @@ package io.crossdock.execution.window;
 import io.crossdock.execution.aggregate.Accumulator;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.aggregate.AggregateSignature;
-import java.util.Arrays;
+import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.FlatVector;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 import java.util.List;
-import io.crossdock.plan.WindowCall;
+import java.util.stream.IntStream;
+
 /** The state of an aggregate for each block of a {@link SpilledPartition}. */
 final class BlockSummaries {
   private final Accumulator blocks;
@@ -27,10 +28,16 @@ final class BlockSummaries {
     if (firstRow == 0) {
       blocks.clear();
     }
-    blockCount = Math.toIntExact(Math.ceilDiv(firstRow + batchRowCount, SpilledPartition.BLOCK_ROWS));
+    blockCount =
+        Math.toIntExact(Math.ceilDiv(firstRow + batchRowCount, SpilledPartition.BLOCK_ROWS));
     blocks.ensureGroupCount(blockCount);
     if (rows.length > 0) {
-      blocks.addRows(Arrays.stream(rows).map(row -> (int) ((firstRow + row) / SpilledPartition.BLOCK_ROWS)).toArray(), arguments, rows.length);
+      blocks.addRows(
+          Arrays.stream(rows)
+              .map(row -> (int) ((firstRow + row) / SpilledPartition.BLOCK_ROWS))
+              .toArray(),
+          arguments,
+          rows.length);
     }
   }
 

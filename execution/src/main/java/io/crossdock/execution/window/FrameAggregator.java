@@ -1,7 +1,5 @@
 package io.crossdock.execution.window;
 
-import io.crossdock.vector.ConstantVector;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.execution.aggregate.Accumulator;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.aggregate.AggregateSignature;
@@ -9,6 +7,7 @@ import io.crossdock.execution.expression.Evaluator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates an aggregate over frames, with each distinct frame as one group of an accumulator.
@@ -36,7 +36,7 @@ final class FrameAggregator implements WindowEvaluator {
   private final Accumulator accumulator;
   private final RowBuffer states;
   private final FlatVector result;
- private final @Nullable BlockSummaries summaries;
+  private final @Nullable BlockSummaries summaries;
   // Entry k holds the state of each aligned block of FAN_OUT^(k + 1) rows.
   private final List<RowBuffer> levels = new ArrayList<>();
   private final int[] ranges = new int[CAPACITY * FrameFinder.FRAME_LENGTH];
@@ -45,9 +45,9 @@ final class FrameAggregator implements WindowEvaluator {
   private final int[] pendingNodes = new int[CAPACITY];
   private final int[] pendingGroups = new int[CAPACITY];
   private int pendingCount;
- private long version;
- // The state of the rows that are in every frame but not in memory.
- private @Nullable List<FlatVector> outsideState;
+  private long version;
+  // The state of the rows that are in every frame but not in memory.
+  private @Nullable List<FlatVector> outsideState;
 
   FrameAggregator(
       WindowCall call,
@@ -65,7 +65,10 @@ final class FrameAggregator implements WindowEvaluator {
     accumulator = AggregateRegistry.createAccumulator(call.name(), call.arguments());
     states = new RowBuffer(signature.stateTypes());
     result = FlatVector.create(call.output().type());
- summaries = signature.isMergeable() && (frames.isStartUnbounded() || frames.isEndUnbounded()) ? new BlockSummaries(call, signature) : null;
+    summaries =
+        signature.isMergeable() && (frames.isStartUnbounded() || frames.isEndUnbounded())
+            ? new BlockSummaries(call, signature)
+            : null;
   }
 
   @Override
@@ -93,7 +96,10 @@ final class FrameAggregator implements WindowEvaluator {
     int groupCount = groupOfRow[count - 1] + 1;
     accumulator.ensureGroupCount(groupCount);
     if (outsideState != null) {
-      accumulator.mergeStates(IntStream.range(0, groupCount).toArray(), outsideState.stream().map(state -> new ConstantVector(state, groupCount)).toList(), groupCount);
+      accumulator.mergeStates(
+          IntStream.range(0, groupCount).toArray(),
+          outsideState.stream().map(state -> new ConstantVector(state, groupCount)).toList(),
+          groupCount);
     }
     for (int level = 0; level <= topLevel; level++) {
       for (int i = 0; i < rangeCount; i++) {
@@ -118,8 +124,13 @@ final class FrameAggregator implements WindowEvaluator {
   @Override
   public void summarizeRows(RowBatch batch, long firstRow) {
     if (summaries != null) {
-      int[] rows = IntStream.range(0, batch.rowCount()).filter(row -> passesFilter(batch, row)).toArray();
-      summaries.addRows(firstRow, batch.rowCount(), rows, arguments.stream().map(argument -> argument.evaluate(batch, rows, rows.length)).toList());
+      int[] rows =
+          IntStream.range(0, batch.rowCount()).filter(row -> passesFilter(batch, row)).toArray();
+      summaries.addRows(
+          firstRow,
+          batch.rowCount(),
+          rows,
+          arguments.stream().map(argument -> argument.evaluate(batch, rows, rows.length)).toList());
     }
   }
 
@@ -130,11 +141,15 @@ final class FrameAggregator implements WindowEvaluator {
     }
     return summaries.mergeOutside(
         frames.isStartUnbounded() ? part.precedingRowCount() : 0,
-        frames.isEndUnbounded() ? part.precedingRowCount() + partitions.getBatch().rowCount() : part.totalRowCount());
+        frames.isEndUnbounded()
+            ? part.precedingRowCount() + partitions.getBatch().rowCount()
+            : part.totalRowCount());
   }
 
   private boolean passesFilter(RowBatch batch, int row) {
-    return filterIndex < 0 || (!batch.getColumn(filterIndex).isNull(row) && batch.getColumn(filterIndex).getBoolean(row));
+    return filterIndex < 0
+        || (!batch.getColumn(filterIndex).isNull(row)
+            && batch.getColumn(filterIndex).getBoolean(row));
   }
 
   /** Gives consecutive rows with equal frames one group, and returns the group count. */
@@ -189,8 +204,8 @@ final class FrameAggregator implements WindowEvaluator {
 
   private void addNode(int level, int node, int group) {
     if (level == 0 && !passesFilter(partitions.getBatch(), node)) {
- return;
-}
+      return;
+    }
     pendingNodes[pendingCount] = node;
     pendingGroups[pendingCount++] = group;
     if (pendingCount == CAPACITY) {

@@ -1,6 +1,5 @@
 package io.crossdock.execution.window;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.execution.expression.ConstantFolder;
@@ -13,6 +12,7 @@ import io.crossdock.vector.Intervals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import java.util.stream.IntStream;
 
 /** Computes the frame of a row: up to three ranges, because {@code EXCLUDE} can split it. */
 final class FrameFinder {
@@ -28,8 +28,8 @@ final class FrameFinder {
   private final WindowCall.Exclusion exclusion;
   private final BoundFinder startFinder;
   private final BoundFinder endFinder;
- private final boolean isStartUnbounded;
- private final boolean isEndUnbounded;
+  private final boolean isStartUnbounded;
+  private final boolean isEndUnbounded;
 
   FrameFinder(
       WindowCall.Frame frame,
@@ -40,8 +40,12 @@ final class FrameFinder {
     exclusion = frame.exclusion();
     // Without an order, all rows are peers.
     boolean hasOnlyPeers = node.sortKeys().isEmpty() && frame.mode() != WindowCall.FrameMode.ROWS;
-    isStartUnbounded = frame.start().kind() == WindowCall.BoundKind.UNBOUNDED_PRECEDING || (hasOnlyPeers && frame.start().kind() == WindowCall.BoundKind.CURRENT_ROW);
-    isEndUnbounded = frame.end().kind() == WindowCall.BoundKind.UNBOUNDED_FOLLOWING || (hasOnlyPeers && frame.end().kind() == WindowCall.BoundKind.CURRENT_ROW);
+    isStartUnbounded =
+        frame.start().kind() == WindowCall.BoundKind.UNBOUNDED_PRECEDING
+            || (hasOnlyPeers && frame.start().kind() == WindowCall.BoundKind.CURRENT_ROW);
+    isEndUnbounded =
+        frame.end().kind() == WindowCall.BoundKind.UNBOUNDED_FOLLOWING
+            || (hasOnlyPeers && frame.end().kind() == WindowCall.BoundKind.CURRENT_ROW);
     startFinder = createFinder(frame.mode(), frame.start(), false, node, context);
     endFinder = createFinder(frame.mode(), frame.end(), true, node, context);
   }
@@ -54,9 +58,13 @@ final class FrameFinder {
     return isEndUnbounded;
   }
 
-  /** Returns the positions that determine the frame of {@code row}, optionally without its unbounded sides. */
+  /**
+   * Returns the positions that determine the frame of {@code row}, optionally without its unbounded
+   * sides.
+   */
   IntStream findBoundaries(int row, boolean omitsUnbounded) {
-    boolean usesPeers = exclusion == WindowCall.Exclusion.GROUP || exclusion == WindowCall.Exclusion.TIES;
+    boolean usesPeers =
+        exclusion == WindowCall.Exclusion.GROUP || exclusion == WindowCall.Exclusion.TIES;
     return IntStream.of(
         omitsUnbounded && isStartUnbounded ? row : startFinder.findBound(row),
         omitsUnbounded && isEndUnbounded ? row : endFinder.findBound(row),

@@ -1,12 +1,15 @@
 package io.crossdock.execution.window;
 
-import org.jspecify.annotations.Nullable;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ValueOrder;
+import org.jspecify.annotations.Nullable;
 
-/** Sorted partitions in one flat batch, divided into peer groups. Ends are exclusive. The batch holds complete partitions, or a part of one spilled partition. */
+/**
+ * Sorted partitions in one flat batch, divided into peer groups. Ends are exclusive. The batch
+ * holds complete partitions, or a part of one spilled partition.
+ */
 final class Partitions {
   /** Where the rows of the batch are in a spilled partition. */
   record Part(long precedingRowCount, long precedingGroupCount, long totalRowCount) {}
@@ -25,10 +28,10 @@ final class Partitions {
   static final int BYTES_PER_ROW = 32;
 
   Partitions(int[] sortColumns) {
- this.sortColumns = sortColumns;
-}
+    this.sortColumns = sortColumns;
+  }
 
-/** Sets {@code changes[i]} where row {@code i} differs from the row before in {@code columns}. */
+  /** Sets {@code changes[i]} where row {@code i} differs from the row before in {@code columns}. */
   static void markChanges(RowBatch batch, int[] columns, int from, int to, boolean[] changes) {
     for (int columnIndex : columns) {
       ColumnVector column = batch.getColumn(columnIndex);
@@ -47,8 +50,8 @@ final class Partitions {
 
   /** {@code changes} marks the rows that start a partition, and is overwritten. */
   void reset(RowBatch rows, boolean[] changes) {
- version++;
- part = null;
+    version++;
+    part = null;
     batch = rows;
     int rowCount = rows.rowCount();
     if (groupOfRow.length < rowCount) {
@@ -94,7 +97,10 @@ final class Partitions {
     return part;
   }
 
-  /** Returns the number of rows before the batch's row {@code position} in the partition of {@code row}. */
+  /**
+   * Returns the number of rows before the batch's row {@code position} in the partition of {@code
+   * row}.
+   */
   long countPrecedingRows(int row, int position) {
     return position - getPartitionStart(row) + (part == null ? 0 : part.precedingRowCount());
   }
@@ -125,7 +131,9 @@ final class Partitions {
 
   /** Returns the number of peer groups before the row's in its partition. */
   long countPrecedingGroups(int row) {
- return (part == null ? 0 : part.precedingGroupCount()) + groupOfRow[row] - firstGroupOfPartition[partitionOfGroup[groupOfRow[row]]];
+    return (part == null ? 0 : part.precedingGroupCount())
+        + groupOfRow[row]
+        - firstGroupOfPartition[partitionOfGroup[groupOfRow[row]]];
   }
 
   /** Returns the start of the group {@code distance} after the row's, limited to its partition. */

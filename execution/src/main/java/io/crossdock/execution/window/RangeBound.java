@@ -80,7 +80,10 @@ final class RangeBound {
       double value = keys.getDouble(row);
       double shifted = subtracts ? value - distance : value + distance;
       // As in PostgreSQL, an infinite offset from the opposite infinity excludes no number.
-      double target = Double.isNaN(shifted) && !Double.isNaN(value) ? (isEnd == key.isAscending() ? distance : -distance) : shifted;
+      double target =
+          Double.isNaN(shifted) && !Double.isNaN(value)
+              ? (isEnd == key.isAscending() ? distance : -distance)
+              : shifted;
       return other -> ValueOrder.compareDoubles(keys.getDouble(other), target);
     }
     if (type.isNumber()

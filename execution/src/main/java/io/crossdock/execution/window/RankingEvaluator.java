@@ -1,7 +1,7 @@
 package io.crossdock.execution.window;
 
-import io.crossdock.plan.Expression;
 import io.crossdock.execution.expression.Evaluator;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DoubleVector;
@@ -13,19 +13,18 @@ import io.crossdock.vector.SqlState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
-import java.util.function.IntUnaryOperator;
 
 /** The functions that depend only on a row's position in its partition. */
 final class RankingEvaluator implements WindowEvaluator {
   private final String name;
- private final boolean hasConstantArguments;
+  private final boolean hasConstantArguments;
   private final Partitions partitions;
   private final List<Evaluator> arguments;
   private final FlatVector result;
 
   RankingEvaluator(WindowCall call, Partitions partitions, List<Evaluator> arguments) {
     name = call.name();
- hasConstantArguments = call.arguments().stream().allMatch(Expression.Literal.class::isInstance);
+    hasConstantArguments = call.arguments().stream().allMatch(Expression.Literal.class::isInstance);
     this.partitions = partitions;
     this.arguments = arguments;
     result = FlatVector.create(call.output().type());
@@ -45,12 +44,14 @@ final class RankingEvaluator implements WindowEvaluator {
         boolean isCumulative = name.equals("cume_dist");
         for (int i = 0; i < count; i++) {
           int row = rows[i];
- double size = (double) partitions.getPartitionSize(row);
+          double size = (double) partitions.getPartitionSize(row);
           ((DoubleVector) result)
               .appendDouble(
                   isCumulative
-                      ? (double) partitions.countPrecedingRows(row, partitions.getPeerEnd(row)) / size
-                      : (double) partitions.countPrecedingRows(row, partitions.getPeerStart(row)) / Math.max(1, size - 1));
+                      ? (double) partitions.countPrecedingRows(row, partitions.getPeerEnd(row))
+                          / size
+                      : (double) partitions.countPrecedingRows(row, partitions.getPeerStart(row))
+                          / Math.max(1, size - 1));
         }
       }
     }
@@ -92,7 +93,7 @@ final class RankingEvaluator implements WindowEvaluator {
             SqlState.INVALID_ARGUMENT_FOR_NTILE, "argument of ntile must be greater than zero");
       }
       long size = partitions.getPartitionSize(rows[i]);
- long position = partitions.countPrecedingRows(rows[i], rows[i]);
+      long position = partitions.countPrecedingRows(rows[i], rows[i]);
       // The first buckets take one row more each.
       long smallSize = size / bucketCount;
       long largeCount = size % bucketCount;

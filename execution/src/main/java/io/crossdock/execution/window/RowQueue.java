@@ -1,9 +1,10 @@
 package io.crossdock.execution.window;
 
 import io.crossdock.vector.DataType;
-import java.util.List;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
+import java.util.List;
+
 /** Rows that are appended at the end and dropped at the start. */
 final class RowQueue {
   private RowBuffer buffer;
@@ -37,6 +38,8 @@ final class RowQueue {
 
   /** Returns the memory that holding and evaluating the rows takes. */
   long getRequiredBytes() {
-    return buffer.getRetainedBytes() + spare.getRetainedBytes() + (long) getRowCount() * Partitions.BYTES_PER_ROW;
+    return buffer.getRetainedBytes()
+        + spare.getRetainedBytes()
+        + (long) getRowCount() * Partitions.BYTES_PER_ROW;
   }
 }

@@ -1,18 +1,20 @@
 package io.crossdock.execution.window;
 
-import io.crossdock.vector.ColumnVector;
-import java.util.concurrent.CompletableFuture;
-import io.crossdock.vector.DataType;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.OperatorMemory;
 import io.crossdock.execution.operator.Resources;
-import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.RowBuffer;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.operator.SpillFile;
-import static java.util.Objects.requireNonNull;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Evaluates one partition that does not fit in memory. The first pass spills its rows, counts them
  * and lets each aggregate summarize them by block. The second pass slides over the rows and keeps
@@ -49,7 +51,8 @@ final class SpilledPartition implements SourceOperator {
       slice.clear();
       slice.appendRange(batch, start, Math.min(RowBatch.MAX_ROW_COUNT, batch.rowCount() - start));
       file.append(0, slice.getBatch());
-      calls.evaluators.forEach(evaluator -> evaluator.summarizeRows(slice.getBatch(), totalRowCount));
+      calls.evaluators.forEach(
+          evaluator -> evaluator.summarizeRows(slice.getBatch(), totalRowCount));
       totalRowCount += slice.getRowCount();
     }
   }
@@ -113,7 +116,9 @@ final class SpilledPartition implements SourceOperator {
     if (!isComplete && count <= nextEvaluationSize) {
       return;
     }
-    calls.partitions.resetToPart(rows.getRows(count), new Partitions.Part(droppedRowCount, droppedGroupCount, totalRowCount));
+    calls.partitions.resetToPart(
+        rows.getRows(count),
+        new Partitions.Part(droppedRowCount, droppedGroupCount, totalRowCount));
     readyCount = isComplete ? count : countReadyRows(count);
     // Waiting for twice the rows keeps the repeated work on retained rows linear in total.
     nextEvaluationSize = 2 * count;
@@ -136,7 +141,11 @@ final class SpilledPartition implements SourceOperator {
 
   private void dropUnneededRows() {
     int lastRow = nextRow - 1;
-    int firstNeeded = calls.evaluators.stream().mapToInt(evaluator -> evaluator.findInputStart(lastRow)).min().orElse(lastRow);
+    int firstNeeded =
+        calls.evaluators.stream()
+            .mapToInt(evaluator -> evaluator.findInputStart(lastRow))
+            .min()
+            .orElse(lastRow);
     int dropCount = Math.max(0, firstNeeded - 1) / BLOCK_ROWS * BLOCK_ROWS;
     if (dropCount > 0) {
       droppedGroupCount = calls.partitions.countPrecedingGroups(dropCount);

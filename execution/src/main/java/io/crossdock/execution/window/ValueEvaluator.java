@@ -1,15 +1,15 @@
 package io.crossdock.execution.window;
 
-import io.crossdock.vector.DataType;
-import io.crossdock.plan.Expression;
-import io.crossdock.vector.ScalarValue;
 import io.crossdock.execution.expression.Evaluator;
 import io.crossdock.execution.function.NullPropagation;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import java.util.List;
 
@@ -31,7 +31,7 @@ final class ValueEvaluator implements WindowEvaluator {
   // With IGNORE NULLS: the rows that have a value, and the number of them before each row.
   private int[] eligibleRows = new int[0];
   private int[] eligibleCounts = new int[0];
- private long indexedVersion;
+  private long indexedVersion;
 
   ValueEvaluator(
       WindowCall call, Partitions partitions, List<Evaluator> arguments, FrameFinder frames) {
@@ -49,7 +49,7 @@ final class ValueEvaluator implements WindowEvaluator {
   public ColumnVector evaluateRows(int[] rows, int count) {
     RowBatch batch = partitions.getBatch();
     if (call.ignoresNulls() && indexedVersion != partitions.getVersion()) {
- indexedVersion = partitions.getVersion();
+      indexedVersion = partitions.getVersion();
       indexNonNullRows(arguments.getFirst().evaluate(batch));
     }
     // The candidates are a NULL, then each row's default if there is one, then the found values.
@@ -89,19 +89,29 @@ final class ValueEvaluator implements WindowEvaluator {
 
   @Override
   public int findInputStart(int row) {
-    return usesFrame ? frames.findBoundaries(row, false).min().orElseThrow() : row - getMaxDistance();
+    return usesFrame
+        ? frames.findBoundaries(row, false).min().orElseThrow()
+        : row - getMaxDistance();
   }
 
   @Override
   public int findInputEnd(int row) {
-    return usesFrame ? frames.findBoundaries(row, false).max().orElseThrow() : row + 1 + getMaxDistance();
+    return usesFrame
+        ? frames.findBoundaries(row, false).max().orElseThrow()
+        : row + 1 + getMaxDistance();
   }
 
   /** Returns how far {@code lag} or {@code lead} can reach, up to the size of the batch. */
   private int getMaxDistance() {
-    Expression offset = call.arguments().size() > 1 ? call.arguments().get(1) : Expression.Literal.ofLong(DataType.BIGINT, 1);
+    Expression offset =
+        call.arguments().size() > 1
+            ? call.arguments().get(1)
+            : Expression.Literal.ofLong(DataType.BIGINT, 1);
     int limit = partitions.getBatch().rowCount();
-    return !call.ignoresNulls() && offset instanceof Expression.Literal(_, ScalarValue.LongValue(long distance)) ? Math.abs(Math.clamp(distance, -limit, limit)) : limit;
+    return !call.ignoresNulls()
+            && offset instanceof Expression.Literal(_, ScalarValue.LongValue(long distance))
+        ? Math.abs(Math.clamp(distance, -limit, limit))
+        : limit;
   }
 
   private int findRelativeRow(int row, long distance) {

@@ -1,18 +1,19 @@
 package io.crossdock.execution.window;
 
-import java.util.ArrayList;
-import io.crossdock.plan.Column;
-import io.crossdock.execution.operator.ColumnLayout;
-import io.crossdock.vector.ColumnVector;
-import io.crossdock.plan.EvaluationContext;
 import io.crossdock.execution.expression.Evaluator;
 import io.crossdock.execution.expression.ExpressionCompiler;
-import java.util.List;
+import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.RowSelector;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowSelector;
+import java.util.ArrayList;
+import java.util.List;
+
 /** The calls of a window node, and the partitions over which they are evaluated. */
 final class WindowCalls {
   final Partitions partitions;
@@ -22,7 +23,10 @@ final class WindowCalls {
 
   WindowCalls(PlanNode.Window node, EvaluationContext context) {
     List<Column> columns = node.input().getOutputColumns();
-    partitions = new Partitions(ColumnLayout.getIndexes(columns, node.sortKeys().stream().map(SortKey::column).toList()));
+    partitions =
+        new Partitions(
+            ColumnLayout.getIndexes(
+                columns, node.sortKeys().stream().map(SortKey::column).toList()));
     outputSelector = new RowSelector(ColumnLayout.getTypes(columns));
     ExpressionCompiler compiler = new ExpressionCompiler(columns, context);
     for (WindowCall call : node.calls()) {
@@ -30,9 +34,17 @@ final class WindowCalls {
       FrameFinder frames = new FrameFinder(call.frame(), node, partitions, context);
       evaluators.add(
           switch (call.name()) {
-            case "row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile" -> new RankingEvaluator(call, partitions, arguments);
-            case "lag", "lead", "first_value", "last_value", "nth_value" -> new ValueEvaluator(call, partitions, arguments, frames);
-            default -> new FrameAggregator(call, partitions, arguments, frames, call.filter() == null ? -1 : ColumnLayout.getIndex(columns, call.filter()));
+            case "row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile" ->
+                new RankingEvaluator(call, partitions, arguments);
+            case "lag", "lead", "first_value", "last_value", "nth_value" ->
+                new ValueEvaluator(call, partitions, arguments, frames);
+            default ->
+                new FrameAggregator(
+                    call,
+                    partitions,
+                    arguments,
+                    frames,
+                    call.filter() == null ? -1 : ColumnLayout.getIndex(columns, call.filter()));
           });
     }
   }
@@ -43,7 +55,9 @@ final class WindowCalls {
     for (int i = 0; i < count; i++) {
       outputRows[i] = firstRow + i;
     }
-    List<ColumnVector> columns = new ArrayList<>(outputSelector.selectRows(partitions.getBatch(), outputRows, count).columns());
+    List<ColumnVector> columns =
+        new ArrayList<>(
+            outputSelector.selectRows(partitions.getBatch(), outputRows, count).columns());
     evaluators.forEach(evaluator -> columns.add(evaluator.evaluateRows(outputRows, count)));
     return new RowBatch(columns, count);
   }

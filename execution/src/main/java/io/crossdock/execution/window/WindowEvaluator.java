@@ -2,6 +2,7 @@ package io.crossdock.execution.window;
 
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.RowBatch;
+
 /** Computes one window call for the rows of {@link Partitions}. */
 interface WindowEvaluator {
   /**

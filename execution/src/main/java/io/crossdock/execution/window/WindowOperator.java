@@ -1,21 +1,22 @@
 package io.crossdock.execution.window;
 
-import java.util.Arrays;
-import io.crossdock.plan.Column;
 import io.crossdock.execution.operator.ColumnLayout;
-import java.util.concurrent.CompletableFuture;
-import io.crossdock.vector.DataType;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.OperatorMemory;
-import io.crossdock.plan.PlanNode;
 import io.crossdock.execution.operator.Resources;
-import io.crossdock.vector.RowBatch;
-import io.crossdock.plan.SortKey;
 import io.crossdock.execution.sort.SortOperator;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.SortKey;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Sorts its input and evaluates window calls over whole partitions of the sorted rows. Both the
  * sort and a single large partition can spill.
@@ -45,7 +46,10 @@ public final class WindowOperator implements Operator {
     partitionColumns = ColumnLayout.getIndexes(columns, node.partitionKeys());
     calls = new WindowCalls(node, context.getEvaluationContext());
     rows = new RowQueue(types);
-    List<SortKey> keys = Stream.concat(node.partitionKeys().stream().map(SortKey::ofAscending), node.sortKeys().stream()).toList();
+    List<SortKey> keys =
+        Stream.concat(
+                node.partitionKeys().stream().map(SortKey::ofAscending), node.sortKeys().stream())
+            .toList();
     sort = new SortOperator(columns, keys, Long.MAX_VALUE, context);
     memory = new OperatorMemory(context);
   }
@@ -88,7 +92,9 @@ public final class WindowOperator implements Operator {
 
   @Override
   public boolean isFinished() {
-    return sort.isFinished() && nextRow == rows.getRowCount() && (spilled == null || spilled.isFinished());
+    return sort.isFinished()
+        && nextRow == rows.getRowCount()
+        && (spilled == null || spilled.isFinished());
   }
 
   @Override
@@ -122,7 +128,8 @@ public final class WindowOperator implements Operator {
     if (startsPartition.length <= rowCount) {
       startsPartition = Arrays.copyOf(startsPartition, rowCount + rowCount / 2 + 1);
     }
-    Partitions.markChanges(rows.getRows(rowCount), partitionColumns, markedCount, rowCount, startsPartition);
+    Partitions.markChanges(
+        rows.getRows(rowCount), partitionColumns, markedCount, rowCount, startsPartition);
     int firstEnd = 0;
     int lastEnd = 0;
     for (int i = markedCount; i <= rowCount; i++) {

@@ -95,10 +95,20 @@ class WindowOperatorTest {
     for (long id = 0; id < 90_000; id++) {
       // Partitions 3 and 6 are large, and small ones surround them.
       long partition = random.nextInt(200) == 0 ? random.nextInt(9) : 3 + 3 * random.nextInt(2);
-      rows.add(TestRows.createRow(partition, (long) random.nextInt(20_000), id, random.nextInt(5) == 0 ? null : (long) random.nextInt(1000)));
+      rows.add(
+          TestRows.createRow(
+              partition,
+              (long) random.nextInt(20_000),
+              id,
+              random.nextInt(5) == 0 ? null : (long) random.nextInt(1000)));
     }
     Frame frame = createFrame(random);
-    Frame wholePartition = new Frame(FrameMode.RANGE, new Bound(BoundKind.UNBOUNDED_PRECEDING, null), new Bound(BoundKind.UNBOUNDED_FOLLOWING, null), Exclusion.NO_OTHERS);
+    Frame wholePartition =
+        new Frame(
+            FrameMode.RANGE,
+            new Bound(BoundKind.UNBOUNDED_PRECEDING, null),
+            new Bound(BoundKind.UNBOUNDED_FOLLOWING, null),
+            Exclusion.NO_OTHERS);
     List<List<List<Object>>> results = new ArrayList<>();
     for (TestContext context : List.of(new TestContext(), new TestContext(2 << 20, 1 << 10))) {
       PlanRunner runner = new PlanRunner(context, seed);
@@ -106,15 +116,58 @@ class WindowOperatorTest {
       List<Column> columns = input.getOutputColumns();
       Expression seven = Expression.Literal.ofLong(DataType.BIGINT, 7);
       List<WindowCall> calls = new ArrayList<>();
-      calls.add(new WindowCall(runner.createColumn(DataType.BIGINT), "sum", List.of(columns.get(3)), null, false, frame));
-      calls.add(new WindowCall(runner.createColumn(DataType.BIGINT), "count", List.of(columns.get(3)), null, false, wholePartition));
-      calls.add(new WindowCall(runner.createColumn(DataType.INTEGER), "lead", List.of(columns.get(3), seven), null, false, frame));
-      calls.add(new WindowCall(runner.createColumn(DataType.INTEGER), "lag", List.of(columns.get(3)), null, false, frame));
-      calls.add(new WindowCall(runner.createColumn(DataType.INTEGER), "ntile", List.of(seven), null, false, frame));
+      calls.add(
+          new WindowCall(
+              runner.createColumn(DataType.BIGINT),
+              "sum",
+              List.of(columns.get(3)),
+              null,
+              false,
+              frame));
+      calls.add(
+          new WindowCall(
+              runner.createColumn(DataType.BIGINT),
+              "count",
+              List.of(columns.get(3)),
+              null,
+              false,
+              wholePartition));
+      calls.add(
+          new WindowCall(
+              runner.createColumn(DataType.INTEGER),
+              "lead",
+              List.of(columns.get(3), seven),
+              null,
+              false,
+              frame));
+      calls.add(
+          new WindowCall(
+              runner.createColumn(DataType.INTEGER),
+              "lag",
+              List.of(columns.get(3)),
+              null,
+              false,
+              frame));
+      calls.add(
+          new WindowCall(
+              runner.createColumn(DataType.INTEGER), "ntile", List.of(seven), null, false, frame));
       for (String name : List.of("row_number", "rank", "dense_rank", "percent_rank", "cume_dist")) {
-        calls.add(new WindowCall(runner.createColumn(WindowFunctions.resolveTypes(name, List.of()).resultType()), name, List.of(), null, false, frame));
+        calls.add(
+            new WindowCall(
+                runner.createColumn(WindowFunctions.resolveTypes(name, List.of()).resultType()),
+                name,
+                List.of(),
+                null,
+                false,
+                frame));
       }
-      results.add(runner.runPlan(new PlanNode.Window(input, columns.subList(0, 1), List.of(SortKey.ofAscending(columns.get(1))), calls)));
+      results.add(
+          runner.runPlan(
+              new PlanNode.Window(
+                  input,
+                  columns.subList(0, 1),
+                  List.of(SortKey.ofAscending(columns.get(1))),
+                  calls)));
     }
     assertThat(results.get(1)).as("%s", frame).isEqualTo(results.get(0));
   }

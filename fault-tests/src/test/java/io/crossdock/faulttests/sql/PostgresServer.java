@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.UUID;
 
 /** A private PostgreSQL server on loopback, whose answers are the expected ones. */
-final class PostgresServer implements AutoCloseable {
+public final class PostgresServer implements AutoCloseable {
   /** Debian keeps the server programs outside the search path. */
   private static final String FIND_INITDB =
       "command -v initdb || ls /usr/lib/postgresql/*/bin/initdb";
@@ -27,7 +27,7 @@ final class PostgresServer implements AutoCloseable {
   private final int port;
 
   /** Starts a server, or skips the calling test if PostgreSQL is not installed. */
-  PostgresServer() throws IOException {
+  public PostgresServer() throws IOException {
     Prerequisites.requireProgram(FIND_INITDB, "postgresql");
     programDirectory =
         Path.of(
@@ -63,7 +63,7 @@ final class PostgresServer implements AutoCloseable {
             .formatted(port));
   }
 
-  Connection openConnection() throws SQLException {
+  public Connection openConnection() throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:" + port + "/postgres", "postgres", password);
   }

@@ -36,6 +36,9 @@ final class FunctionParser {
   private static final List<String> INTERVAL_PARAMETERS =
       List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
 
+  private static final Set<String> JSON_AGGREGATES =
+      Set.of("json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg");
+
   private final QueryGrammar cursor;
 
   FunctionParser(QueryGrammar cursor) {
@@ -105,7 +108,10 @@ final class FunctionParser {
           default -> null;
         };
     if (call == null) {
-      return parseOrdinaryCall(name);
+      // A JSON aggregate is the scalar function of the same name, applied to array_agg.
+      return JSON_AGGREGATES.contains(name)
+          ? createFunction(name, parseOrdinaryCall("array_agg", name.contains("object")))
+          : parseOrdinaryCall(name, false);
     }
     cursor.expectTokens(")");
     return call;
@@ -198,13 +204,16 @@ final class FunctionParser {
     return createCall(new Construct.Function("make_interval"), arguments);
   }
 
-  private SqlNode parseOrdinaryCall(String name) throws ParseException {
+  private SqlNode parseOrdinaryCall(String name, boolean packsArguments) throws ParseException {
     boolean isDistinct = cursor.acceptTokens("distinct");
     cursor.acceptTokens("all");
     cursor.refuseTokens("variadic");
     boolean hasStar = !isDistinct && cursor.acceptTokens("*");
     List<SqlNode> arguments =
         hasStar || cursor.isAt(")") ? new ArrayList<>() : cursor.parseList(this::parseExpression);
+    if (packsArguments) {
+      arguments = List.of(SyntaxNodes.createRow(arguments));
+    }
     List<SqlNode> sortItems = parseSortItems();
     boolean ignoresNulls = parseNullTreatment();
     cursor.expectTokens(")");

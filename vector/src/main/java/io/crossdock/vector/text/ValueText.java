@@ -201,7 +201,8 @@ public final class ValueText {
   private static byte[] parseBytea(String text) {
     if (text.startsWith("\\x")) {
       try {
-        return HexFormat.of().parseHex(text.substring(2).replaceAll("\\s", ""));
+        return HexFormat.of()
+            .parseHex(text.substring(2).replaceAll("\\G\\s*+(\\p{XDigit}{2}|\\z)", "$1"));
       } catch (IllegalArgumentException _) {
         throw createSyntaxError(SqlState.INVALID_PARAMETER_VALUE, DataType.BYTEA, text);
       }

@@ -1,0 +1,98 @@
+package io.crossdock.faulttests.differential;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.postgresql.core.Oid;
+import org.postgresql.jdbc.PgResultSet;
+
+/**
+ * The rows or the error of a query.
+ *
+ * @param sqlState null if the query succeeded
+ */
+record Outcome(List<String> typeNames, List<List<String>> rows, String sqlState, String message) {
+  private static final Set<String> INEXACT_TYPES = Set.of("NUMERIC", "FLOAT4", "FLOAT8");
+  private static final Map<Integer, Integer> TYPE_ALIASES =
+      Map.of(Oid.JSONB, Oid.JSON, Oid.VARCHAR, Oid.TEXT);
+
+  static Outcome runQuery(Connection connection, String sql) {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      ResultSet result = statement.executeQuery(sql);
+      List<String> typeNames = new ArrayList<>();
+      for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+        int oid = result.unwrap(PgResultSet.class).getColumnOID(column);
+        typeNames.add(Oid.toString(TYPE_ALIASES.getOrDefault(oid, oid)));
+      }
+      List<List<String>> rows = new ArrayList<>();
+      while (result.next()) {
+        List<String> row = new ArrayList<>();
+        for (int column = 1; column <= typeNames.size(); column++) {
+          row.add(result.getString(column));
+        }
+        rows.add(row);
+      }
+      return new Outcome(typeNames, rows, null, "");
+    } catch (SQLException e) {
+      return new Outcome(List.of(), List.of(), String.valueOf(e.getSQLState()), e.getMessage());
+    }
+  }
+
+  boolean isError() {
+    return sqlState != null;
+  }
+
+  /**
+   * Describes the first difference of {@code actual} from this outcome, or returns null.
+   *
+   * @param isApproximate true to compare NUMERIC and floating-point values as numbers, to 12 digits
+   */
+  String findDifference(Outcome actual, boolean isApproximate) {
+    if (isError() || actual.isError()) {
+      return Objects.equals(sqlState, actual.sqlState)
+          ? null
+          : "expected %s, got %s".formatted(summarize(), actual.summarize());
+    }
+    if (!typeNames.equals(actual.typeNames)) {
+      return "expected types %s, got %s".formatted(typeNames, actual.typeNames);
+    }
+    for (int i = 0; i < Math.min(rows.size(), actual.rows.size()); i++) {
+      for (int column = 0; column < typeNames.size(); column++) {
+        String expectedValue = rows.get(i).get(column);
+        String actualValue = actual.rows.get(i).get(column);
+        if (!Objects.equals(expectedValue, actualValue)
+            && !(isApproximate
+                && INEXACT_TYPES.contains(typeNames.get(column))
+                && areClose(expectedValue, actualValue))) {
+          return "row %d of %d (got %d rows): expected %s, got %s"
+              .formatted(i + 1, rows.size(), actual.rows.size(), rows.get(i), actual.rows.get(i));
+        }
+      }
+    }
+    return rows.size() == actual.rows.size()
+        ? null
+        : "expected %d rows, got %d".formatted(rows.size(), actual.rows.size());
+  }
+
+  private String summarize() {
+    return isError()
+        ? sqlState + " " + message.lines().findFirst().orElse("")
+        : rows.subList(0, Math.min(3, rows.size())).toString();
+  }
+
+  private static boolean areClose(String expected, String actual) {
+    if (expected == null || actual == null) {
+      return false;
+    }
+    double first = Double.parseDouble(expected);
+    double second = Double.parseDouble(actual);
+    return Double.isFinite(first) && Math.abs(first - second) <= 1e-15 + 1e-12 * Math.abs(first);
+  }
+}

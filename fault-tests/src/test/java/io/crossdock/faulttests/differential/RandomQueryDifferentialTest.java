@@ -1,0 +1,104 @@
+package io.crossdock.faulttests.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.faulttests.TestCluster;
+import io.crossdock.faulttests.sql.PostgresServer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compares seeded random queries with PostgreSQL. The system properties {@code differential.seed},
+ * {@code .queries}, {@code .threads} and {@code .options} (of {@code cluster start}) scale it up;
+ * {@code differential.kills=true} also kills and restarts workers meanwhile.
+ */
+class RandomQueryDifferentialTest {
+  private static final long FIRST_SEED = Long.getLong("differential.seed", 1);
+  private static final int QUERY_COUNT = Integer.getInteger("differential.queries", 600);
+  private static final int THREAD_COUNT = Integer.getInteger("differential.threads", 2);
+  private static final List<Integer> SIZE_FACTORS = List.of(1, 3_000, 1_000_000);
+  private static final int MAX_RESULT_ROWS = 50_000;
+
+  private final AtomicLong nextSeed = new AtomicLong(FIRST_SEED);
+  private final AtomicInteger comparedCount = new AtomicInteger();
+  private final Queue<String> differences = new ConcurrentLinkedQueue<>();
+
+  @Test
+  void agreesWithPostgres() throws Exception {
+    try (PostgresServer postgres = new PostgresServer();
+        TestCluster cluster =
+            TestCluster.start(
+                "differential",
+                System.getProperty("differential.options", "--masters=1 --workers=3").split(" "));
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      try (DatabasePair pair =
+          new DatabasePair(postgres.openConnection(), cluster.openConnection())) {
+        RandomTables.createTables(pair, FIRST_SEED);
+      }
+      List<Future<?>> clients = new ArrayList<>();
+      for (int i = 0; i < THREAD_COUNT; i++) {
+        DatabasePair pair = new DatabasePair(postgres.openConnection(), cluster.openConnection());
+        clients.add(executor.submit(() -> compareQueries(pair)));
+      }
+      while (Boolean.getBoolean("differential.kills")
+          && !clients.stream().allMatch(Future::isDone)) {
+        cluster.destroyNode("worker-1");
+        cluster.startNodes("worker-1");
+        Thread.sleep(Duration.ofSeconds(5));
+      }
+      for (Future<?> client : clients) {
+        client.get();
+      }
+    }
+    System.out.printf(
+        "Compared %d of %d random queries; %d differ%n",
+        comparedCount.get(), QUERY_COUNT, differences.size());
+    assertThat(
+            differences.stream()
+                .sorted(Comparator.comparingInt(String::length))
+                .limit(200)
+                .collect(Collectors.joining("\n")))
+        .isEmpty();
+    assertThat(comparedCount.get()).isGreaterThan(QUERY_COUNT * 8 / 10);
+  }
+
+  private Void compareQueries(DatabasePair pair) throws SQLException {
+    try (pair) {
+      pair.executeSql("SET statement_timeout = '60s'");
+      DatabasePair.executeSql(pair.postgres(), "SET statement_timeout = '1s'");
+      for (long seed = nextSeed.getAndIncrement();
+          seed < FIRST_SEED + QUERY_COUNT;
+          seed = nextSeed.getAndIncrement()) {
+        String sql = new QueryGenerator(seed).createQuery() + " LIMIT " + MAX_RESULT_ROWS;
+        Outcome expected = Outcome.runQuery(pair.postgres(), sql);
+        // PostgreSQL refuses some FULL JOIN conditions, and times out on a few queries.
+        if (!expected.isError()) {
+          comparedCount.incrementAndGet();
+          // Small tables get the partitioned plans and the task counts of larger ones.
+          int sizeFactor = SIZE_FACTORS.get((int) (seed % SIZE_FACTORS.size()));
+          DatabasePair.executeSql(pair.crossdock(), "SET size_estimate_factor = " + sizeFactor);
+          String difference =
+              expected.findDifference(Outcome.runQuery(pair.crossdock(), sql), true);
+          if (difference != null) {
+            differences.add(
+                "seed %d: %s%n  SET size_estimate_factor = %d; %s"
+                    .formatted(seed, difference, sizeFactor, sql));
+          }
+        }
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,4 @@
+package io.crossdock.faulttests.differential;
+
+/** A column reference or an expression, and its type. */
+record Term(String sql, ValueType type) {}

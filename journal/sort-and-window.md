@@ -1,0 +1,42 @@
+# Sort, top-N and window functions
+
+## Problem
+
+A retried task must return the same rows, but exchanges deliver rows in any order. `LIMIT`, `row_number()` and `lag()` depend on
+the order of ties. A sort must also work within a bounded time per call and spill.
+
+## Ties
+
+Marking every stage with a possible tie as indeterminate would make its readers wait for replication. Instead the order is made
+total: after the keys come all other columns, and then the bit patterns of values that are equal but print differently (-0.0 and
+0.0, one day and 24 hours). The extra columns are read only for rows that are tied.
+
+## Sorting
+
+A run of up to 131,072 rows is sorted one 64-bit key word at a time. The word, less the minimum of its range, is packed with the
+row index into a `long`, and `Arrays.sort` sorts those with SIMD instructions. Only tied ranges go on to the next word. A single
+normalized byte key per row was rejected without a measurement: with all columns as tie-breakers it would copy the whole row.
+
+The first version kept each run as its unsorted rows and a permutation. The merge then missed the cache on every value: 402 ns per row
+for 2 million rows, against 63 ns for one run. Runs are now copied in order while they are still in the cache.
+
+| Four columns, two `bigint` keys; ns per row | 65,536 rows | 2,097,152 rows |
+| --- | --- | --- |
+| Sort | 65 | 202 |
+| Top 100 | 9 | 5 |
+| `lag` over small partitions, sort included | 140 | 218 |
+| Running `sum` over one partition, sort included | 216 | 275 |
+
+One core of a 32-core AMD EPYC with AVX-512, JDK 25, median of 7 runs. The load average was 74 for the first version and 76 for
+the table, so the comparison between them is rough.
+
+## Window frames
+
+Sliding a frame by subtracting the rows that leave it does not work for `min`, and changes the bits of a floating-point sum. Frames
+use the accumulators of `GROUP BY` instead, with one group per distinct frame. Short frames add their rows. Long frames merge the
+states of a segment tree with a fan-out of 4. One algorithm thus covers every frame and `EXCLUDE` clause, at the price of a
+logarithmic factor for a running sum.
+
+A partition that exceeds memory is spilled and read again. The first pass counts its rows and keeps one aggregate state per 1,024
+rows. The second holds only the rows between the frames' bounded ends, and merges the states for the unbounded ends. Value functions
+and unmergeable aggregates over an unbounded frame still need their whole frame in memory.
