@@ -21,6 +21,7 @@ import io.crossdock.master.job.JobSummary;
 import io.crossdock.master.job.LeaseManager;
 import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.query.QueryScheduler;
+import io.crossdock.master.query.StageSummary;
 import io.crossdock.master.raft.RaftMetadataLog;
 import io.crossdock.master.session.MasterSessionFactory;
 import io.crossdock.master.session.ScramVerifier;
@@ -141,6 +142,8 @@ public final class MasterServer implements AutoCloseable {
     systemCatalog.addTable(
         new SystemTable<>(
             "job_runs", DurableJobManager.RunRow.class, false, durableJobs::listRuns));
+    systemCatalog.addTable(
+        new SystemTable<>("stages", StageSummary.class, true, scheduler::listStages));
     streams.getSystemTables().forEach(systemCatalog::addTable);
 
     PeriodicTask supervisor = new PeriodicTask();

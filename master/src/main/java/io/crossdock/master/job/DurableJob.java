@@ -120,7 +120,9 @@ public record DurableJob(
         .filter(key -> key.startsWith(runId + "/"))
         .forEach(key -> transaction.remove(LAYOUTS, key));
     if (run.planLocation() != null) {
-      Garbage.addFiles(transaction, List.of(run.planLocation()));
+      // The directory also has the plans of epochs that ended before they could log them.
+      Garbage.addDirectory(
+          transaction, run.planLocation().substring(0, run.planLocation().lastIndexOf('/')));
     }
     DurableJob next = withRun(run.withOutcome(failure, counters, now));
     transaction.put(KEYSPACE, name, next);

@@ -185,7 +185,7 @@ final class RunExecution {
     Optional<WritePlan> planned = WritePlan.planWrite(runId, parsed.statement(), List.of(), scope);
     planned.ifPresent(plan -> {
       String location =
-          services.context().getRelationDirectory("_plans") + "/" + runId + "-e" + lease.epoch();
+          services.context().getRelationDirectory("_plans/" + runId) + "/epoch-" + lease.epoch();
       try {
         services.context().blobStore().writeAll(location, RecordCodec.encode(plan));
       } catch (IOException e) {

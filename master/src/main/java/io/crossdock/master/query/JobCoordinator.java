@@ -6,6 +6,7 @@ import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.job.JobCounters;
+import io.crossdock.master.job.JobState;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.WrittenFile;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +67,7 @@ final class JobCoordinator {
   private boolean mayHaveOrphanedReplicas;
   private boolean needsDispatch;
   private boolean isEnded;
-  private long retriedTaskCount;
+
   private long cpuNanos;
 
   /**
@@ -170,25 +172,42 @@ final class JobCoordinator {
     return List.copyOf(stageMetrics);
   }
 
+  List<StageSummary> summarizeStages() {
+    return stages.stream().map(this::summarizeStage).toList();
+  }
+
+  private StageSummary summarizeStage(StageRun stage) {
+    StageMetrics metrics = stageMetrics.get(stage.stage.id());
+    JobState state =
+        !stage.isNeeded
+            ? JobState.SUCCEEDED
+            : stage.hasCompleteInputs() ? JobState.RUNNING : JobState.QUEUED;
+    return new StageSummary(
+        spec.jobId(),
+        stage.stage.id(),
+        stage.inputs.stream()
+            .map(input -> String.valueOf(input.stage.id()))
+            .collect(Collectors.joining(",")),
+        state,
+        stage.tasks.size(),
+        stage.isNeeded ? stage.getCommittedCount() : stage.tasks.size(),
+        stage.retriedTaskCount,
+        metrics.inputRowCount(),
+        metrics.maxInputRowCount(),
+        metrics.outputRowCount(),
+        metrics.outputBytes(),
+        metrics.spilledBytes(),
+        TimeUnit.NANOSECONDS.toMillis(metrics.cpuNanos()));
+  }
+
   JobCounters getCounters() {
-    long taskCount = 0;
-    long finishedCount = 0;
-    long shuffledBytes = 0;
-    long spilledBytes = 0;
-    for (StageRun stage : stages) {
-      StageMetrics metrics = stageMetrics.get(stage.stage.id());
-      taskCount += stage.tasks.size();
-      finishedCount +=
-          stage.isNeeded || stage.isRoot() ? stage.getCommittedCount() : stage.tasks.size();
-      shuffledBytes += stage.isRoot() ? 0 : metrics.outputBytes();
-      spilledBytes += metrics.spilledBytes();
-    }
+    List<StageSummary> summaries = summarizeStages();
     return new JobCounters(
-        taskCount,
-        finishedCount,
-        retriedTaskCount,
-        shuffledBytes,
-        spilledBytes,
+        summaries.stream().mapToLong(StageSummary::taskCount).sum(),
+        summaries.stream().mapToLong(StageSummary::finishedTaskCount).sum(),
+        summaries.stream().mapToLong(StageSummary::retriedTaskCount).sum(),
+        summaries.stream().limit(root.stage.id()).mapToLong(StageSummary::outputBytes).sum(),
+        summaries.stream().mapToLong(StageSummary::spilledBytes).sum(),
         TimeUnit.NANOSECONDS.toMillis(cpuNanos));
   }
 
@@ -424,7 +443,7 @@ final class JobCoordinator {
                   .getPendingTasks()
                   .pollAny(endIndex, candidate -> isEligible(candidate, workerName));
       if (task != null) {
-        retriedTaskCount += task.attemptCount > 0 ? 1 : 0;
+
         usedWorkers.add(worker);
         stage.startAttempt(task, worker);
         return true;

@@ -65,6 +65,11 @@ public final class QueryScheduler implements Membership.Listener {
                 false));
   }
 
+  /** Returns the stages of the jobs that have not been released. */
+  public synchronized List<StageSummary> listStages() {
+    return jobs.values().stream().flatMap(job -> job.summarizeStages().stream()).toList();
+  }
+
   public synchronized boolean hasJob(String jobId) {
     return jobs.containsKey(jobId);
   }

@@ -12,8 +12,9 @@ public record StageMetrics(
     long spilledBytes,
     long cpuNanos,
     long blockedNanos,
-    long maxElapsedNanos) {
-  static final StageMetrics ZERO = new StageMetrics(0, 0, 0, 0, 0, 0, 0, 0);
+    long maxElapsedNanos,
+    long maxInputRowCount) {
+  static final StageMetrics ZERO = new StageMetrics(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   StageMetrics addAttempt(TaskMetrics metrics) {
     return new StageMetrics(
@@ -24,7 +25,8 @@ public record StageMetrics(
         spilledBytes + metrics.spilledBytes(),
         cpuNanos + metrics.cpuNanos(),
         blockedNanos + metrics.blockedNanos(),
-        Math.max(maxElapsedNanos, metrics.elapsedNanos()));
+        Math.max(maxElapsedNanos, metrics.elapsedNanos()),
+        Math.max(maxInputRowCount, metrics.inputRowCount()));
   }
 
   @Override

@@ -54,6 +54,8 @@ final class StageRun {
   /** Set when the stage cancels an attempt; the scheduler clears it. */
   boolean hasCancelledAttempts;
 
+  long retriedTaskCount;
+
   private final JobSpec job;
   private final Set<WorkerSlots> usedWorkers = new LinkedHashSet<>();
   private final Map<WorkerSlots, Long> sentInputVersions = new LinkedHashMap<>();
@@ -169,6 +171,7 @@ final class StageRun {
       worker.getWorker().connection().send(Lane.CONTROL, getStartMessage(inputVersion));
     }
     usedWorkers.add(worker);
+    retriedTaskCount += task.attemptCount > 0 ? 1 : 0;
     AttemptId id =
         new AttemptId(job.jobId(), job.getEpoch(), stage.id(), task.index, task.attemptCount++);
     task.running = new Task.Attempt(id, worker, inputVersion);

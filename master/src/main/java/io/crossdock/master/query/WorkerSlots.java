@@ -15,6 +15,9 @@ final class WorkerSlots {
   /** Several queries share each core, and the worker favors the one with the least CPU time. */
   private static final int INTERACTIVE_TASKS_PER_CORE = 3;
 
+  /** A task holds buffers that cannot be spilled. The worker applies this bound across masters. */
+  private static final long MEMORY_BYTES_PER_TASK = 64 << 20;
+
   private final LiveWorker worker;
   private final int[] countsByClass = new int[WorkloadClass.values().length];
   private final Map<String, Integer> countsByJob = new HashMap<>();
@@ -44,9 +47,11 @@ final class WorkerSlots {
    */
   boolean hasFreeSlot(JobSpec job) {
     int jobCount = countsByJob.getOrDefault(job.jobId(), 0);
-    int classLimit =
-        worker.coreCount()
-            * (job.workloadClass() == WorkloadClass.BATCH ? 1 : INTERACTIVE_TASKS_PER_CORE);
+    long memorySlots = Math.max(2, worker.memoryBytes() / MEMORY_BYTES_PER_TASK);
+    long classLimit =
+        job.workloadClass() == WorkloadClass.BATCH
+            ? Math.min(worker.coreCount(), memorySlots / 2)
+            : Math.min((long) worker.coreCount() * INTERACTIVE_TASKS_PER_CORE, memorySlots);
     return !isDraining
         && jobCount < worker.coreCount()
         && (jobCount == 0 || countsByClass[job.workloadClass().ordinal()] < classLimit);

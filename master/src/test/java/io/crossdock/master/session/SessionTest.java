@@ -259,6 +259,8 @@ class SessionTest {
     waitUntil(() ->
         runSql(other, "SELECT state FROM system.jobs WHERE name = 'endless' AND task_count > 0")
             .equals(List.of("running")));
+    assertThat(runSql(other, "SELECT input_stage_ids, state FROM system.stages"))
+        .containsExactly("|running", "0|queued");
     runSql(other, "CANCEL JOB endless");
     assertSqlState(session, "WAIT FOR JOB endless", "57014");
     assertSqlState(session, "SELECT * FROM never", "42P01");
