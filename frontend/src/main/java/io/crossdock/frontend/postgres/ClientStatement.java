@@ -6,6 +6,7 @@ import io.crossdock.master.session.PreparedStatement;
 import io.crossdock.master.session.ResultColumn;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.session.StatementResult;
+import io.crossdock.master.system.PostgresType;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.vector.DataType;

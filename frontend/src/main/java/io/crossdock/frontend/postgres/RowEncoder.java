@@ -1,6 +1,7 @@
 package io.crossdock.frontend.postgres;
 
 import io.crossdock.master.session.ResultColumn;
+import io.crossdock.master.system.PostgresType;
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;

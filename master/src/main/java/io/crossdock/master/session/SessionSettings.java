@@ -137,7 +137,7 @@ public record SessionSettings(Map<String, String> values) {
     return getDefinition(name).name();
   }
 
-  Map<String, String> listValues(boolean reportedOnly) {
+  public Map<String, String> listValues(boolean reportedOnly) {
     Map<String, String> result = new LinkedHashMap<>();
     for (Definition definition : DEFINITIONS.values()) {
       if (definition.isReported() || !reportedOnly) {

@@ -9,6 +9,7 @@ import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.session.ResultColumn;
+import io.crossdock.master.system.PostgresCatalog;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.QualifiedName;
@@ -138,6 +139,7 @@ final class CatalogStatements {
 
   static void createSchema(Statement.CreateSchema create, StatementScope scope) {
     if (!create.name().equals(SystemCatalog.SCHEMA_NAME)
+        && !PostgresCatalog.SCHEMA_NAMES.contains(create.name())
         && scope.transaction().get(Relations.SCHEMAS, create.name()).isEmpty()) {
       scope
           .transaction()

@@ -55,6 +55,10 @@ public final class SystemCatalog {
     tables.add(table);
   }
 
+  List<String> listTableNames() {
+    return tables.stream().map(SystemTable::name).distinct().toList();
+  }
+
   public Optional<List<DataType.Field>> findColumns(String tableName) {
     return tables.stream()
         .filter(table -> table.name().equals(tableName))

@@ -100,6 +100,7 @@ final class ExpressionConverter {
       case Construct.Function(String name) -> convertFunction(name, operands);
       case Construct.Cast(TypeName type) -> convertCast(operands.getFirst(), type);
       case Construct.Row row -> convertRow(row, convertExpressions(operands));
+      case Construct.Named _ -> convertExpression(operands.getFirst());
       case Construct.Field(String name) ->
           accessField(convertExpression(operands.getFirst()), name);
       case Construct.Quantified quantified ->

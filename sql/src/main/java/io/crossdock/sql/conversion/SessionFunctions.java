@@ -3,6 +3,7 @@ package io.crossdock.sql.conversion;
 import com.google.common.base.Ascii;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Literal;
+import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -43,7 +44,7 @@ final class SessionFunctions {
                 values.getLast() instanceof ScalarValue.BooleanValue(boolean isOptional)
                     && isOptional);
       }
-      case "pg_typeof/1" -> Literal.ofText(formatType(arguments.getFirst().type()));
+      case "pg_typeof/1" -> Literal.ofText(TypeName.formatType(arguments.getFirst().type()));
       case "current_role/0", "session_user/0", "user/0" ->
           context.coercions.createCall("current_user", arguments);
       case "current_timestamp/0" -> context.coercions.createCall("now", arguments);
@@ -59,15 +60,5 @@ final class SessionFunctions {
           SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
     }
     return value.map(Literal::ofText).orElse(Literal.ofNull(DataType.TEXT));
-  }
-
-  private static String formatType(DataType type) {
-    return switch (type.kind()) {
-      case TIME, TIMESTAMP -> type + " without time zone";
-      case TIMESTAMPTZ -> "timestamp with time zone";
-      case ARRAY -> formatType(type.getElementType()) + "[]";
-      case ROW -> "record";
-      default -> type.kind().getSqlName();
-    };
   }
 }

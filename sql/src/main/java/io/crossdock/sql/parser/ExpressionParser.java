@@ -12,13 +12,13 @@ import io.crossdock.sql.syntax.Construct.ConstantKind;
 import io.crossdock.sql.syntax.Construct.Form;
 import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.SyntaxNodes;
-import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.parser.SqlParserPos;
@@ -55,6 +55,7 @@ final class ExpressionParser {
   private final QueryGrammar cursor;
   final TypeParser typeParser;
   final FunctionParser functionParser;
+  IntFunction<SqlNode> parameterFactory = number -> createCall(new Construct.Parameter(number));
   private int parameterCount;
 
   ExpressionParser(QueryGrammar cursor) {
@@ -285,7 +286,7 @@ final class ExpressionParser {
   private SqlNode parsePostfix(SqlNode operand) throws ParseException {
     while (true) {
       if (cursor.acceptTokens("::")) {
-        operand = SyntaxNodes.createCast(operand, typeParser.parseType());
+        operand = typeParser.parseCast(operand);
       } else if (cursor.acceptTokens("[")) {
         operand = parseSubscript(operand);
         cursor.expectTokens("]");
@@ -340,7 +341,7 @@ final class ExpressionParser {
       throw new QueryException(SqlState.UNDEFINED_PARAMETER, "there is no parameter " + text);
     }
     parameterCount = Math.max(parameterCount, number);
-    return createCall(new Construct.Parameter(number));
+    return parameterFactory.apply(number);
   }
 
   private SqlNode parseColumnOrCall() throws ParseException {
@@ -373,9 +374,9 @@ final class ExpressionParser {
     } else if (cursor.acceptTokens("cast", "(")) {
       SqlNode operand = parseExpression();
       cursor.expectTokens("as");
-      TypeName type = typeParser.parseType();
+      SqlNode cast = typeParser.parseCast(operand);
       cursor.expectTokens(")");
-      return SyntaxNodes.createCast(operand, type);
+      return cast;
     }
     return functionParser.parseKeywordCall();
   }

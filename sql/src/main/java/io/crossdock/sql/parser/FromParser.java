@@ -195,6 +195,13 @@ final class FromParser {
   private SqlNode parseFunction(String name) throws ParseException {
     if (name.equals("tumble") || name.equals("hop")) {
       return parseTimeWindow(name.equals("hop"));
+    } else if (name.equals("pg_get_keywords") && cursor.acceptTokens("(", ")")) {
+      List<SqlNode> words =
+          Keywords.listReservedWords().stream()
+              .map(word -> SyntaxNodes.createConstant(Construct.ConstantKind.STRING, word))
+              .toList();
+      return Queries.createSelect(
+          List.of(addAlias(SyntaxNodes.createValueList(words), "word")), null);
     } else if (!FILE_FUNCTIONS.contains(name)) {
       return cursor.expressionParser.functionParser.parseCall(List.of(name));
     }
@@ -241,6 +248,15 @@ final class FromParser {
     List<SqlNode> items = new ArrayList<>();
     if (name.equals("unnest") && call.operandCount() > 1) {
       call.getOperandList().forEach(array -> items.add(SyntaxNodes.createFunction(name, array)));
+    } else if (name.equals("pg_options_to_table") && call.operandCount() == 1) {
+      items.add(
+          addAlias(
+              TextParser.parseMacro("split_part(unnest($1), '=', 1)", _ -> call.operand(0)),
+              "option_name"));
+      items.add(
+          addAlias(
+              TextParser.parseMacro("substring(unnest($1) FROM '=(.*)')", _ -> call.operand(0)),
+              "option_value"));
     } else if (name.matches("jsonb?_each(_text)?")) {
       items.add(
           addAlias(

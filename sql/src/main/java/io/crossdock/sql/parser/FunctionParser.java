@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses function calls: those with keywords among their arguments, aggregates and windows. */
 final class FunctionParser {
-  private static final Set<String> FUNCTION_SCHEMAS = Set.of("pg_catalog", "system");
+  private static final Set<String> FUNCTION_SCHEMAS =
+      Set.of("pg_catalog", "information_schema", "system");
   private static final Set<String> WINDOW_CLAUSE_KEYWORDS =
       Set.of("partition", "rows", "range", "groups");
 
@@ -267,6 +268,10 @@ final class FunctionParser {
               filter != null,
               null),
           operands);
+    }
+    SqlNode expansion = CatalogMacros.expandFunction(name, arguments);
+    if (expansion != null) {
+      return expansion;
     }
     TypeName type = arguments.size() == 1 ? TypeParser.findSimpleType(name) : null;
     return type != null

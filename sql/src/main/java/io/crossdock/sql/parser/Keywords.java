@@ -3,6 +3,7 @@ package io.crossdock.sql.parser;
 import static io.crossdock.sql.parser.QueryGrammarConstants.*;
 import static java.util.Map.entry;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -44,6 +45,10 @@ final class Keywords {
           entry(",", COMMA));
 
   private Keywords() {}
+
+  static List<String> listReservedWords() {
+    return RESERVED_WORDS.stream().sorted().toList();
+  }
 
   static boolean isReserved(String word) {
     return RESERVED_WORDS.contains(word);

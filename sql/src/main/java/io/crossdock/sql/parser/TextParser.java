@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.parser.SqlToken.Category;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.apache.calcite.sql.SqlNode;
 
 /** The entry points of this package. Each parses a whole text or throws {@code QueryException}. */
@@ -20,6 +21,16 @@ public final class TextParser {
 
   public static SqlNode parseQuery(String text) {
     return parseText(text, QueryGrammar::FullQuery);
+  }
+
+  /** Parses an expression in which {@code argumentFinder} supplies the tree of each {@code $n}. */
+  static SqlNode parseMacro(String text, IntFunction<SqlNode> argumentFinder) {
+    return parseText(
+        text,
+        grammar -> {
+          grammar.expressionParser.parameterFactory = argumentFinder;
+          return grammar.expressionParser.parseExpression();
+        });
   }
 
   private static <T> T parseText(String text, Production<T> production) {

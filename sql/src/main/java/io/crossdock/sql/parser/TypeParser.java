@@ -63,6 +63,14 @@ final class TypeParser {
     return isArray ? new TypeName(type.name(), DataType.ofArray(type.type()), NO_MODIFIER) : type;
   }
 
+  /** Parses the type of a cast of {@code operand}. */
+  SqlNode parseCast(SqlNode operand) throws ParseException {
+    cursor.acceptTokens("pg_catalog", ".");
+    return CatalogMacros.isOidAlias(cursor.peekToken().getKeyword())
+        ? CatalogMacros.expandCast(cursor.readToken().image, operand)
+        : SyntaxNodes.createCast(operand, parseType());
+  }
+
   /** Returns true if a type name and a string are next. */
   boolean isAtTypedLiteral() {
     SqlToken first = cursor.peekToken();

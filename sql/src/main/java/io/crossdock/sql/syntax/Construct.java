@@ -78,6 +78,9 @@ public sealed interface Construct {
   /** A row constructor, or all columns of a FROM item if {@code isWholeRow}. */
   record Row(List<String> fieldNames, boolean isWholeRow) implements Construct {}
 
+  /** Gives its operand a default column name. */
+  record Named(String name) implements Construct {}
+
   record Field(String name) implements Construct {}
 
   /**

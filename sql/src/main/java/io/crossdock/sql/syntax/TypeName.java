@@ -15,6 +15,17 @@ public record TypeName(String name, DataType type, int modifier) {
   /** Stands in for NUMERIC without a precision where no value decides the scale. */
   public static final DataType DEFAULT_NUMERIC = DataType.ofNumeric(DataType.MAX_PRECISION, 15);
 
+  /** Returns PostgreSQL's display name of a type, without a modifier. */
+  public static String formatType(DataType type) {
+    return switch (type.kind()) {
+      case TIME, TIMESTAMP -> type + " without time zone";
+      case TIMESTAMPTZ -> "timestamp with time zone";
+      case ARRAY -> formatType(type.getElementType()) + "[]";
+      case ROW -> "record";
+      default -> type.kind().getSqlName();
+    };
+  }
+
   public boolean hasModifier() {
     return modifier != NO_MODIFIER;
   }

@@ -40,6 +40,7 @@ final class ColumnNames {
       case Construct.Function function -> function.name();
       case Construct.Aggregate aggregate -> aggregate.name();
       case Construct.WindowFunction function -> function.name();
+      case Construct.Named named -> named.name();
       case Construct.Field field -> field.name();
       case Construct.Row _ -> "row";
       case Construct.Cast _ -> findName(call.operand(0), validator);

@@ -1,14 +1,17 @@
-package io.crossdock.frontend.postgres;
+package io.crossdock.master.system;
 
+import com.google.common.base.Ascii;
+import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.TypeKind;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's identifiers of the types that clients can send or receive. */
-enum PostgresType {
+public enum PostgresType {
   BOOL(16, 1000, 1, DataType.BOOLEAN),
   BYTEA(17, 1001, -1, DataType.BYTEA),
   INT8(20, 1016, 8, DataType.BIGINT),
@@ -51,6 +54,27 @@ enum PostgresType {
     this.dataType = dataType;
   }
 
+  /** A row of the catalog of types. */
+  record TypeRow(
+      long typeOid,
+      String typeName,
+      String typeSqlName,
+      int typeLength,
+      long elementOid,
+      long arrayOid) {}
+
+  static Stream<TypeRow> listTypes() {
+    return Stream.of(values())
+        .flatMap(type -> {
+          String name = Ascii.toLowerCase(type.name());
+          String sqlName =
+              findType(type.dataType) == type ? TypeName.formatType(type.dataType) : name;
+          return Stream.of(
+              new TypeRow(type.oid, name, sqlName, type.length, 0, type.arrayOid),
+              new TypeRow(type.arrayOid, "_" + name, sqlName + "[]", -1, type.oid, 0));
+        });
+  }
+
   /** Returns null for a type without a PostgreSQL counterpart, which clients receive as text. */
   private static @Nullable PostgresType findType(DataType type) {
     return Arrays.stream(values())
@@ -59,30 +83,30 @@ enum PostgresType {
         .orElse(null);
   }
 
-  static int getOid(DataType type) {
+  public static int getOid(DataType type) {
     boolean isArray = type.kind() == TypeKind.ARRAY;
     PostgresType postgresType = findType(isArray ? type.getElementType() : type);
     return postgresType == null ? TEXT.oid : isArray ? postgresType.arrayOid : postgresType.oid;
   }
 
   /** Returns whether clients receive {@code type} as the type text, in either format. */
-  static boolean isSentAsText(DataType type) {
+  public static boolean isSentAsText(DataType type) {
     return getOid(type) == TEXT.oid;
   }
 
-  static int getLength(DataType type) {
+  public static int getLength(DataType type) {
     PostgresType postgresType = findType(type);
     return postgresType == null ? -1 : postgresType.length;
   }
 
-  static int getModifier(DataType type) {
+  public static int getModifier(DataType type) {
     return type.kind() == TypeKind.NUMERIC
         ? ((type.precision() << 16) | type.scale()) + TYPE_MODIFIER_OFFSET
         : -1;
   }
 
   /** Returns the type of a declared parameter, or null if the server is to infer it. */
-  static @Nullable DataType findParameterType(int oid) {
+  public static @Nullable DataType findParameterType(int oid) {
     if (oid == UNSPECIFIED_OID || oid == UNKNOWN_OID) {
       return null;
     }

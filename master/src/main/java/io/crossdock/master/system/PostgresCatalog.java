@@ -1,0 +1,259 @@
+package io.crossdock.master.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.Resources;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.Role;
+import io.crossdock.master.metadata.MetadataView;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Relation;
+import io.crossdock.sql.RelationResolver;
+import io.crossdock.sql.SqlParser;
+import io.crossdock.sql.Statement;
+import io.crossdock.vector.DataType;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The schemas {@code pg_catalog} and {@code information_schema} as one statement sees them. The
+ * views of {@code postgres_catalog.sql} read the base relations that this class computes.
+ */
+public final class PostgresCatalog {
+  public static final Set<String> SCHEMA_NAMES = Set.of("pg_catalog", "information_schema");
+
+  private static final List<String> BUILT_IN_SCHEMAS =
+      Stream.concat(SCHEMA_NAMES.stream(), Stream.of(SystemCatalog.SCHEMA_NAME)).sorted().toList();
+  private static final long CATALOG_SCHEMA_OID = 11;
+  private static final long FIRST_OBJECT_OID = 16_384;
+  private static final Map<QualifiedName, Statement> DEFINITIONS = readDefinitions();
+
+  /** What the catalog needs from the statement's session. */
+  public interface SessionView extends RelationResolver {
+    /** Returns true if the search path leads to {@code name} in its own schema. */
+    boolean isVisible(QualifiedName name);
+
+    /** Returns the columns of a relation, or none if it is a view that has become invalid. */
+    List<TableColumn> describeColumns(QualifiedName name);
+
+    Map<String, String> getSettings();
+  }
+
+  private record SchemaRow(long schemaOid, String schemaName, long ownerOid) {}
+
+  private record RelationRow(
+      long relationOid,
+      long schemaOid,
+      String schemaName,
+      String relationName,
+      String relationKind,
+      long ownerOid,
+      boolean isVisible,
+      @Nullable String viewDefinition) {}
+
+  private record ColumnRow(
+      long relationOid,
+      int columnNumber,
+      String columnName,
+      long typeOid,
+      int typeModifier,
+      int typeLength,
+      boolean isNullable) {}
+
+  private record RoleRow(long roleOid, String roleName, boolean isSuperuser) {}
+
+  private record SettingRow(String name, String setting) {}
+
+  private final MetadataView metadata;
+  private final SystemCatalog systemCatalog;
+  private final SessionView session;
+  private final Map<String, Long> oids = new HashMap<>();
+
+  public PostgresCatalog(MetadataView metadata, SystemCatalog systemCatalog, SessionView session) {
+    this.metadata = metadata;
+    this.systemCatalog = systemCatalog;
+    this.session = session;
+  }
+
+  /** Returns true if this class resolves {@code name}. Its schema precedes the search path. */
+  public static boolean isCatalogName(QualifiedName name) {
+    return name.schema() == null
+        ? DEFINITIONS.containsKey(new QualifiedName("pg_catalog", name.name()))
+        : SCHEMA_NAMES.contains(name.schema());
+  }
+
+  public Optional<Relation> findRelation(QualifiedName name) {
+    QualifiedName fullName =
+        new QualifiedName(Objects.requireNonNullElse(name.schema(), "pg_catalog"), name.name());
+    return Optional.ofNullable(
+        switch (DEFINITIONS.get(fullName)) {
+          case Statement.CreateView view -> new Relation.View(view.query(), session);
+          case Statement.CreateTable table ->
+              new Relation.Rows(
+                  table.columns().stream()
+                      .map(column -> new DataType.Field(column.name(), column.type()))
+                      .toList(),
+                  List.of());
+          case null, default -> findBaseRelation(fullName.toString());
+        });
+  }
+
+  private @Nullable Relation findBaseRelation(String name) {
+    return switch (name) {
+      case "pg_catalog.crossdock_schemas" -> createRows(SchemaRow.class, listSchemas());
+      case "pg_catalog.crossdock_relations" -> createRows(RelationRow.class, listRelations());
+      case "pg_catalog.crossdock_columns" ->
+          createRows(ColumnRow.class, listRelations().flatMap(this::listColumns));
+      case "pg_catalog.crossdock_types" ->
+          createRows(PostgresType.TypeRow.class, PostgresType.listTypes());
+      case "pg_catalog.crossdock_roles" ->
+          createRows(
+              RoleRow.class,
+              metadata.list(Role.KEYSPACE).values().stream()
+                  .map(role -> new RoleRow(getOid(role.name()), role.name(), role.isSuperuser())));
+      case "pg_catalog.crossdock_settings" ->
+          createRows(
+              SettingRow.class,
+              session.getSettings().entrySet().stream()
+                  .map(setting -> new SettingRow(setting.getKey(), setting.getValue())));
+      default -> null;
+    };
+  }
+
+  private Stream<SchemaRow> listSchemas() {
+    return Stream.concat(
+        BUILT_IN_SCHEMAS.stream().map(name -> new SchemaRow(getOid(name), name, 0)),
+        metadata.list(Relations.SCHEMAS).values().stream()
+            .map(schema ->
+                new SchemaRow(getOid(schema.name()), schema.name(), getOid(schema.ownerName()))));
+  }
+
+  private Stream<RelationRow> listRelations() {
+    return Stream.concat(
+        systemCatalog.listTableNames().stream()
+            .map(name ->
+                createRelationRow(
+                    new QualifiedName(SystemCatalog.SCHEMA_NAME, name), "v", 0, null)),
+        metadata.list(Relations.KEYSPACE).values().stream()
+            .map(relation -> {
+              String kind =
+                  switch (relation.kind()) {
+                    case TABLE -> "r";
+                    case VIEW -> "v";
+                    case MATERIALIZED_VIEW -> "m";
+                    case SOURCE -> "f";
+                  };
+              // The definition of a source can contain credentials.
+              String definition =
+                  kind.equals("v") || kind.equals("m") ? relation.definitionSql() : null;
+              return createRelationRow(
+                  new QualifiedName(relation.schemaName(), relation.name()),
+                  kind,
+                  getOid(relation.ownerName()),
+                  definition);
+            }));
+  }
+
+  private RelationRow createRelationRow(
+      QualifiedName name, String kind, long ownerOid, @Nullable String definition) {
+    String schemaName = Objects.requireNonNull(name.schema());
+    return new RelationRow(
+        getOid(schemaName + '\0' + name.name()),
+        getOid(schemaName),
+        schemaName,
+        name.name(),
+        kind,
+        ownerOid,
+        session.isVisible(name),
+        definition);
+  }
+
+  private Stream<ColumnRow> listColumns(RelationRow relation) {
+    List<TableColumn> columns =
+        session.describeColumns(new QualifiedName(relation.schemaName(), relation.relationName()));
+    return IntStream.range(0, columns.size())
+        .mapToObj(index -> {
+          TableColumn column = columns.get(index);
+          return new ColumnRow(
+              relation.relationOid(),
+              index + 1,
+              column.name(),
+              PostgresType.getOid(column.type()),
+              PostgresType.getModifier(column.type()),
+              PostgresType.getLength(column.type()),
+              column.nullable());
+        });
+  }
+
+  /** Returns 0 for a name that is not that of a schema, a role or a relation. */
+  private long getOid(String name) {
+    if (oids.isEmpty()) {
+      assignOids();
+    }
+    return oids.getOrDefault(name, 0L);
+  }
+
+  /**
+   * An OID is the hash of a name, or after a collision the next free number, so it rarely changes.
+   */
+  private void assignOids() {
+    Set<String> names = new TreeSet<>(BUILT_IN_SCHEMAS);
+    names.addAll(metadata.list(Relations.SCHEMAS).keySet());
+    names.addAll(metadata.list(Role.KEYSPACE).keySet());
+    systemCatalog
+        .listTableNames()
+        .forEach(name -> names.add(SystemCatalog.SCHEMA_NAME + '\0' + name));
+    metadata
+        .list(Relations.KEYSPACE)
+        .values()
+        .forEach(relation -> names.add(relation.schemaName() + '\0' + relation.name()));
+    Set<Long> usedOids = new HashSet<>();
+    for (String name : names) {
+      long oid =
+          FIRST_OBJECT_OID + (Hashing.murmur3_32_fixed().hashString(name, UTF_8).asInt() >>> 2);
+      while (!usedOids.add(oid)) {
+        oid++;
+      }
+      oids.put(name, name.equals("pg_catalog") ? CATALOG_SCHEMA_OID : oid);
+    }
+  }
+
+  private static <T extends Record> Relation createRows(Class<T> rowType, Stream<T> rows) {
+    return new Relation.Rows(
+        RecordColumns.getColumns(rowType), rows.map(RecordColumns::getValues).toList());
+  }
+
+  private static Map<QualifiedName, Statement> readDefinitions() {
+    try {
+      return SqlParser.parseStatements(
+              Resources.toString(
+                  Resources.getResource(PostgresCatalog.class, "postgres_catalog.sql"), UTF_8))
+          .stream()
+          .map(ParsedStatement::statement)
+          .collect(
+              Collectors.toMap(
+                  definition ->
+                      definition instanceof Statement.CreateView view
+                          ? view.name()
+                          : ((Statement.CreateTable) definition).name(),
+                  definition -> definition));
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+}

@@ -1,0 +1,121 @@
+-- The parts of PostgreSQL's catalogs that psql, drivers and SQL tools read. A table here is always empty: it stands for
+-- a kind of object that does not exist. The crossdock_* relations are defined by PostgresCatalog.
+
+CREATE VIEW pg_catalog.pg_namespace AS
+SELECT schema_oid AS oid, schema_name AS nspname, owner_oid AS nspowner, NULL::text[] AS nspacl
+FROM pg_catalog.crossdock_schemas;
+
+CREATE VIEW pg_catalog.pg_class AS
+SELECT relation_oid AS oid, relation_name AS relname, schema_oid AS relnamespace, owner_oid AS relowner,
+       relation_kind AS relkind, 0::oid AS reltype, 0::oid AS reloftype, 0::oid AS relam, 0::oid AS reltablespace,
+       0::oid AS reltoastrelid, 0 AS relpages, -1::real AS reltuples, 'p' AS relpersistence, 'd' AS relreplident,
+       0::smallint AS relchecks, false AS relhasindex, false AS relhasrules, false AS relhastriggers,
+       false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition,
+       true AS relispopulated, NULL::text[] AS relacl, NULL::text[] AS reloptions, NULL::text AS relpartbound
+FROM pg_catalog.crossdock_relations;
+
+CREATE VIEW pg_catalog.pg_attribute AS
+SELECT relation_oid AS attrelid, column_name AS attname, column_number::smallint AS attnum, type_oid AS atttypid,
+       type_modifier AS atttypmod, type_length::smallint AS attlen, NOT is_nullable AS attnotnull, false AS atthasdef,
+       false AS attisdropped, true AS attislocal, '' AS attidentity, '' AS attgenerated, 'p' AS attstorage,
+       '' AS attcompression, -1 AS attstattarget, 0 AS attndims, 0::oid AS attcollation, NULL::text[] AS attacl,
+       NULL::text[] AS attoptions, NULL::text[] AS attfdwoptions
+FROM pg_catalog.crossdock_columns;
+
+CREATE VIEW pg_catalog.pg_type AS
+SELECT type_oid AS oid, type_name AS typname, 11::oid AS typnamespace, type_length::smallint AS typlen,
+       CASE WHEN type_name = 'record' THEN 'p' ELSE 'b' END AS typtype, element_oid AS typelem, array_oid AS typarray,
+       CASE WHEN element_oid = 0 THEN type_name || 'in' ELSE 'array_in' END AS typinput, ',' AS typdelim,
+       0::oid AS typrelid, 0::oid AS typbasetype, 0::oid AS typcollation, -1 AS typtypmod, false AS typnotnull,
+       true AS typisdefined, NULL::text AS typdefault
+FROM pg_catalog.crossdock_types;
+
+CREATE VIEW pg_catalog.pg_roles AS
+SELECT role_oid AS oid, role_name AS rolname, is_superuser AS rolsuper, true AS rolinherit, false AS rolcreaterole,
+       false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, false AS rolbypassrls, -1 AS rolconnlimit,
+       NULL::timestamptz AS rolvaliduntil
+FROM pg_catalog.crossdock_roles;
+
+CREATE VIEW pg_catalog.pg_database AS
+SELECT 1::oid AS oid, current_database() AS datname, min(role_oid) AS datdba, 6 AS encoding, 'c' AS datlocprovider,
+       'C' AS datcollate, 'C.UTF-8' AS datctype, NULL::text AS daticulocale, NULL::text AS daticurules,
+       true AS datallowconn, false AS datistemplate, NULL::text[] AS datacl
+FROM pg_catalog.crossdock_roles WHERE is_superuser;
+
+CREATE VIEW pg_catalog.pg_settings AS
+SELECT name, setting FROM pg_catalog.crossdock_settings UNION ALL VALUES ('max_index_keys', '32');
+
+CREATE VIEW pg_catalog.pg_tables AS
+SELECT schema_name AS schemaname, relation_name AS tablename, pg_get_userbyid(owner_oid) AS tableowner
+FROM pg_catalog.crossdock_relations WHERE relation_kind = 'r';
+
+CREATE VIEW pg_catalog.pg_views AS
+SELECT schema_name AS schemaname, relation_name AS viewname, pg_get_userbyid(owner_oid) AS viewowner,
+       view_definition AS definition
+FROM pg_catalog.crossdock_relations WHERE relation_kind = 'v';
+
+CREATE VIEW pg_catalog.pg_matviews AS
+SELECT schema_name AS schemaname, relation_name AS matviewname, pg_get_userbyid(owner_oid) AS matviewowner,
+       view_definition AS definition
+FROM pg_catalog.crossdock_relations WHERE relation_kind = 'm';
+
+CREATE VIEW pg_catalog.pg_foreign_server AS SELECT 1::oid AS oid, 'kafka' AS srvname;
+
+CREATE VIEW pg_catalog.pg_foreign_table AS
+SELECT relation_oid AS ftrelid, 1::oid AS ftserver, NULL::text[] AS ftoptions
+FROM pg_catalog.crossdock_relations WHERE relation_kind = 'f';
+
+CREATE VIEW information_schema.schemata AS
+SELECT current_database() AS catalog_name, schema_name, pg_get_userbyid(owner_oid) AS schema_owner
+FROM pg_catalog.crossdock_schemas;
+
+CREATE VIEW information_schema.tables AS
+SELECT current_database() AS table_catalog, schema_name AS table_schema, relation_name AS table_name,
+       CASE relation_kind WHEN 'r' THEN 'BASE TABLE' WHEN 'f' THEN 'FOREIGN' ELSE 'VIEW' END AS table_type
+FROM pg_catalog.crossdock_relations;
+
+CREATE VIEW information_schema.views AS
+SELECT current_database() AS table_catalog, schema_name AS table_schema, relation_name AS table_name, view_definition
+FROM pg_catalog.crossdock_relations WHERE relation_kind IN ('v', 'm');
+
+CREATE VIEW information_schema.columns AS
+SELECT current_database() AS table_catalog, schema_name AS table_schema, relation_name AS table_name, column_name,
+       column_number AS ordinal_position, NULL::text AS column_default,
+       CASE WHEN is_nullable THEN 'YES' ELSE 'NO' END AS is_nullable,
+       CASE WHEN element_oid = 0 THEN type_sql_name ELSE 'ARRAY' END AS data_type,
+       NULL::integer AS character_maximum_length,
+       CASE type_name WHEN 'numeric' THEN (type_modifier - 4) >> 16 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
+           WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 END AS numeric_precision,
+       CASE WHEN type_name = 'numeric' THEN (type_modifier - 4) & 65535
+           WHEN type_name IN ('int2', 'int4', 'int8') THEN 0 END AS numeric_scale,
+       'pg_catalog' AS udt_schema, type_name AS udt_name
+FROM pg_catalog.crossdock_columns
+JOIN pg_catalog.crossdock_relations USING (relation_oid)
+JOIN pg_catalog.crossdock_types USING (type_oid);
+
+CREATE TABLE pg_catalog.pg_am (oid oid, amname text, amtype text);
+CREATE TABLE pg_catalog.pg_attrdef (oid oid, adrelid oid, adnum smallint, adbin text);
+CREATE TABLE pg_catalog.pg_auth_members (oid oid, roleid oid, member oid, grantor oid, admin_option boolean);
+CREATE TABLE pg_catalog.pg_collation (oid oid, collname text, collnamespace oid);
+CREATE TABLE pg_catalog.pg_constraint (oid oid, conname text, connamespace oid, contype text, conrelid oid, conindid oid,
+    contypid oid, conparentid oid, confrelid oid, confupdtype text, confdeltype text, condeferrable boolean,
+    condeferred boolean, conkey smallint[], confkey smallint[]);
+CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid integer, description text);
+CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel text);
+CREATE TABLE pg_catalog.pg_extension (oid oid, extname text, extnamespace oid, extversion text);
+CREATE TABLE pg_catalog.pg_index (indexrelid oid, indrelid oid, indisunique boolean, indisprimary boolean,
+    indisclustered boolean, indisvalid boolean, indkey smallint[], indoption smallint[], indpred text);
+CREATE TABLE pg_catalog.pg_inherits (inhrelid oid, inhparent oid, inhseqno integer, inhdetachpending boolean);
+CREATE TABLE pg_catalog.pg_policy (oid oid, polname text, polrelid oid, polcmd text, polpermissive boolean, polroles oid[],
+    polqual text, polwithcheck text);
+CREATE TABLE pg_catalog.pg_proc (oid oid, proname text, pronamespace oid, prokind text, prorettype oid);
+CREATE TABLE pg_catalog.pg_publication (oid oid, pubname text, puballtables boolean);
+CREATE TABLE pg_catalog.pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
+CREATE TABLE pg_catalog.pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs smallint[]);
+CREATE TABLE pg_catalog.pg_rewrite (oid oid, rulename text, ev_class oid);
+CREATE TABLE pg_catalog.pg_statistic_ext (oid oid, stxrelid oid, stxname text, stxnamespace oid, stxstattarget integer,
+    stxkind text[]);
+CREATE TABLE information_schema.key_column_usage (constraint_catalog text, constraint_schema text, constraint_name text,
+    table_catalog text, table_schema text, table_name text, column_name text, ordinal_position integer);
+CREATE TABLE information_schema.table_constraints (constraint_catalog text, constraint_schema text, constraint_name text,
+    table_catalog text, table_schema text, table_name text, constraint_type text);

@@ -1,0 +1,129 @@
+package io.crossdock.sql.parser;
+
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.List;
+import java.util.Set;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * PostgreSQL's catalog functions and OID casts, as expressions over the base relations of {@code
+ * pg_catalog}. In a definition, {@code $n} is the call's argument.
+ */
+final class CatalogMacros {
+  private static final int MAX_ARGUMENT_SIZE = 100;
+  private static final String RELATION_BY_OID =
+      " FROM pg_catalog.crossdock_relations WHERE relation_oid = $1)";
+  private static final String RELATION_TEXT =
+      "CASE WHEN is_visible THEN '' ELSE quote_ident(schema_name) || '.' END || quote_ident(relation_name)";
+
+  private CatalogMacros() {}
+
+  /** Returns the expansion of a call, or null if {@code name} is not a catalog function. */
+  static @Nullable SqlNode expandFunction(String name, List<SqlNode> arguments) {
+    String definition =
+        switch (name) {
+          case "pg_table_is_visible" -> "(SELECT is_visible" + RELATION_BY_OID;
+          case "pg_get_viewdef" -> "(SELECT view_definition" + RELATION_BY_OID;
+          case "pg_get_userbyid" ->
+              "(SELECT role_name FROM pg_catalog.crossdock_roles WHERE role_oid = $1)";
+          case "format_type" ->
+              """
+              (SELECT type_sql_name FROM pg_catalog.crossdock_types WHERE type_oid = $1)
+              || CASE WHEN $2::integer >= 4 THEN '(' || (($2::integer - 4) >> 16) || ',' || (($2::integer - 4) & 65535) || ')' ELSE '' END\
+              """;
+          case "to_regclass" ->
+              "(SELECT relation_oid FROM pg_catalog.crossdock_relations WHERE $1::text IN ("
+                  + RELATION_TEXT
+                  + ", quote_ident(schema_name) || '.' || quote_ident(relation_name)))";
+          case "to_regtype" ->
+              "(SELECT type_oid FROM pg_catalog.crossdock_types WHERE $1::text IN (type_name, type_sql_name))";
+          case "to_regnamespace" ->
+              "(SELECT schema_oid FROM pg_catalog.crossdock_schemas WHERE quote_ident(schema_name) = $1::text)";
+          case "current_schemas" ->
+              "CASE WHEN $1 THEN ARRAY['pg_catalog', current_schema] ELSE ARRAY[current_schema] END";
+          case "pg_type_is_visible", "pg_function_is_visible" -> "$1::oid = $1::oid";
+          case "pg_relation_is_publishable" -> "false";
+          case "pg_encoding_to_char" -> "CASE $1 WHEN 6 THEN 'UTF8' END";
+          case "_pg_expandarray" ->
+              "ROW(unnest($1), generate_series(1, cardinality($1)))::row(x smallint, n integer)";
+          // NULL is PostgreSQL's result for an object that does not exist, or whose size is
+          // unknown.
+          case "obj_description",
+              "shobj_description",
+              "col_description",
+              "pg_get_expr",
+              "pg_get_indexdef",
+              "pg_get_constraintdef",
+              "pg_get_ruledef",
+              "pg_get_function_result",
+              "pg_get_function_arguments",
+              "pg_get_statisticsobjdef_columns" ->
+              "NULL::text";
+          case "pg_table_size" -> "NULL::bigint";
+          case "pg_size_pretty" ->
+              """
+              CASE WHEN abs($1) < 10240 THEN $1::text || ' bytes' WHEN abs($1) < 10485248 THEN round($1 / 1024.0) || ' kB'
+              WHEN abs($1) < 10736893952 THEN round($1 / 1048576.0) || ' MB' WHEN abs($1) < 10994579406848 THEN round($1 / 1073741824.0) || ' GB'
+              ELSE round($1 / 1099511627776.0) || ' TB' END\
+              """;
+          default -> null;
+        };
+    return definition == null ? null : expandDefinition(name, definition, arguments);
+  }
+
+  static boolean isOidAlias(String typeName) {
+    return Set.of("regclass", "regtype", "regnamespace", "regproc").contains(typeName);
+  }
+
+  /**
+   * Expands a cast to a type such as regclass: a quoted name gives the OID, and an OID the name.
+   */
+  static SqlNode expandCast(String typeName, SqlNode operand) {
+    Construct construct = SyntaxNodes.findConstruct(operand);
+    boolean isName =
+        construct instanceof Construct.Parameter
+            || (construct instanceof Construct.Constant constant
+                && constant.kind() == Construct.ConstantKind.STRING);
+    String definition =
+        switch (typeName) {
+          case "regclass" ->
+              isName ? "to_regclass($1)" : "(SELECT " + RELATION_TEXT + RELATION_BY_OID;
+          case "regtype" -> isName ? "to_regtype($1)" : "format_type($1, NULL)";
+          case "regnamespace" ->
+              isName
+                  ? "to_regnamespace($1)"
+                  : "(SELECT schema_name FROM pg_catalog.crossdock_schemas WHERE schema_oid = $1)";
+          default -> "regexp_replace($1::text, '^pg_catalog\\.', '')";
+        };
+    return expandDefinition(typeName, definition, List.of(operand));
+  }
+
+  private static SqlNode expandDefinition(String name, String definition, List<SqlNode> arguments) {
+    // A definition can repeat an argument, so nested calls could grow exponentially.
+    int[] nodeCount = {0};
+    if (arguments.stream()
+        .anyMatch(argument ->
+            SyntaxNodes.containsConstruct(argument, _ -> ++nodeCount[0] > MAX_ARGUMENT_SIZE))) {
+      throw new QueryException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "the arguments of %s have more than %d nodes".formatted(name, MAX_ARGUMENT_SIZE));
+    }
+    return SyntaxNodes.createCall(
+        new Construct.Named(name),
+        TextParser.parseMacro(
+            definition,
+            number -> {
+              if (number > arguments.size()) {
+                throw new QueryException(
+                    SqlState.UNDEFINED_FUNCTION,
+                    "function %s with %d arguments does not exist"
+                        .formatted(name, arguments.size()));
+              }
+              return arguments.get(number - 1);
+            }));
+  }
+}
