@@ -36,6 +36,8 @@ public final class RowSelector {
         }
         yield dictionaryColumns[columnIndex];
       }
+      case BytesVector bytes ->
+          selectRanges(bytes, rows, count, (BytesVector) flatColumns[columnIndex]);
       case FlatVector flat -> {
         FlatVector output = flatColumns[columnIndex];
         output.clear();
@@ -43,5 +45,24 @@ public final class RowSelector {
         yield output;
       }
     };
+  }
+
+  /** Selects strings without copying their bytes. */
+  private static BytesVector selectRanges(
+      BytesVector input, int[] rows, int count, BytesVector output) {
+    output.reset(count);
+    output.borrowData(input.getData());
+    for (int i = 0; i < count; i++) {
+      output.starts[i] = input.starts[rows[i]];
+      output.lengths[i] = input.lengths[rows[i]];
+    }
+    boolean[] nulls = input.getNulls();
+    if (nulls != null) {
+      boolean[] outputNulls = output.getMutableNulls();
+      for (int i = 0; i < count; i++) {
+        outputNulls[i] = nulls[rows[i]];
+      }
+    }
+    return output;
   }
 }
