@@ -1,6 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.parquet.format.ByteSink;
 import io.crossdock.parquet.write.ParquetEncoder;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenFile;
@@ -12,6 +11,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.encoding.ByteSink;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;

@@ -12,12 +12,16 @@ import org.jspecify.annotations.Nullable;
  * The worker's cache of immutable file contents: decoded columns, footers, Bloom filters, page
  * indexes and deletion vectors. It lives in the free memory of the pool. Thread-safe.
  *
- * <p>Eviction is least recently used. Filling the cache costs a full decode of the chunk, so a full
- * cache admits a column only if it is requested more often than the entry that it would replace.
+ * <p>Eviction is least recently used, and takes columns first: missing metadata adds a whole round
+ * trip before a scan's reads. Filling the cache costs a full decode of the chunk, so a full cache
+ * admits a column only if it is requested more often than the entry that it would replace.
  */
 final class FileCache {
   /** The rest stays available to the in-memory copies of shuffle segments. */
   private static final double MAX_POOL_SHARE = 0.6;
+
+  /** Metadata beyond this share of the cache is evicted before columns. */
+  private static final double PROTECTED_METADATA_SHARE = 0.25;
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final int COUNTER_COUNT = 1 << 18;
@@ -28,13 +32,15 @@ final class FileCache {
   private final MemoryPool pool;
   private final MemoryReservation reservation;
   private final long capacityBytes;
-  private final SequencedMap<Object, Entry> entries = new LinkedHashMap<>(1024, 0.75f, true);
+  private final SequencedMap<Object, Entry> columns = new LinkedHashMap<>(1024, 0.75f, true);
+  private final SequencedMap<Object, Entry> metadata = new LinkedHashMap<>(1024, 0.75f, true);
 
   /** Recent requests by key hash. All counters are halved periodically. */
   private final byte[] requestCounts = new byte[COUNTER_COUNT];
 
   private int requestsSinceAging;
   private long sizeBytes;
+  private long metadataBytes;
 
   FileCache(MemoryPool pool) {
     this.pool = pool;
@@ -53,7 +59,7 @@ final class FileCache {
         requestCounts[i] = (byte) (requestCounts[i] / 2);
       }
     }
-    Entry entry = entries.get(key);
+    Entry entry = (type == CachedColumn.class ? columns : metadata).get(key);
     return entry == null ? null : type.cast(entry.value());
   }
 
@@ -66,7 +72,7 @@ final class FileCache {
     if (estimatedBytes <= getFreeBytes()) {
       return true;
     }
-    Map.Entry<Object, Entry> victim = entries.firstEntry();
+    Map.Entry<Object, Entry> victim = getVictims().firstEntry();
     return victim != null
         && estimatedBytes < sizeBytes / 4
         && requestCount > requestCounts[getCounterIndex(victim.getKey())] + 2;
@@ -75,6 +81,7 @@ final class FileCache {
   /** Stores a value if older entries can make room for it. */
   synchronized void putValue(Object key, Object value, long valueBytes) {
     long entryBytes = valueBytes + ENTRY_OVERHEAD_BYTES;
+    SequencedMap<Object, Entry> entries = value instanceof CachedColumn ? columns : metadata;
     if (entries.containsKey(key) || entryBytes > sizeBytes + getFreeBytes()) {
       return;
     }
@@ -82,6 +89,7 @@ final class FileCache {
     if (reservation.tryResize(sizeBytes + entryBytes)) {
       entries.put(key, new Entry(value, entryBytes));
       sizeBytes += entryBytes;
+      metadataBytes += entries == metadata ? entryBytes : 0;
     }
   }
 
@@ -91,10 +99,19 @@ final class FileCache {
 
   private synchronized void evictBytes(long byteCount) {
     long targetBytes = sizeBytes - byteCount;
-    while (sizeBytes > targetBytes && !entries.isEmpty()) {
-      sizeBytes -= entries.pollFirstEntry().getValue().sizeBytes();
+    while (sizeBytes > Math.max(0, targetBytes)) {
+      SequencedMap<Object, Entry> victims = getVictims();
+      long entryBytes = victims.pollFirstEntry().getValue().sizeBytes();
+      sizeBytes -= entryBytes;
+      metadataBytes -= victims == metadata ? entryBytes : 0;
     }
     reservation.forceResize(sizeBytes);
+  }
+
+  private SequencedMap<Object, Entry> getVictims() {
+    return columns.isEmpty() || metadataBytes > capacityBytes * PROTECTED_METADATA_SHARE
+        ? metadata
+        : columns;
   }
 
   private static int getCounterIndex(Object key) {

@@ -45,6 +45,10 @@ final class FileLoader {
     static FileKey of(FileSplit split) {
       return new FileKey(split.path(), split.fileSizeBytes(), split.modifiedEpochMillis());
     }
+
+    boolean isRemote() {
+      return path.startsWith("s3:");
+    }
   }
 
   private record RangeKey(FileKey file, long offset) {}
@@ -123,7 +127,7 @@ final class FileLoader {
 
   /** Reads ranges of pages, with nearby ranges in one request. Remote requests run concurrently. */
   CompletableFuture<Map<ByteRange, PageRun>> readPages(FileKey file, List<ByteRange> ranges) {
-    boolean isRemote = file.path().startsWith("s3:");
+    boolean isRemote = file.isRemote();
     List<List<ByteRange>> requests = coalesceRanges(ranges, isRemote);
     Map<ByteRange, PageRun> runs = new ConcurrentHashMap<>();
     List<CompletableFuture<?>> reads = new ArrayList<>();

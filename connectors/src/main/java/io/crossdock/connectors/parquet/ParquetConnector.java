@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  */
 public final class ParquetConnector {
   private static final long MAX_READ_AHEAD_BYTES = 16 << 20;
-  private static final int READ_AHEAD_POOL_DIVISOR = 128;
+  private static final int READ_AHEAD_POOL_DIVISOR = 64;
 
   private final BlobStore blobStore;
   private final IoScheduler ioScheduler;

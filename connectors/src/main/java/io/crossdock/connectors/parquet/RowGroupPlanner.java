@@ -36,7 +36,9 @@ final class RowGroupPlanner {
   private static final int MAX_BLOOM_FILTER_BYTES = 8 << 20;
 
   /** Below this size, the request for the page index costs more than it can save. */
-  private static final int MIN_PAGE_PRUNING_BYTES = 64 << 10;
+  private static final int MIN_LOCAL_PAGE_PRUNING_BYTES = 64 << 10;
+
+  private static final int MIN_REMOTE_PAGE_PRUNING_BYTES = 2 << 20;
 
   /** Disables the column cache as the value of {@code minRequestCount}. */
   static final int NEVER_ADMIT = Integer.MAX_VALUE;
@@ -193,7 +195,10 @@ final class RowGroupPlanner {
 
   private static boolean usesPageIndex(RowGroupPlan plan) {
     if (plan.streamedColumns.isEmpty()
-        || plan.readBytes < MIN_PAGE_PRUNING_BYTES
+        || plan.readBytes
+            < (plan.file.key.isRemote()
+                ? MIN_REMOTE_PAGE_PRUNING_BYTES
+                : MIN_LOCAL_PAGE_PRUNING_BYTES)
         || plan.getBlockCount() < 2) {
       return false;
     }

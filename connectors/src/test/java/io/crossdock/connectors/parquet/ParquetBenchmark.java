@@ -36,9 +36,10 @@ public final class ParquetBenchmark {
       TableScan copyScan = uncached.createFileScan(uncached.copyFile(source, directory));
       long rowCount = uncached.tableStore.getStatistics(sourceScan.source()).rowCount();
       System.out.printf(
-          "| %d rows | %s | bytes per row |%n", rowCount, String.join(" | ", VARIANTS));
+          "| %d rows | %s | file bytes | cached bytes |%n", rowCount, String.join(" | ", VARIANTS));
       for (ScanColumn column : sourceScan.columns()) {
         List<RowBatch> batches = new ArrayList<>();
+        long previousCacheBytes = cached.pool.getUsedBytes();
         cached.runScan(
             selectColumn(copyScan, column.column()), List.of(), batch -> batches.add(batch.copy()));
         List<Callable<?>> variants =
@@ -56,9 +57,10 @@ public final class ParquetBenchmark {
         }
         System.out.printf(
             Locale.ROOT,
-            "%s | %.2f |%n",
+            "%s | %.2f | %.2f |%n",
             line,
-            (double) encodeColumn(column.source(), batches) / rowCount);
+            (double) encodeColumn(column.source(), batches) / rowCount,
+            (double) (cached.pool.getUsedBytes() - previousCacheBytes) / rowCount);
       }
       uncached.blobStore.deleteDirectory(directory.toString());
     }

@@ -1,5 +1,6 @@
 package io.crossdock.parquet.format;
 
+import io.crossdock.vector.encoding.ByteSink;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,5 +1,6 @@
 package io.crossdock.parquet.format;
 
+import io.crossdock.vector.encoding.ByteSink;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -7,7 +8,7 @@ import java.nio.ByteOrder;
 /** Unaligned little-endian access to byte arrays. */
 public final class LittleEndian {
   /** The bytes after its contents that a page buffer has, so that decoders can load whole words. */
-  public static final int PADDING_BYTES = 64;
+  public static final int PADDING_BYTES = ByteSink.PADDING_BYTES;
 
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);

@@ -1,6 +1,5 @@
 package io.crossdock.parquet.read;
 
-import io.crossdock.parquet.format.ByteSink;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.PageCodec;
 import io.crossdock.parquet.format.ParquetFormatException;
@@ -8,6 +7,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.encoding.ByteSink;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageReader {
   private static final int MAX_PAGE_ENTRY_COUNT = 1 << 26;
-  private static final int MAX_PAGE_BYTES = 1 << 30;
+  private static final int MAX_PAGE_BYTES = 500 << 20;
 
   private record Page(PageHeader header, ByteSource body) {}
 

@@ -1,6 +1,5 @@
 package io.crossdock.parquet.read;
 
-import io.crossdock.parquet.format.ByteSink;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.LeafColumn.Representation;
 import io.crossdock.parquet.format.ParquetFormatException;
@@ -10,6 +9,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.ValueOrder;
+import io.crossdock.vector.encoding.ByteSink;
 import java.nio.ByteBuffer;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnMetaData;

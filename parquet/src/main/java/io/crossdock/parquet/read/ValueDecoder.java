@@ -1,6 +1,5 @@
 package io.crossdock.parquet.read;
 
-import io.crossdock.parquet.format.ByteSink;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.LittleEndian;
 import io.crossdock.parquet.format.ParquetFormatException;
@@ -12,6 +11,7 @@ import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.encoding.ByteSink;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Type;
 

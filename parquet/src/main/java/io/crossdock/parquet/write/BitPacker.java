@@ -1,7 +1,7 @@
 package io.crossdock.parquet.write;
 
-import io.crossdock.parquet.format.ByteSink;
 import io.crossdock.parquet.format.LittleEndian;
+import io.crossdock.vector.encoding.ByteSink;
 
 /** Packs values least significant bit first. */
 final class BitPacker {

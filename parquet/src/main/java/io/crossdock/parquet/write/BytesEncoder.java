@@ -1,6 +1,5 @@
 package io.crossdock.parquet.write;
 
-import io.crossdock.parquet.format.ByteSink;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.LittleEndian;
 import io.crossdock.parquet.format.XxHash64;
@@ -8,6 +7,7 @@ import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ValueOrder;
+import io.crossdock.vector.encoding.ByteSink;
 import java.util.Arrays;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package io.crossdock.parquet.write;
 
 import io.crossdock.parquet.format.BloomFilter;
-import io.crossdock.parquet.format.ByteSink;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.PageCodec;
 import io.crossdock.parquet.format.PlainValues;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.encoding.ByteSink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package io.crossdock.parquet.write;
 
-import io.crossdock.parquet.format.ByteSink;
+import io.crossdock.vector.encoding.ByteSink;
 import java.util.Arrays;
 
 /** Encodes DELTA_BINARY_PACKED. */

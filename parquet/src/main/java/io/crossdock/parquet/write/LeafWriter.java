@@ -1,6 +1,5 @@
 package io.crossdock.parquet.write;
 
-import io.crossdock.parquet.format.ByteSink;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.LittleEndian;
 import io.crossdock.plan.table.WrittenFile.ColumnMetrics;
@@ -9,6 +8,7 @@ import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.encoding.ByteSink;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.parquet.format.CompressionCodec;

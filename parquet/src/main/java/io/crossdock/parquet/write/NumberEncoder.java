@@ -1,6 +1,5 @@
 package io.crossdock.parquet.write;
 
-import io.crossdock.parquet.format.ByteSink;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.XxHash64;
 import io.crossdock.vector.DoubleVector;
@@ -10,6 +9,7 @@ import io.crossdock.vector.LongVector;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ScalarValue.DoubleValue;
 import io.crossdock.vector.ScalarValue.LongValue;
+import io.crossdock.vector.encoding.ByteSink;
 import java.util.Arrays;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Type;

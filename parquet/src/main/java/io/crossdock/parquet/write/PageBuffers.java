@@ -1,6 +1,6 @@
 package io.crossdock.parquet.write;
 
-import io.crossdock.parquet.format.ByteSink;
+import io.crossdock.vector.encoding.ByteSink;
 
 /** The scratch space that the columns of a file share, because they encode one page at a time. */
 final class PageBuffers {

@@ -1,7 +1,6 @@
 package io.crossdock.parquet.write;
 
 import io.crossdock.parquet.format.BloomFilter;
-import io.crossdock.parquet.format.ByteSink;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
@@ -11,6 +10,7 @@ import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget.Compression;
 import io.crossdock.plan.table.WrittenFile.ColumnMetrics;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.encoding.ByteSink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

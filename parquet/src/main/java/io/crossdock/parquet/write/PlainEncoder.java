@@ -1,6 +1,5 @@
 package io.crossdock.parquet.write;
 
-import io.crossdock.parquet.format.ByteSink;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.LittleEndian;
 import io.crossdock.parquet.format.XxHash64;
@@ -11,6 +10,7 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ScalarValue.BooleanValue;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.ValueOrder;
+import io.crossdock.vector.encoding.ByteSink;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.crossdock.parquet.write;
 
-import io.crossdock.parquet.format.ByteSink;
+import io.crossdock.vector.encoding.ByteSink;
 
 /**
  * Encodes the run-length and bit-packing hybrid. Runs are found in whole groups of eight values.

@@ -1,9 +1,9 @@
 package io.crossdock.parquet.write;
 
-import io.crossdock.parquet.format.ByteSink;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.encoding.ByteSink;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 

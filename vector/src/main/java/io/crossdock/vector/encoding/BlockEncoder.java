@@ -35,7 +35,7 @@ public final class BlockEncoder {
   }
 
   private static void writeHeader(int rowCount, ByteSink sink) {
-    sink.writeByte(FORMAT_VERSION);
+    sink.write(FORMAT_VERSION);
     sink.writeInt(rowCount);
   }
 }

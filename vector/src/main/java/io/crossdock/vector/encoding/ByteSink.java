@@ -2,13 +2,14 @@ package io.crossdock.vector.encoding;
 
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growable little-endian output buffer that keeps its array for reuse. */
-public final class ByteSink {
+public final class ByteSink extends OutputStream {
   static final VarHandle SHORTS =
       MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
   static final VarHandle INTS =
@@ -16,8 +17,11 @@ public final class ByteSink {
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** Lets a writer use whole 8-byte stores at the end of its range. */
-  private static final int PADDING_BYTES = 16;
+  /**
+   * The bytes that follow the contents, so that whole words and vectors can be stored and loaded at
+   * their end.
+   */
+  public static final int PADDING_BYTES = 64;
 
   private static final int MAX_BYTES = 1 << 29;
 
@@ -41,8 +45,15 @@ public final class ByteSink {
     size = 0;
   }
 
-  /** Appends {@code byteCount} bytes of arbitrary value and returns their offset. */
-  public int allocate(long byteCount) {
+  /** Sets the size, after the caller has written to the array that {@link #reserve} returned. */
+  public void setSize(int newSize) {
+    size = newSize;
+  }
+
+  /**
+   * Returns the backing array, with room for {@code byteCount} more bytes. The size is unchanged.
+   */
+  public byte[] reserve(long byteCount) {
     long required = size + byteCount + PADDING_BYTES;
     if (required > bytes.length) {
       if (required > MAX_BYTES) {
@@ -53,12 +64,19 @@ public final class ByteSink {
       bytes =
           Arrays.copyOf(bytes, (int) Math.min(MAX_BYTES, Math.max(required, 2L * bytes.length)));
     }
+    return bytes;
+  }
+
+  /** Appends {@code byteCount} bytes of arbitrary value and returns their offset. */
+  public int allocate(long byteCount) {
+    reserve(byteCount);
     int offset = size;
     size += (int) byteCount;
     return offset;
   }
 
-  public void writeByte(int value) {
+  @Override
+  public void write(int value) {
     int offset = allocate(1);
     bytes[offset] = (byte) value;
   }
@@ -72,9 +90,28 @@ public final class ByteSink {
     LONGS.set(bytes, offset, value);
   }
 
-  public void writeBytes(byte[] source, int sourceOffset, int length) {
+  @Override
+  public void write(byte[] source, int sourceOffset, int length) {
     int offset = allocate(length);
     System.arraycopy(source, sourceOffset, bytes, offset, length);
+  }
+
+  @Override
+  public void write(byte[] source) {
+    write(source, 0, source.length);
+  }
+
+  /** Writes an unsigned LEB128 number. */
+  public void writeVarint(long value) {
+    for (; (value & ~0x7FL) != 0; value >>>= 7) {
+      write((int) value | 0x80);
+    }
+    write((int) value);
+  }
+
+  /** Writes a signed number as the varint of its zigzag encoding. */
+  public void writeZigzag(long value) {
+    writeVarint((value << 1) ^ (value >> 63));
   }
 
   public void setInt(int offset, int value) {

@@ -71,7 +71,7 @@ public final class ColumnEncoder {
         && vector instanceof BytesVector strings
         && tryEncodeDictionary(strings, offset, count, sink))) {
       boolean[] nulls = findNulls(vector, offset, count);
-      sink.writeByte(nulls == null ? 0 : NULLS_FLAG);
+      sink.write(nulls == null ? 0 : NULLS_FLAG);
       if (nulls != null) {
         Bitmaps.write(nulls, offset, count, sink);
       }
@@ -202,7 +202,7 @@ public final class ColumnEncoder {
     if (entryCount < 0) {
       return false;
     }
-    sink.writeByte(DICTIONARY_FLAG);
+    sink.write(DICTIONARY_FLAG);
     PackedIntegers.write(words, 0, count, sink);
     dictionary.clear();
     dictionary.appendRows(strings, dictionaryBuilder.getEntryRows(), 0, entryCount);

@@ -31,7 +31,7 @@ final class PackedIntegers {
       maximum = Math.max(maximum, values[i]);
     }
     int width = (Long.SIZE + 7 - Long.numberOfLeadingZeros(maximum - minimum)) >>> 3;
-    sink.writeByte(width);
+    sink.write(width);
     sink.writeLong(minimum);
     int start = sink.allocate((long) width * count);
     byte[] bytes = sink.getBytes();

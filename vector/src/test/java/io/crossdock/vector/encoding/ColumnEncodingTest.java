@@ -83,7 +83,7 @@ class ColumnEncodingTest {
           int offset = rowCount / 3;
           List<ScalarValue> expected = readValues(input).subList(offset, rowCount);
           ByteSink sink = new ByteSink();
-          sink.writeByte(0);
+          sink.write(0);
           encoder.encodeRange(input, offset, expected.size(), sink);
           byte[] bytes = sink.toByteArray();
           assertThat(ColumnDecoder.getByteLength(bytes, 1)).isEqualTo(bytes.length - 1);
