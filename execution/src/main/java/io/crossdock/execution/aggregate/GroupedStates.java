@@ -137,6 +137,14 @@ final class GroupedStates {
     return table.getRetainedBytes() + aggregates.getRetainedBytes();
   }
 
+  /**
+   * Returns the memory that the next batch can need: the arrays double, and each exists twice while
+   * it is copied.
+   */
+  long getPeakBytes() {
+    return getRetainedBytes() * 5 / 2;
+  }
+
   private void accumulateBatch(RowBatch batch) {
     if (node.step() == PlanNode.AggregateStep.FINAL) {
       aggregates.mergeStates(

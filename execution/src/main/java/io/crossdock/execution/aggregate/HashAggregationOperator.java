@@ -29,9 +29,6 @@ public final class HashAggregationOperator implements Operator {
   private static final int PARTITION_COUNT = 64;
   private static final int MAX_DEPTH = 6;
 
-  /** An array that grows exists twice while it is copied. */
-  private static final int GROWTH_FACTOR = 2;
-
   /** Partitions, of which those from {@code nextPartition} have not been aggregated. */
   private static final class Level {
     final PartitionedRows rows;
@@ -75,7 +72,7 @@ public final class HashAggregationOperator implements Operator {
       if (missingCount > 0) {
         overflow.addRows(batch, missingRows, missingCount);
       }
-      long requiredBytes = GROWTH_FACTOR * states.getRetainedBytes();
+      long requiredBytes = states.getPeakBytes();
       if (!memory.tryReserve(requiredBytes)) {
         overflow.startSpilling();
         memory.requireBytes(requiredBytes);
@@ -83,11 +80,11 @@ public final class HashAggregationOperator implements Operator {
       return;
     }
     states.addBatch(batch);
-    long byteCount = states.getRetainedBytes();
+    long peakBytes = states.getPeakBytes();
     if (node.groupKeys().isEmpty() || levels.size() == MAX_DEPTH) {
-      memory.requireBytes(GROWTH_FACTOR * byteCount);
-    } else if (byteCount > MAX_TABLE_BYTES || !memory.tryReserve(GROWTH_FACTOR * byteCount)) {
-      memory.forceReserve(GROWTH_FACTOR * byteCount);
+      memory.requireBytes(peakBytes);
+    } else if (states.getRetainedBytes() > MAX_TABLE_BYTES || !memory.tryReserve(peakBytes)) {
+      memory.forceReserve(peakBytes);
       overflow =
           new PartitionedRows(
               node.input().getOutputTypes(),

@@ -61,7 +61,7 @@ public final class PartialAggregationOperator implements Operator {
     tableRowCount += batch.rowCount();
     int groupCount = states.getGroupCount();
     long byteCount = states.getRetainedBytes();
-    isOverLimit = byteCount > MAX_TABLE_BYTES || !memory.tryReserve(byteCount + byteCount / 2);
+    isOverLimit = byteCount > MAX_TABLE_BYTES || !memory.tryReserve(states.getPeakBytes());
     isFlushing = isOverLimit || groupCount >= MAX_GROUP_COUNT;
     if ((isFlushing || groupCount >= SAMPLE_GROUP_COUNT)
         && groupCount > MAX_GROUPS_PER_ROW * tableRowCount

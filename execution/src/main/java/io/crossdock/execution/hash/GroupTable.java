@@ -26,7 +26,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupTable {
   private static final int MIN_ARRAY_LIMIT = 1024;
-  private static final int ARRAY_ENTRIES_PER_GROUP = 16;
+
+  /**
+   * An array that fits in the L2 cache beats a hash index even if it is sparse. A larger one must
+   * not use more memory.
+   */
+  private static final int CACHED_ARRAY_LENGTH = 1 << 18;
+
+  private static final int CACHED_ARRAY_ENTRIES_PER_GROUP = 32;
+  private static final int ARRAY_ENTRIES_PER_GROUP = 6;
   private static final int MAX_ARRAY_LENGTH = 1 << 28;
 
   /**
@@ -48,7 +56,7 @@ public final class GroupTable {
   }
 
   private final List<DataType> types;
-  private final RowBuffer keys;
+  private RowBuffer keys;
   private final @Nullable GroupTable[] valueTables;
 
   /** For an interned column, the value id of each group. */
@@ -83,17 +91,21 @@ public final class GroupTable {
   }
 
   /**
-   * Sizes an empty table for keys that are known in advance.
+   * Sizes an empty table for at most {@code groupCount} rows that are known in advance. The table
+   * then serves only ids: it may not store its keys, and cannot be cleared.
    *
    * @param ranges for each column, the range of its values; used only if all columns are integers
    */
   public void reserveGroups(int groupCount, List<ValueRange> ranges) {
     expectedGroupCount = groupCount;
-    for (int i = 0; i < types.size(); i++) {
-      keys.getColumn(i).ensureCapacity(groupCount);
-    }
     if (types.stream().allMatch(IntegerColumns::isSupported)) {
       rebuildIndex(KeyPacking.create(ranges, false, null), groupCount);
+    }
+    // A packing that covers all keys is never replaced, so nothing reads them.
+    List<DataType> storedTypes = packing == null ? types : List.of();
+    keys = new RowBuffer(storedTypes);
+    for (int i = 0; i < storedTypes.size(); i++) {
+      keys.getColumn(i).ensureCapacity(groupCount);
     }
   }
 
@@ -257,8 +269,11 @@ public final class GroupTable {
     if (candidate == packing && mode != Mode.TAGGED) {
       return mode;
     }
+    int cachedLimit =
+        Math.clamp(
+            groupCount * CACHED_ARRAY_ENTRIES_PER_GROUP, MIN_ARRAY_LIMIT, CACHED_ARRAY_LENGTH);
     if (candidate.getCodeCount()
-        <= Math.clamp(groupCount * ARRAY_ENTRIES_PER_GROUP, MIN_ARRAY_LIMIT, MAX_ARRAY_LENGTH)) {
+        <= Math.clamp(groupCount * ARRAY_ENTRIES_PER_GROUP, cachedLimit, MAX_ARRAY_LENGTH)) {
       return Mode.ARRAY;
     }
     return candidate.getCodeBits() <= index.getTagBits(groupCount) ? Mode.TAGGED : Mode.WORDS;

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * partitions are read.
  */
 public final class PartitionedRows implements AutoCloseable {
-  private static final int CHUNK_ROW_COUNT = 2048;
-  private static final long MAX_CHUNK_BYTES = 512 << 10;
+  private static final int CHUNK_ROW_COUNT = 1024;
+  private static final long MAX_CHUNK_BYTES = 192 << 10;
 
   private final List<DataType> types;
   private final int[] keyIndexes;

@@ -6,11 +6,11 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.ColumnVector;
-import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.VectorHasher;
 import java.util.LinkedHashSet;
@@ -25,10 +25,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeySummary {
   private static final int MAX_LISTED_VALUE_COUNT = 64;
-  private static final long MIN_BITMAP_LIMIT_BITS = 1 << 22;
-  private static final int BITMAP_LIMIT_BITS_PER_ROW = 64;
+  private static final long MIN_BITMAP_LIMIT_BITS = 1 << 23;
+  private static final int BITMAP_LIMIT_BITS_PER_ROW = 128;
   private static final int BLOOM_BITS_PER_ROW = 12;
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  // Scans of many threads share a summary.
+  private static final ThreadLocal<long[]> SCRATCH =
+      ThreadLocal.withInitial(() -> new long[RowBatch.MAX_ROW_COUNT]);
 
   private final ValueRange range;
   private final boolean isBitmap;
@@ -110,75 +114,90 @@ public final class KeySummary {
   }
 
   int selectRows(ColumnVector vector, int @Nullable [] rows, int count, int[] selectedRows) {
-    FlatVector base = vector.getBase();
-    if (base.mayHaveNulls() || vector instanceof ConstantVector) {
-      return selectAnyRows(vector, rows, count, selectedRows);
-    }
-    int[] indexes = vector instanceof DictionaryVector dictionary ? dictionary.getIndexes() : null;
-    return switch (base) {
-      case IntVector ints -> selectInts(ints.getValues(), indexes, rows, count, selectedRows);
-      case LongVector longs -> selectLongs(longs.getValues(), indexes, rows, count, selectedRows);
-      default -> selectAnyRows(vector, rows, count, selectedRows);
-    };
-  }
-
-  private int selectInts(
-      int[] values,
-      int @Nullable [] indexes,
-      int @Nullable [] rows,
-      int count,
-      int[] selectedRows) {
-    int selectedCount = 0;
-    for (int i = 0; i < count; i++) {
-      int row = rows == null ? i : rows[i];
-      selectedRows[selectedCount] = row;
-      selectedCount += testWord(values[indexes == null ? row : indexes[row]]);
-    }
-    return selectedCount;
-  }
-
-  private int selectLongs(
-      long[] values,
-      int @Nullable [] indexes,
-      int @Nullable [] rows,
-      int count,
-      int[] selectedRows) {
-    int selectedCount = 0;
-    for (int i = 0; i < count; i++) {
-      int row = rows == null ? i : rows[i];
-      selectedRows[selectedCount] = row;
-      selectedCount += testWord(values[indexes == null ? row : indexes[row]]);
-    }
-    return selectedCount;
-  }
-
-  private int selectAnyRows(
-      ColumnVector vector, int @Nullable [] rows, int count, int[] selectedRows) {
-    FlatVector base = vector.getBase();
-    int selectedCount = 0;
-    for (int i = 0; i < count; i++) {
-      int row = rows == null ? i : rows[i];
-      int index = vector.getBaseIndex(row);
-      selectedRows[selectedCount] = row;
-      selectedCount += base.isNull(index) ? 0 : testWord(readWord(base, index));
-    }
-    return selectedCount;
-  }
-
-  /**
-   * Returns 1 if the set may contain the value, and otherwise 0, without a data-dependent branch.
-   */
-  private int testWord(long word) {
+    long[] scratch = count <= RowBatch.MAX_ROW_COUNT ? SCRATCH.get() : new long[count];
+    long[] values = readWords(vector, rows, count, scratch);
     if (isBitmap) {
-      long bit = word - range.getMin();
-      long lastBit = ((long) words.length << 6) - 1;
-      long outsideMask = (bit | (lastBit - bit)) >> 63;
-      bit = (bit & ~outsideMask) | (lastBit & outsideMask);
-      return (int) (words[(int) (bit >>> 6)] >>> bit) & 1;
+      computeBitIndexes(values, count, scratch);
+    } else {
+      for (int i = 0; i < count; i++) {
+        scratch[i] = mixWord(values[i]);
+      }
     }
-    long hash = mixWord(word);
-    long missingBits = getBloomBits(hash) & ~words[(int) (hash >>> wordShift)];
-    return (int) (~(missingBits | -missingBits) >>> 63);
+    boolean mayHaveNulls = vector.mayHaveNulls();
+    int selectedCount = 0;
+    for (int start = 0; start < count; start += Long.SIZE) {
+      int end = Math.min(count, start + Long.SIZE);
+      long matches =
+          isBitmap ? testBitmap(scratch, start, end) : testBloomFilter(scratch, start, end);
+      for (; matches != 0; matches &= matches - 1) {
+        int index = start + Long.numberOfTrailingZeros(matches);
+        int row = rows == null ? index : rows[index];
+        selectedRows[selectedCount] = row;
+        selectedCount += (mayHaveNulls && vector.isNull(row)) ? 0 : 1;
+      }
+    }
+    return selectedCount;
+  }
+
+  /** Returns the word of each row, which is arbitrary for NULL. */
+  private static long[] readWords(
+      ColumnVector vector, int @Nullable [] rows, int count, long[] scratch) {
+    if (rows == null && IntegerColumns.isSupported(vector.getType())) {
+      return IntegerColumns.readValues(vector, count, scratch);
+    } else if (rows != null && vector instanceof LongVector longs) {
+      for (int i = 0; i < count; i++) {
+        scratch[i] = longs.getValues()[rows[i]];
+      }
+    } else if (rows != null && vector instanceof IntVector ints) {
+      for (int i = 0; i < count; i++) {
+        scratch[i] = ints.getValues()[rows[i]];
+      }
+    } else {
+      FlatVector base = vector.getBase();
+      int[] indexes =
+          vector instanceof DictionaryVector dictionary ? dictionary.getIndexes() : null;
+      for (int i = 0; i < count; i++) {
+        int row = rows == null ? i : rows[i];
+        scratch[i] = readWord(base, indexes == null ? vector.getBaseIndex(row) : indexes[row]);
+      }
+    }
+    return scratch;
+  }
+
+  private void computeBitIndexes(long[] values, int count, long[] bitIndexes) {
+    long min = range.getMin();
+    long lastBit = ((long) words.length << 6) - 1;
+    for (int i = 0; i < count; i++) {
+      long bit = values[i] - min;
+      long outsideMask = (bit | (lastBit - bit)) >> 63;
+      bitIndexes[i] = (bit & ~outsideMask) | (lastBit & outsideMask);
+    }
+  }
+
+  /** Returns one bit per row from {@code start}, set if the row may match. */
+  private long testBitmap(long[] bitIndexes, int start, int end) {
+    long[] bits = words;
+    long matches = 0;
+    for (int i = end - 1; i >= start; i--) {
+      matches = 2 * matches + ((bits[(int) (bitIndexes[i] >>> 6)] >>> bitIndexes[i]) & 1);
+    }
+    return matches;
+  }
+
+  private long testBloomFilter(long[] hashes, int start, int end) {
+    long[] bits = words;
+    long matches = 0;
+    for (int i = end - 1; i >= start; i--) {
+      long hash = hashes[i];
+      long word = bits[(int) (hash >>> wordShift)];
+      matches =
+          2 * matches
+              + ((word >>> (hash >>> 16))
+                  & (word >>> (hash >>> 22))
+                  & (word >>> (hash >>> 28))
+                  & 1);
+    }
+    return matches;
   }
 
   private static long readWord(FlatVector values, int row) {
