@@ -19,6 +19,9 @@ import java.util.List;
  * thread-safe.
  */
 public final class PreAggregator {
+  /** Without windows, hash buckets divide a key group into parts that can leave memory. */
+  private static final int BUCKET_MASK = 0xFF;
+
   private final AggregationPlan plan;
   private final List<Column> inputColumns;
   private final int[] keyIndexes;
@@ -92,7 +95,11 @@ public final class PreAggregator {
   public void addFlushSteps(StepQueue steps, List<OutputChannel> channels) {
     GroupState flushed = state;
     int groupCount = flushed.getGroupCount();
-    int[] keyGroups = computeKeyGroups(flushed.getOtherKeys(), groupCount, channels.size());
+    long[] hashes = hashKeys(flushed.getOtherKeys(), groupCount);
+    int[] keyGroups =
+        Arrays.stream(hashes)
+            .mapToInt(hash -> VectorHasher.getPartition(hash, channels.size()))
+            .toArray();
     int[] ends = new int[channels.size() + 1];
     for (int keyGroup : keyGroups) {
       ends[keyGroup + 1]++;
@@ -112,7 +119,11 @@ public final class PreAggregator {
           Step.ofChunks(
               ends[keyGroup] - start,
               (offset, count) -> {
-                if (!channel.trySend(flushed.readStates(sortedIds, start + offset, count))) {
+                RowBatch states = flushed.readStates(sortedIds, start + offset, count);
+                if (!channel.trySend(
+                    plan.window() == null
+                        ? setBuckets(states, hashes, sortedIds, start + offset)
+                        : states)) {
                   throw new IllegalStateException(
                       "a channel that is not blocked refused %d rows".formatted(count));
                 }
@@ -128,14 +139,23 @@ public final class PreAggregator {
     });
   }
 
-  /** Stored state depends on this mapping, so it must never change. */
-  int[] computeKeyGroups(List<? extends ColumnVector> keys, int rowCount, int keyGroupCount) {
-    int[] keyGroups = new int[rowCount];
-    if (keyGroupCount > 1 && rowCount > 0) {
-      long[] hashes = new long[rowCount];
+  /** The key group and bucket of stored state depend on this hash, so it must never change. */
+  long[] hashKeys(List<? extends ColumnVector> keys, int rowCount) {
+    long[] hashes = new long[rowCount];
+    if (!keys.isEmpty() && rowCount > 0) {
       hasher.hashRows(keys, rowCount, hashes);
-      Arrays.setAll(keyGroups, row -> VectorHasher.getPartition(hashes[row], keyGroupCount));
     }
-    return keyGroups;
+    return hashes;
+  }
+
+  private RowBatch setBuckets(RowBatch states, long[] hashes, int[] ids, int offset) {
+    slices.reset(states.rowCount());
+    long[] buckets = slices.getValues();
+    for (int row = 0; row < states.rowCount(); row++) {
+      buckets[row] = hashes[ids[offset + row]] & BUCKET_MASK;
+    }
+    List<ColumnVector> columns = new ArrayList<>(states.columns());
+    columns.set(0, slices);
+    return new RowBatch(columns, states.rowCount());
   }
 }

@@ -14,6 +14,8 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.VectorHasher;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -90,9 +92,10 @@ class WindowMergerTest {
       names.appendString("key".repeat(i * i));
     }
     numbers.setNull(0);
-    assertThat(
-            new PreAggregator(createPlan(WindowLayout.UNBOUNDED), List.of(START, KEY), 1)
-                .computeKeyGroups(List.of(numbers, names), 6, 256))
+    long[] hashes =
+        new PreAggregator(createPlan(WindowLayout.UNBOUNDED), List.of(START, KEY), 1)
+            .hashKeys(List.of(numbers, names), 6);
+    assertThat(Arrays.stream(hashes).mapToInt(hash -> VectorHasher.getPartition(hash, 256)))
         .containsExactly(196, 171, 4, 136, 248, 0);
   }
 }

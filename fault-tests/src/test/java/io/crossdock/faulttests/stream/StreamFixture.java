@@ -126,11 +126,11 @@ final class StreamFixture implements AutoCloseable {
   }
 
   /** Returns {@link Long#MAX_VALUE} if a deletion interferes with the count. */
-  static long countDataFiles(List<Path> directories) {
+  static long countFiles(List<Path> directories, String suffix) {
     long fileCount = 0;
     for (Path directory : directories) {
       try (Stream<Path> paths = Files.walk(directory)) {
-        fileCount += paths.filter(path -> path.toString().endsWith(".parquet")).count();
+        fileCount += paths.filter(path -> path.toString().endsWith(suffix)).count();
       } catch (IOException | UncheckedIOException _) {
         return Long.MAX_VALUE;
       }

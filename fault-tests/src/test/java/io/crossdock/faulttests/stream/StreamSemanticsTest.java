@@ -133,7 +133,8 @@ class StreamSemanticsTest {
     List<String> views = IntStream.range(0, queries.size()).mapToObj(i -> "shape_" + i).toList();
     for (int i = 0; i < queries.size(); i++) {
       fixture.executeSql(
-          "CREATE MATERIALIZED VIEW %s AS %s".formatted(views.get(i), queries.get(i)));
+          "CREATE MATERIALIZED VIEW %s WITH (update_mode = '%s') AS %s"
+              .formatted(views.get(i), i == 1 ? "copy-on-write" : "merge-on-read", queries.get(i)));
     }
     SplittableRandom random = new SplittableRandom(1);
     for (int round = 0; round < 6; round++) {
@@ -373,7 +374,7 @@ class StreamSemanticsTest {
     }
     TestCluster.waitUntil(
         "the small files are merged and deleted",
-        () -> StreamFixture.countDataFiles(directories) < roundCount * 3 / 2);
+        () -> StreamFixture.countFiles(directories, ".parquet") < roundCount * 3 / 2);
     assertRows("SELECT count(*), sum(v), count(note) FROM history", "63|930|3");
     fixture.executeSql("DROP SINK history_sink");
     assertRows("SELECT count(*) FROM history", "63");

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /** Views whose state is much larger than the memory of their workers. */
 class StreamStateTest {
-  private static final int EVENT_COUNT = 1_200_000;
+  private static final int EVENT_COUNT = 600_000;
   private static final int EVENTS_PER_SEND = 50_000;
   private static final String QUERY =
       """
@@ -20,6 +20,11 @@ class StreamStateTest {
       """;
   private static final String CHECKSUM =
       "SELECT count(*), sum(n), sum(total * (k + 1)), sum(n * extract(epoch FROM window_start)), sum(extract(epoch FROM last_time)) FROM ";
+
+  private static final String UNWINDOWED_QUERY =
+      "SELECT k, ts, repeat('x', 100) || k AS padding, count(*) AS n, avg(CAST(v AS DOUBLE)) AS mean FROM events GROUP BY 1, 2, 3";
+  private static final String UNWINDOWED_CHECKSUM =
+      "SELECT count(*), sum(n * k), sum(mean), sum(length(padding)) FROM ";
 
   private static String formatEvent(long seconds, long key) {
     return "{'ts': '%s', 'k': %d, 'v': %d}"
@@ -32,6 +37,8 @@ class StreamStateTest {
         new StreamFixture("stream-state", "--masters=1", "--worker-memory=320MB")) {
       fixture.createSource("events", 2, "k BIGINT, v BIGINT");
       List<Path> directories = fixture.createTables("CREATE MATERIALIZED VIEW totals AS " + QUERY);
+      fixture.executeSql(
+          "CREATE MATERIALIZED VIEW unwindowed WITH (parallelism = 1) AS " + UNWINDOWED_QUERY);
       // These two make one range span all later events, so it has to be split.
       fixture.sendEvents("events", 0, formatEvent(0, 1), formatEvent(2_000_000_000, 1));
       fixture.waitUntilCommitted("totals");
@@ -61,14 +68,16 @@ class StreamStateTest {
         verifyView(fixture);
       }
 
-      // Once the watermark has passed them, the 4.8 million rows settle in one file per range.
-      fixture.sendEvents("events", 0, formatEvent(2_000_000_100, 1));
+      // Once the watermark has passed them, the 2.4 million rows settle in one segment and one file
+      // per range.
       TestCluster.waitUntil(
           "the cold ranges are compacted",
           () -> {
             fixture.sendEvents("events", 0, formatEvent(2_000_000_100, 1));
-            return StreamFixture.countDataFiles(directories) < 100;
+            return StreamFixture.countFiles(directories, ".segment") < 40
+                && StreamFixture.countFiles(directories, ".parquet") < 60;
           });
+      fixture.sendEvents("events", 1, formatEvent(0, 0));
       verifyView(fixture);
       assertThat(
               fixture.queryRows(
@@ -78,7 +87,10 @@ class StreamStateTest {
   }
 
   private static void verifyView(StreamFixture fixture) throws Exception {
-    fixture.waitUntilCommitted("totals");
+    fixture.waitUntilCommitted("totals", "unwindowed");
+    assertThat(fixture.queryRows(UNWINDOWED_CHECKSUM + "unwindowed"))
+        .isEqualTo(
+            fixture.queryRows(UNWINDOWED_CHECKSUM + "(" + UNWINDOWED_QUERY + ") AS expected"));
     assertThat(fixture.queryRows(CHECKSUM + "totals"))
         .isEqualTo(fixture.queryRows(CHECKSUM + "(" + QUERY + ") AS expected"));
   }

@@ -333,6 +333,12 @@ final class CheckpointCoordinator {
     switch (report) {
       case StreamReport.TaskFailed failure -> handleTaskFailure(failure);
       case StreamReport.FilesCompacted result -> getDeployment().compactions().recordResult(result);
+      case StreamReport.CheckpointProgressed _ -> {
+        if (state == State.CHECKPOINTING) {
+          deadlineMillis =
+              environment.getMonotonicMillis() + history.getCheckpointTimeout().toMillis();
+        }
+      }
       case StreamReport.CheckpointRequested request -> {
         if (request.checkpointId() == interval.checkpointId()) {
           nextTriggerMillis = environment.getMonotonicMillis();

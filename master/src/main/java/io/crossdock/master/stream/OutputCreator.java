@@ -60,7 +60,8 @@ final class OutputCreator {
 
   StreamOutput createView(QualifiedName name, Statement.CreateMaterializedView statement) {
     StreamOptions.checkOptionNames(
-        statement.options(), Set.of(StreamOptions.RETENTION, StreamOptions.PARALLELISM));
+        statement.options(),
+        Set.of(StreamOptions.RETENTION, StreamOptions.PARALLELISM, StreamOptions.UPDATE_MODE));
     LogicalPlan logical = planner.planQuery(statement.query(), List.of());
     StreamPlan plan = planStream(logical);
     AggregationPlan aggregation = plan.aggregation();
@@ -81,11 +82,13 @@ final class OutputCreator {
     if (aggregation == null || aggregation.groupKeys().isEmpty()) {
       keyGroupCount = aggregation == null ? 0 : 1;
     }
+    // Every check precedes the first file.
+    StreamOptions.isCopyOnWrite(statement.options());
     Relations.checkNameAvailable(
         transaction, requireNonNull(name.schema()), getErrorTableName(name.name()));
     Relation table =
         createTable(name, Relation.Kind.MATERIALIZED_VIEW, logical.fields(), findJobId(plan));
-    return createOutput(name, null, plan, table, keyGroupCount, retention);
+    return createOutput(name, null, plan, table, keyGroupCount, statement.options());
   }
 
   StreamOutput createSink(QualifiedName name, Statement.CreateSink statement) {
@@ -109,7 +112,7 @@ final class OutputCreator {
       throw QueryException.createUnsupported(
           "an aggregation in a sink, which only appends; use a materialized view");
     }
-    return createOutput(name, name, plan, table, 0, Duration.ZERO);
+    return createOutput(name, name, plan, table, 0, statement.options());
   }
 
   private StreamPlan planStream(LogicalPlan logical) {
@@ -130,7 +133,7 @@ final class OutputCreator {
       StreamPlan plan,
       Relation table,
       int keyGroupCount,
-      Duration retention) {
+      Map<String, String> options) {
     String jobId = findJobId(plan);
     Relation errorTable =
         createTable(
@@ -149,7 +152,8 @@ final class OutputCreator {
             createTarget(errorTable),
             stateDirectory,
             keyGroupCount,
-            TimeUnit.MICROSECONDS.convert(retention));
+            TimeUnit.MICROSECONDS.convert(StreamOptions.getRetention(options)),
+            StreamOptions.isCopyOnWrite(options));
     Map<String, String> joinedTableIds = new TreeMap<>();
     for (PlanNode.TableScan scan : plan.getTableScans()) {
       if (scan.source() instanceof ScanSource.IcebergTable joined) {

@@ -12,6 +12,7 @@ import io.crossdock.vector.text.ValueText;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -22,6 +23,7 @@ final class StreamOptions {
   static final String TOPIC = "topic";
   static final String PARALLELISM = "parallelism";
   static final String RETENTION = "retention";
+  static final String UPDATE_MODE = "update_mode";
   private static final String CHECKPOINT_INTERVAL = "checkpoint_interval";
 
   private static final int DEFAULT_PARALLELISM = 8;
@@ -109,6 +111,19 @@ final class StreamOptions {
   /** Returns zero if windows never expire. */
   static Duration getRetention(Map<String, String> viewOptions) {
     return parseDuration(viewOptions, RETENTION, Duration.ZERO);
+  }
+
+  static boolean isCopyOnWrite(Map<String, String> viewOptions) {
+    return switch (viewOptions
+        .getOrDefault(UPDATE_MODE, "merge-on-read")
+        .toLowerCase(Locale.ROOT)) {
+      case "merge-on-read" -> false;
+      case "copy-on-write" -> true;
+      default ->
+          throw createInvalid(
+              "%s '%s' is not 'merge-on-read' or 'copy-on-write'"
+                  .formatted(UPDATE_MODE, viewOptions.get(UPDATE_MODE)));
+    };
   }
 
   private static int parseParallelism(Map<String, String> options, int defaultValue) {

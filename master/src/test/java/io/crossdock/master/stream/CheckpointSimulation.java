@@ -132,7 +132,8 @@ final class CheckpointSimulation {
               WriteTarget.of(id + "_errors", List.of()),
               id + "_state",
               id.equals("view") ? 3 : 0,
-              0);
+              0,
+              false);
       transaction.put(
           StreamCatalog.OUTPUTS,
           id,

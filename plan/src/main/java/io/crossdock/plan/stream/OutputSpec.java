@@ -11,6 +11,8 @@ import java.util.List;
  *     {@code errorTable}
  * @param keyGroupCount the number of keyed tasks; 0 without an aggregation
  * @param retentionMicros 0 if windows never expire
+ * @param isCopyOnWrite true if a changed range replaces its file, instead of writing deletion
+ *     vectors
  */
 public record OutputSpec(
     String outputId,
@@ -20,7 +22,8 @@ public record OutputSpec(
     WriteTarget errorTable,
     String stateDirectory,
     int keyGroupCount,
-    long retentionMicros) {
+    long retentionMicros,
+    boolean isCopyOnWrite) {
 
   /** The columns of every error table. */
   public static final List<DataType.Field> ERROR_FIELDS =

@@ -11,8 +11,11 @@ import java.math.BigInteger;
  */
 public record WindowLayout(
     long slideMicros, long sizeMicros, long slicesPerSlide, long slicesPerWindow) {
-  /** The layout of a view without windows: slice 0 and window 0, which never ends. */
-  public static final WindowLayout UNBOUNDED = ofWholeWindows(1, Long.MAX_VALUE);
+  /**
+   * The layout of a view without windows. Its slices and windows are hash buckets of the keys,
+   * which never end.
+   */
+  public static final WindowLayout UNBOUNDED = ofWholeWindows(1, Long.MAX_VALUE / 2);
 
   /**
    * Returns the layout whose slices are as long as the greatest common divisor of slide and size.

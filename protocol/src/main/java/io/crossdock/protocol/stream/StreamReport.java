@@ -71,6 +71,11 @@ public sealed interface StreamReport {
   /** A source task has sent as much as one interval may hold, and waits for the barrier. */
   record CheckpointRequested(JobEpoch job, long checkpointId) implements StreamReport {}
 
+  /**
+   * A keyed task is still working on a long checkpoint, such as the first after a large restore.
+   */
+  record CheckpointProgressed(JobEpoch job) implements StreamReport {}
+
   /** The result of a compaction: its files, or {@code error}. */
   record FilesCompacted(
       JobEpoch job, long compactionId, List<WrittenFile> files, @Nullable String error)

@@ -42,11 +42,17 @@ final class KeyGroupState implements AutoCloseable {
   private static final long OPEN_IDLE_MICROS = TimeUnit.MINUTES.toMicros(10);
 
   private static final int MAX_COLD_RANGES_PER_CHECKPOINT = 2;
+  private static final long TARGET_GROUP_COUNT = 100_000;
+
+  /**
+   * A range splits at four times its target, when groups of 128 bytes take a sixteenth of the pool.
+   */
+  private static final long POOL_BYTES_PER_BUCKETED_GROUP = 4 * 128 * 16;
 
   // The shares of the pool above which streams evict the ranges that the checkpoint did not change,
   // and all ranges.
-  private static final double SOFT_MEMORY_SHARE = 0.4;
-  private static final double HARD_MEMORY_SHARE = 0.6;
+  private static final double SOFT_MEMORY_SHARE = 0.25;
+  private static final double HARD_MEMORY_SHARE = 0.5;
 
   private final DeployedJob job;
   private final OutputSpec spec;
@@ -77,9 +83,13 @@ final class KeyGroupState implements AutoCloseable {
     plan = requireNonNull(spec.plan().aggregation());
     context = job.createContext(WorkloadClass.STREAM, spec.plan().context());
     projector = new ResultProjector(plan, context);
-    index =
-        new RangeIndex(
-            plan.getLayout(), RangeIndex.TARGET_GROUP_COUNT, job.getEpoch().epoch() + ".");
+    // Events spread over all hash buckets, so more ranges mean more files per checkpoint, and serve
+    // only to fit in memory.
+    long targetGroupCount =
+        plan.window() == null
+            ? job.getWorker().memoryPool().getCapacityBytes() / POOL_BYTES_PER_BUCKETED_GROUP
+            : TARGET_GROUP_COUNT;
+    index = new RangeIndex(plan.getLayout(), targetGroupCount, job.getEpoch().epoch() + ".");
     for (RangeManifest manifest : manifests) {
       WindowRange range = WindowRange.restore(manifest);
       index.addRange(range);

@@ -16,6 +16,7 @@ import io.crossdock.vector.memory.MemoryReservation;
 import io.crossdock.worker.WorkerContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * second table, so that senders never wait for a snapshot.
  */
 final class KeyedTask extends StreamTask {
+  private static final long PROGRESS_REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final DeployedJob job;
   private final StreamCommand.OutputState output;
   private final int keyGroup;
@@ -33,6 +36,8 @@ final class KeyedTask extends StreamTask {
   private GateEvent.@Nullable AlignedBarrier barrier;
   private @Nullable GroupState activeDelta;
   private @Nullable GroupState frozenDelta;
+
+  private long lastReportNanos;
 
   private record OpenState(InputGate gate, KeyGroupState windows, MemoryReservation deltaMemory) {}
 
@@ -72,7 +77,7 @@ final class KeyedTask extends StreamTask {
     OpenState open = requireNonNull(state);
     boolean madeProgress = barrier == null && readInput(open, blockers);
     if (!steps.isEmpty()) {
-      return runStep(steps, blockers) || madeProgress;
+      return continueCheckpoint(blockers) || madeProgress;
     }
     open.windows().releaseRevokedMemory();
     // The barrier can overtake the trigger, which has the values of the next interval.
@@ -80,6 +85,7 @@ final class KeyedTask extends StreamTask {
     if (trigger != null) {
       addCheckpoint(open, requireNonNull(barrier), trigger);
       barrier = null;
+      lastReportNanos = System.nanoTime();
       return true;
     }
     return madeProgress;
@@ -95,6 +101,15 @@ final class KeyedTask extends StreamTask {
     if (state != null) {
       Resources.closeAll(state.gate(), state.windows(), state.deltaMemory());
     }
+  }
+
+  private boolean continueCheckpoint(List<CompletableFuture<?>> blockers) {
+    boolean madeProgress = runStep(steps, blockers);
+    if (madeProgress && System.nanoTime() - lastReportNanos > PROGRESS_REPORT_NANOS) {
+      lastReportNanos = System.nanoTime();
+      job.sendReport(new StreamReport.CheckpointProgressed(job.getEpoch()));
+    }
+    return madeProgress;
   }
 
   private boolean readInput(OpenState open, List<CompletableFuture<?>> blockers) {

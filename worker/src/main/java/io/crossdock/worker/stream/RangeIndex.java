@@ -16,7 +16,6 @@ import java.util.TreeMap;
  * the number of windows. Not thread-safe.
  */
 final class RangeIndex {
-  static final long TARGET_GROUP_COUNT = 100_000;
 
   private final NavigableMap<Long, WindowRange> ranges = new TreeMap<>();
   private final WindowLayout layout;

@@ -4,10 +4,13 @@ import io.crossdock.connectors.json.JsonDecoder;
 import io.crossdock.connectors.kafka.LogPosition;
 import io.crossdock.connectors.kafka.RecordChunk;
 import io.crossdock.connectors.kafka.TopicReader;
+import io.crossdock.execution.operator.Resources;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.memory.MemoryClass;
+import io.crossdock.vector.memory.MemoryReservation;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class SharedReader implements AutoCloseable {
   /** Merging two readers delays the one that is ahead by at most this many records. */
   private static final long MAX_MERGE_DISTANCE = 100_000;
+
+  /**
+   * The reader's queue, the consumer's records and its fetch buffers together, as a multiple of the
+   * largest chunk.
+   */
+  private static final int BUFFERED_CHUNK_COUNT = 24;
 
   /**
    * Decoded records of one partition, valid until the next poll.
@@ -45,9 +54,12 @@ final class SharedReader implements AutoCloseable {
   private final List<String> columnNames;
   private final JsonDecoder decoder;
   private final TopicReader reader;
+  private final MemoryReservation memory;
   private final Map<Integer, Long> maxEventTimes = new HashMap<>();
 
-  SharedReader(StreamCommand.Deploy deploy, List<EventPipeline> pipelines) {
+  SharedReader(DeployedJob job, List<EventPipeline> pipelines) {
+    StreamCommand.Deploy deploy = job.getDeploy();
+    memory = job.getWorker().memoryPool().createReservation(MemoryClass.STREAM);
     this.pipelines = pipelines;
     source = deploy.source();
     outputIds = pipelines.stream().map(EventPipeline::getOutputId).toList();
@@ -103,6 +115,10 @@ final class SharedReader implements AutoCloseable {
     if (chunk == null) {
       return null;
     }
+    long bufferBytes = BUFFERED_CHUNK_COUNT * chunk.getPayloads().getRetainedBytes();
+    if (bufferBytes > memory.getSizeBytes()) {
+      memory.forceResize(bufferBytes);
+    }
     RowBatch rows = decoder.decodeRecords(chunk.getPayloads());
     if (source.eventTimeColumn() != null && rows.rowCount() > 0) {
       // The chunk's last event stands for its maximum. The watermark affects no result.
@@ -147,6 +163,6 @@ final class SharedReader implements AutoCloseable {
 
   @Override
   public void close() {
-    reader.close();
+    Resources.closeAll(reader, memory);
   }
 }

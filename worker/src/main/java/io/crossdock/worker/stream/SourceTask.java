@@ -45,7 +45,7 @@ final class SourceTask extends StreamTask {
     }
     for (List<EventPipeline> members : pipelinesByOffsets.values()) {
       activeOutputIds = members.stream().map(EventPipeline::getOutputId).toList();
-      readers.add(new SharedReader(job.getDeploy(), members));
+      readers.add(new SharedReader(job, members));
     }
     addIntervalStart(job.getDeploy().interval());
   }
@@ -150,7 +150,7 @@ final class SourceTask extends StreamTask {
         if (readers.get(i).isNear(readers.get(j))) {
           SharedReader merged =
               new SharedReader(
-                  job.getDeploy(),
+                  job,
                   Stream.concat(
                           readers.get(j).getPipelines().stream(),
                           readers.get(i).getPipelines().stream())

@@ -1,5 +1,7 @@
 package io.crossdock.worker.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.connectors.parquet.DataFileWriter;
 import io.crossdock.connectors.parquet.DeletionVectors;
 import io.crossdock.execution.operator.Resources;
@@ -14,6 +16,8 @@ import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.storage.IoClass;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.memory.MemoryClass;
+import io.crossdock.vector.memory.MemoryReservation;
 import io.crossdock.worker.WorkerContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -32,6 +36,7 @@ import org.roaringbitmap.RoaringBitmap;
 final class ViewWriter implements AutoCloseable {
   private final DeployedJob job;
   private final WorkerContext worker;
+  private final boolean isCopyOnWrite;
   private final WriteTarget dataTarget;
   private final WriteTarget errorTarget;
   private final ResultProjector projector;
@@ -43,6 +48,7 @@ final class ViewWriter implements AutoCloseable {
   private final FileChanges errorChanges =
       new FileChanges(new ArrayList<>(), new ArrayList<>(), List.of());
   private @Nullable DataFileWriter dataFile;
+  private @Nullable MemoryReservation dataFileMemory;
   private @Nullable ErrorAppender errorFile;
 
   ViewWriter(
@@ -57,6 +63,7 @@ final class ViewWriter implements AutoCloseable {
     this.steps = steps;
     this.pendingWrites = pendingWrites;
     worker = job.getWorker();
+    isCopyOnWrite = spec.isCopyOnWrite();
     dataTarget =
         spec.table().withDirectory(spec.getKeyedDirectory(spec.table().directory(), checkpointId));
     errorTarget =
@@ -79,7 +86,8 @@ final class ViewWriter implements AutoCloseable {
     }
     contents.errors.keySet().removeIf(contents.changedGroups::get);
     RowLocations.Rewrite rewrite =
-        contents.locations.planRewrite(contents.changedGroups, groupCount, isFinal);
+        contents.locations.planRewrite(
+            contents.changedGroups, groupCount, isFinal || isCopyOnWrite);
     contents.changedGroups.clear();
     dataChanges.removedFiles().addAll(rewrite.removedFiles());
     rewrite
@@ -134,16 +142,18 @@ final class ViewWriter implements AutoCloseable {
 
   @Override
   public void close() {
-    Resources.closeAll(dataFile, errorFile);
+    Resources.closeAll(dataFile, dataFileMemory, errorFile);
   }
 
   private void finishDataFile() {
     DataFileWriter finishing = dataFile;
+    MemoryReservation memory = dataFileMemory;
     if (finishing != null) {
       pendingWrites.addWrite(
-          finishing.finish().whenComplete((_, _) -> finishing.close()),
+          finishing.finish().whenComplete((_, _) -> Resources.closeAll(finishing, memory)),
           dataChanges.addedFiles()::add);
       dataFile = null;
+      dataFileMemory = null;
     }
   }
 
@@ -209,9 +219,11 @@ final class ViewWriter implements AutoCloseable {
         dataFile =
             new DataFileWriter(
                 target, List.of(), worker.blobStore(), worker.ioScheduler(), IoClass.CHECKPOINT);
+        dataFileMemory = worker.memoryPool().createReservation(MemoryClass.STREAM);
         contents.locations.addFile(dataFile.getPath());
       }
       dataFile.appendBatch(rows);
+      requireNonNull(dataFileMemory).forceResize(dataFile.getRetainedBytes());
       contents.locations.addRows(groupIds, rows.rowCount());
     }
 
