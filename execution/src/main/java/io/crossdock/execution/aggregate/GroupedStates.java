@@ -26,7 +26,7 @@ final class GroupedStates {
   private int[] outputGroupIds = new int[0];
   private int outputOffset;
 
-  GroupedStates(PlanNode.Aggregate node) {
+  GroupedStates(PlanNode.Aggregate node, long maxBytes) {
     this.node = node;
     List<Column> inputColumns = node.input().getOutputColumns();
     boolean isFinal = node.step() == PlanNode.AggregateStep.FINAL;
@@ -37,7 +37,7 @@ final class GroupedStates {
                 inputColumns,
                 node.calls().stream().flatMap(call -> call.stateColumns().stream()).toList())
             : new int[0];
-    table = new GroupTable(ColumnLayout.getTypes(node.groupKeys()));
+    table = new GroupTable(ColumnLayout.getTypes(node.groupKeys()), maxBytes / 3);
     aggregates = new AggregateSet(node.calls(), isFinal ? List.of() : inputColumns);
     outputKeys = new RowBuffer(ColumnLayout.getTypes(node.groupKeys()));
     selector = new RowSelector(node.input().getOutputTypes());

@@ -53,7 +53,7 @@ public final class HashAggregationOperator implements Operator {
   public HashAggregationOperator(PlanNode.Aggregate node, OperatorContext context) {
     this.node = node;
     this.context = context;
-    states = new GroupedStates(node);
+    states = new GroupedStates(node, context.getWorkingSetBytes());
     memory = new OperatorMemory(context);
   }
 
@@ -83,7 +83,8 @@ public final class HashAggregationOperator implements Operator {
     long peakBytes = states.getPeakBytes();
     if (node.groupKeys().isEmpty() || levels.size() == MAX_DEPTH) {
       memory.requireBytes(peakBytes);
-    } else if (states.getRetainedBytes() > MAX_TABLE_BYTES || !memory.tryReserve(peakBytes)) {
+    } else if (states.getRetainedBytes() > Math.min(MAX_TABLE_BYTES, context.getWorkingSetBytes())
+        || !memory.tryReserve(peakBytes)) {
       memory.forceReserve(peakBytes);
       overflow =
           new PartitionedRows(
@@ -136,7 +137,7 @@ public final class HashAggregationOperator implements Operator {
       levels.getLast().rows.seal();
       context.addMetric("aggregation_partitioned_rows", levels.getLast().rows.getTotalRowCount());
       // The arrays of the frozen table are too large for a partition.
-      states = new GroupedStates(node);
+      states = new GroupedStates(node, context.getWorkingSetBytes());
       memory.forceReserve(0);
     }
     while (!levels.isEmpty()) {

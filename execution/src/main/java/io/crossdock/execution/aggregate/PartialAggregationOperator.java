@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class PartialAggregationOperator implements Operator {
   private static final int SAMPLE_GROUP_COUNT = 1 << 17;
   private static final int MAX_GROUP_COUNT = 1 << 20;
-  private static final long MAX_TABLE_BYTES = 48 << 20;
 
   /**
    * A table that has more groups per input row costs more than the exchange of the rows that it
@@ -30,6 +29,7 @@ public final class PartialAggregationOperator implements Operator {
   private final OperatorMemory memory;
   private GroupedStates states;
   private @Nullable RowBatch bypassedBatch;
+  private int maxGroupCount = MAX_GROUP_COUNT;
   private long tableRowCount;
   private long remainingBypassRowCount;
   private long bypassedRowCount;
@@ -40,7 +40,7 @@ public final class PartialAggregationOperator implements Operator {
   public PartialAggregationOperator(PlanNode.Aggregate node, OperatorContext context) {
     this.node = node;
     this.context = context;
-    states = new GroupedStates(node);
+    states = new GroupedStates(node, context.getWorkingSetBytes());
     memory = new OperatorMemory(context);
   }
 
@@ -60,9 +60,13 @@ public final class PartialAggregationOperator implements Operator {
     states.addBatch(batch);
     tableRowCount += batch.rowCount();
     int groupCount = states.getGroupCount();
-    long byteCount = states.getRetainedBytes();
-    isOverLimit = byteCount > MAX_TABLE_BYTES || !memory.tryReserve(states.getPeakBytes());
-    isFlushing = isOverLimit || groupCount >= MAX_GROUP_COUNT;
+    isOverLimit = states.getRetainedBytes() > context.getWorkingSetBytes();
+    if (isOverLimit) {
+      // Flushing before this size from now on lets the arrays be reused.
+      maxGroupCount = Math.max(RowBatch.MAX_ROW_COUNT, groupCount - 2 * RowBatch.MAX_ROW_COUNT);
+    }
+    isOverLimit = isOverLimit || !memory.tryReserve(states.getPeakBytes());
+    isFlushing = isOverLimit || groupCount >= maxGroupCount;
     if ((isFlushing || groupCount >= SAMPLE_GROUP_COUNT)
         && groupCount > MAX_GROUPS_PER_ROW * tableRowCount
         && !node.groupKeys().isEmpty()) {
@@ -88,7 +92,7 @@ public final class PartialAggregationOperator implements Operator {
         tableRowCount = 0;
         if (isOverLimit) {
           isOverLimit = false;
-          states = new GroupedStates(node);
+          states = new GroupedStates(node, context.getWorkingSetBytes());
           memory.forceReserve(0);
         }
       }

@@ -56,6 +56,7 @@ public final class GroupTable {
   }
 
   private final List<DataType> types;
+  private final int maxArrayLength;
   private RowBuffer keys;
   private final @Nullable GroupTable[] valueTables;
 
@@ -71,6 +72,13 @@ public final class GroupTable {
   private int expectedGroupCount;
 
   public GroupTable(List<DataType> types) {
+    this(types, Long.MAX_VALUE);
+  }
+
+  /** Keys whose codes would need an array of more than {@code maxArrayBytes} are hashed. */
+  public GroupTable(List<DataType> types, long maxArrayBytes) {
+    maxArrayLength =
+        Math.clamp(maxArrayBytes / Integer.BYTES, CACHED_ARRAY_LENGTH, MAX_ARRAY_LENGTH);
     this.types = types;
     keys = new RowBuffer(types);
     valueTables = new GroupTable[types.size()];
@@ -273,7 +281,7 @@ public final class GroupTable {
         Math.clamp(
             groupCount * CACHED_ARRAY_ENTRIES_PER_GROUP, MIN_ARRAY_LIMIT, CACHED_ARRAY_LENGTH);
     if (candidate.getCodeCount()
-        <= Math.clamp(groupCount * ARRAY_ENTRIES_PER_GROUP, cachedLimit, MAX_ARRAY_LENGTH)) {
+        <= Math.clamp(groupCount * ARRAY_ENTRIES_PER_GROUP, cachedLimit, maxArrayLength)) {
       return Mode.ARRAY;
     }
     return candidate.getCodeBits() <= index.getTagBits(groupCount) ? Mode.TAGGED : Mode.WORDS;

@@ -23,6 +23,11 @@ public interface OperatorContext {
     return 4 << 20;
   }
 
+  /** Returns the size to which an operator limits a table that it can flush or partition. */
+  default long getWorkingSetBytes() {
+    return 48 << 20;
+  }
+
   /** Returns an empty spill file for rows of {@code types}, which the caller closes. */
   SpillFile createSpillFile(List<DataType> types, int partitionCount);
 
