@@ -44,4 +44,4 @@ restart that appender. `RaftMetadataLogTest` holds both cases.
 Three masters and three workers ran queries with known answers, inserts and durable jobs for 7 minutes in all, under 34
 random faults: kills, kills with the disk deleted and pauses of masters and workers, a worker's SIGTERM, and two kills of
 every process. No answer was wrong, and each of 898 acknowledged inserts and 647 acknowledged jobs took effect once.
-Only connections to a killed master failed. A job scheduled every minute ran once per minute throughout its 4 minutes.
+The only errors were closed connections. A job scheduled every minute ran once per minute throughout its 4 minutes.

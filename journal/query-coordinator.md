@@ -44,6 +44,10 @@ It passed on its first run, so we checked it with seeded defects:
 | Adopting indeterminate stages | 1199 | Two attempts mixed in one result |
 | Accepting a report without comparing its attempt id | 1401 | A simulation invariant fails |
 
+A later invariant, that a task with a reported replica never reruns after one crash, failed at seed 5. A client that held
+an outdated reference to a result segment made the coordinator discard a good output. It now gets the current reference
+first.
+
 ## Task counts
 
 The first version cut each worker's splits into tasks separately. On 3 workers of 2 cores, rounding gave 13 tasks for

@@ -151,12 +151,14 @@ final class RunExecution {
               services,
               transaction.refreshView(),
               job.userName(),
-              job.settings(),
+              job.settings().withValue("workload_class", workloadClass.name()),
               transaction.getStartTime(),
               run.scheduledTime(),
               _ -> {});
       ParsedStatement parsed = SqlParser.parseStatements(job.sql()).getFirst();
       if (!WritePlan.isTableWrite(parsed.statement())) {
+        // A query asks for admission itself, and must not wait for this run's own permit.
+        ticket.close();
         log.update(view -> recordStart(view, null));
         try (StatementResult result =
             new StatementExecutor(services, transaction)

@@ -61,6 +61,7 @@ final class JobCoordinator {
   private List<StageRun> runnableStages = List.of();
   private @Nullable CompletableFuture<Optional<SegmentRef>> outputRequest;
   private @Nullable QueryException failure;
+  private @Nullable SegmentRef lastDeliveredOutput;
   private int deliveredTaskCount;
   private int resultWindow = 1;
   private Task.@Nullable Commit lastDeliveredCommit;
@@ -233,10 +234,7 @@ final class JobCoordinator {
     boolean isFinal =
         switch (report.kind()) {
           case USER_ERROR -> true;
-          case WORKER_ERROR -> {
-            task.failedWorkers.add(sender.getWorker().name());
-            yield task.failedWorkers.size() >= MAX_WORKER_ERRORS_PER_TASK;
-          }
+          case WORKER_ERROR -> ++task.workerErrorCount >= MAX_WORKER_ERRORS_PER_TASK;
           case LOST_INPUT -> {
             // With an outdated commit list, the attempt may have missed a copy that exists.
             if (hadCurrentInputs && report.lostInput() != null) {
@@ -245,6 +243,7 @@ final class JobCoordinator {
             yield ++task.lostInputCount >= MAX_LOST_INPUTS_PER_TASK;
           }
         };
+    task.avoidedWorkers.add(sender.getWorker().name());
     stage.requeueTask(task);
     needsDispatch = true;
     if (isFinal) {
@@ -285,7 +284,10 @@ final class JobCoordinator {
 
   /** The client could not read the first row of {@code segment}. */
   void handleOutputLost(SegmentId segment) {
-    root.handleUnreadableSegment(segment);
+    // With an outdated reference, the client may have missed a copy that exists.
+    if (root.tasks.get(deliveredTaskCount).output == lastDeliveredOutput) {
+      root.handleUnreadableSegment(segment);
+    }
     needsDispatch = true;
   }
 
@@ -417,6 +419,7 @@ final class JobCoordinator {
       }
       if (task != null) {
         lastDeliveredCommit = task.committed;
+        lastDeliveredOutput = task.output;
       }
       outputRequest.complete(Optional.ofNullable(task == null ? null : task.output));
       outputRequest = null;
@@ -452,12 +455,12 @@ final class JobCoordinator {
     return false;
   }
 
-  /** A task returns to a worker on which it failed only after it has failed on all. */
+  /** A task returns to a worker that it avoids only if it avoids all. */
   private boolean isEligible(Task task, String workerName) {
-    return !task.failedWorkers.contains(workerName)
+    return !task.avoidedWorkers.contains(workerName)
         || workers.values().stream()
             .allMatch(worker ->
-                worker.isDraining() || task.failedWorkers.contains(worker.getWorker().name()));
+                worker.isDraining() || task.avoidedWorkers.contains(worker.getWorker().name()));
   }
 
   /**

@@ -14,7 +14,7 @@ final class PendingTasks {
 
   void addTask(Task task) {
     String worker = task.input.preferredWorker();
-    if (worker == null || !task.failedWorkers.isEmpty()) {
+    if (worker == null || !task.avoidedWorkers.isEmpty()) {
       withoutPreference.put(task.index, task);
     } else {
       byPreferredWorker.computeIfAbsent(worker, _ -> new TreeMap<>()).put(task.index, task);

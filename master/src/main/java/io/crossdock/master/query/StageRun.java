@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -171,6 +172,7 @@ final class StageRun {
       worker.getWorker().connection().send(Lane.CONTROL, getStartMessage(inputVersion));
     }
     usedWorkers.add(worker);
+    task.lastWorkerName = worker.getWorker().name();
     retriedTaskCount += task.attemptCount > 0 ? 1 : 0;
     AttemptId id =
         new AttemptId(job.jobId(), job.getEpoch(), stage.id(), task.index, task.attemptCount++);
@@ -239,6 +241,8 @@ final class StageRun {
       if (task.hasStoredOutput() && !task.output.holders().containsAll(task.holders)) {
         publishHolders(task);
       } else {
+        // The producer may have a bad disk, or be cut off from its peers but not from this master.
+        Optional.ofNullable(task.lastWorkerName).ifPresent(task.avoidedWorkers::add);
         discardOutput(task);
       }
     }

@@ -5,7 +5,9 @@ import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.rpc.NodeAddress;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One task of a stage. It is running, committed, or else pending. */
@@ -22,8 +24,11 @@ final class Task {
   /** The workers with a confirmed copy of the committed output. */
   final List<NodeAddress> holders = new ArrayList<>(2);
 
-  /** The workers on which an attempt failed through no fault of the statement. */
-  final List<String> failedWorkers = new ArrayList<>(0);
+  /** The workers on which an attempt failed, or from which its output could not be read. */
+  final Set<String> avoidedWorkers = new HashSet<>(0);
+
+  @Nullable String lastWorkerName;
+  int workerErrorCount;
 
   int attemptCount;
   int lostInputCount;

@@ -39,7 +39,7 @@ final class Simulation {
 
   /** Which faults a run injects. */
   enum Faults {
-    /** One worker crash, which no job may notice. */
+    /** One worker crash, which fails no job and repeats no task whose replica was reported. */
     ONE_CRASH,
     /** Master failovers only, in which no reported task of a deterministic plan may run again. */
     FAILOVERS,
@@ -59,7 +59,9 @@ final class Simulation {
   private final Queue<Runnable> layoutSaves = new ArrayDeque<>();
   private final Set<AttemptId> startedAttempts = new HashSet<>();
 
-  /** By task, the reported attempt whose output survives one crash, as far as the master knows. */
+  private final Set<SegmentId> unreadableSegments = new HashSet<>();
+
+  /** By task, an attempt whose output the master knows to survive this run's faults. */
   private final Map<String, AttemptId> safeOutputs = new HashMap<>();
 
   private QueryScheduler scheduler = new QueryScheduler();
@@ -119,9 +121,7 @@ final class Simulation {
     assertThat(startedAttempts.add(attempt)).as("%s is new", attempt).isTrue();
     rerunCount += attempt.attemptNumber() > 0 ? 1 : 0;
     AttemptId safe = safeOutputs.get(getTaskKey(attempt));
-    if (safe != null
-        && faults == Faults.FAILOVERS
-        && findClient(attempt.jobId()).isDeterministic()) {
+    if (safe != null && findClient(attempt.jobId()).isDeterministic()) {
       throw new AssertionError("%s repeats %s, which was reported".formatted(attempt, safe));
     }
   }
@@ -168,8 +168,15 @@ final class Simulation {
 
   private void deliverReport(SimulatedWorker worker) {
     WorkerMessage report = worker.outbox.remove();
-    if (report instanceof WorkerMessage.TaskFinished finished) {
+    if (report instanceof WorkerMessage.TaskFailed failed) {
+      unreadableSegments.add(failed.lostInput());
+    } else if (report instanceof WorkerMessage.TaskFinished finished
+        && faults == Faults.FAILOVERS) {
       safeOutputs.put(getTaskKey(finished.attempt()), finished.attempt());
+    } else if (report instanceof WorkerMessage.SegmentReplicated replicated
+        && faults == Faults.ONE_CRASH
+        && !unreadableSegments.contains(replicated.attempt().getOutputSegmentId())) {
+      safeOutputs.put(getTaskKey(replicated.attempt()), replicated.attempt());
     }
     scheduler.handleReport(worker.identity, report);
   }
@@ -291,6 +298,7 @@ final class Simulation {
         if (isRead) {
           outputs.add(segment.id());
         } else {
+          unreadableSegments.add(segment.id());
           job.reportOutputLost(segment.id());
         }
         awaited = job.requestNextOutput(isRead);
