@@ -29,8 +29,11 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentReplicator {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentReplicator.class);
-  private static final int PIECE_BYTES = 1 << 20;
-  private static final int MAX_BACKGROUND_TRANSFERS = 3;
+
+  /** A piece ends with the chunk that passes this size, and so is not a humongous object. */
+  private static final int PIECE_BYTES = 256 << 10;
+
+  private static final int MAX_BACKGROUND_TRANSFERS = 4;
   private static final int MAX_ATTEMPTS = 3;
   private static final Duration PIECE_TIMEOUT = Duration.ofSeconds(10);
 

@@ -4,12 +4,14 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -25,7 +27,10 @@ final class S3BlobStore implements BlobStore {
   static final String SCHEME = "s3://";
 
   /** S3 requires at least 5 MiB in each part but the last, and allows 10,000 parts. */
-  private static final int PART_BYTES = 6 << 20;
+  private static final int PART_BYTES = 5 << 20;
+
+  /** A part is buffered in pages, because G1 needs contiguous free regions for one large array. */
+  private static final int PAGE_BYTES = 64 << 10;
 
   private static final int MAX_SMALL_READ_BYTES = 128 << 10;
 
@@ -180,7 +185,7 @@ final class S3BlobStore implements BlobStore {
     private final String location;
     private final ObjectName name;
     private final List<CompletedPart> parts = new ArrayList<>();
-    private byte[] buffer = new byte[0];
+    private final List<byte[]> pages = new ArrayList<>();
     private int bufferedLength;
     private long position;
     private @Nullable String uploadId;
@@ -201,14 +206,12 @@ final class S3BlobStore implements BlobStore {
         if (bufferedLength == PART_BYTES) {
           uploadPart();
         }
-        int count = Math.min(length - done, PART_BYTES - bufferedLength);
-        if (bufferedLength + count > buffer.length) {
-          buffer =
-              Arrays.copyOf(
-                  buffer,
-                  Math.min(PART_BYTES, Math.max(bufferedLength + count, 2 * buffer.length)));
+        if (bufferedLength == pages.size() * PAGE_BYTES) {
+          pages.add(new byte[PAGE_BYTES]);
         }
-        System.arraycopy(bytes, offset + done, buffer, bufferedLength, count);
+        int pageOffset = bufferedLength % PAGE_BYTES;
+        int count = Math.min(length - done, PAGE_BYTES - pageOffset);
+        System.arraycopy(bytes, offset + done, pages.getLast(), pageOffset, count);
         bufferedLength += count;
         done += count;
       }
@@ -217,9 +220,7 @@ final class S3BlobStore implements BlobStore {
 
     private RequestBody createBody() {
       return RequestBody.fromContentProvider(
-          () -> new ByteArrayInputStream(buffer, 0, bufferedLength),
-          bufferedLength,
-          "application/octet-stream");
+          this::openPages, bufferedLength, "application/octet-stream");
     }
 
     private void uploadPart() throws IOException {
@@ -250,6 +251,19 @@ final class S3BlobStore implements BlobStore {
               .eTag();
       parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
       bufferedLength = 0;
+      pages.clear();
+    }
+
+    private InputStream openPages() {
+      return new SequenceInputStream(
+          Collections.enumeration(
+              IntStream.range(0, pages.size())
+                  .mapToObj(page ->
+                      new ByteArrayInputStream(
+                          pages.get(page),
+                          0,
+                          Math.min(PAGE_BYTES, bufferedLength - page * PAGE_BYTES)))
+                  .toList()));
     }
 
     @Override

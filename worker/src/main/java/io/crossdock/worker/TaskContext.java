@@ -47,6 +47,14 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
     return workloadClass;
   }
 
+  @Override
+  public long getGuaranteedBytes() {
+    return Math.clamp(
+        worker.config().memoryBytes() / worker.config().coreCount() / 24,
+        1 << 20,
+        OperatorContext.super.getGuaranteedBytes());
+  }
+
   public IoClass getIoClass() {
     return workloadClass == WorkloadClass.BATCH ? IoClass.BATCH : IoClass.QUERY;
   }

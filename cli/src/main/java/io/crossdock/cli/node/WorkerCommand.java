@@ -21,8 +21,10 @@ import picocli.CommandLine.Option;
     description = "Run one worker in the foreground.",
     defaultValueProvider = NodeSettingsProvider.class)
 public final class WorkerCommand implements Callable<Integer> {
-  // The heap outside the memory pool holds operators' batches, messages and garbage.
-  private static final long RESERVED_HEAP_BYTES = 128L << 20;
+  // The heap outside the memory pool holds operators' batches, messages and garbage, and the space
+  // that G1 loses by rounding large arrays up to whole regions.
+  private static final long RESERVED_HEAP_BYTES = 256L << 20;
+  private static final double MIN_POOL_FRACTION = 0.35;
   private static final double HEAP_BYTES_PER_POOL_BYTE = 1.4;
   private static final double DEFAULT_DISK_FRACTION = 0.9;
 
@@ -52,9 +54,9 @@ public final class WorkerCommand implements Callable<Integer> {
       names = "--pool-memory",
       paramLabel = "SIZE",
       converter = ByteSizeConverter.class,
-      description = "Capacity of the memory pool (default: (maximum heap - 128MB) / 1.4).")
-  private long poolMemoryBytes =
-      (long) ((Runtime.getRuntime().maxMemory() - RESERVED_HEAP_BYTES) / HEAP_BYTES_PER_POOL_BYTE);
+      description =
+          "Capacity of the memory pool (default: (heap - 256MB) / 1.4, at least 35%% of the heap).")
+  private long poolMemoryBytes = computePoolBytes(Runtime.getRuntime().maxMemory());
 
   @Option(
       names = "--disk-limit",
@@ -105,5 +107,12 @@ public final class WorkerCommand implements Callable<Integer> {
             }));
     Thread.currentThread().join();
     return 0;
+  }
+
+  private static long computePoolBytes(long heapBytes) {
+    return (long)
+        Math.max(
+            heapBytes * MIN_POOL_FRACTION,
+            (heapBytes - RESERVED_HEAP_BYTES) / HEAP_BYTES_PER_POOL_BYTE);
   }
 }
