@@ -8,7 +8,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Up to 4,096 consecutive committed records of one partition. It may have none. */
 public final class RecordChunk {
-  private static final int MAX_BYTES = 2 << 20;
+  // On a small heap, G1 gives an array of 512 KiB or more whole regions, which wastes memory.
+  private static final int MAX_BYTES = 480 << 10;
 
   private final BytesVector payloads = new BytesVector(DataType.BYTEA);
   private final long[] offsets = new long[RowBatch.MAX_ROW_COUNT];
@@ -16,6 +17,10 @@ public final class RecordChunk {
   private LogPosition nextPosition = new LogPosition(0, -1);
   private long endOffset;
   private long lastTimestampMillis;
+
+  RecordChunk() {
+    payloads.allocateData(MAX_BYTES);
+  }
 
   public int getPartitionId() {
     return partitionId;
@@ -56,8 +61,10 @@ public final class RecordChunk {
     payloads.clear();
   }
 
-  boolean isFull() {
-    return payloads.getSize() == offsets.length || payloads.getDataSize() >= MAX_BYTES;
+  boolean hasRoomFor(ConsumerRecord<?, ByteBuffer> record) {
+    int length = record.value() == null ? 0 : record.value().remaining();
+    return payloads.getSize() == 0
+        || (payloads.getSize() < offsets.length && length <= MAX_BYTES - payloads.getDataSize());
   }
 
   void appendRecord(ConsumerRecord<?, ByteBuffer> record) {

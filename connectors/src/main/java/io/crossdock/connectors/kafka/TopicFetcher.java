@@ -118,7 +118,7 @@ final class TopicFetcher implements AutoCloseable {
     RecordChunk chunk = queue.acquireChunk();
     chunk.reset(partition.partition(), endOffset);
     for (int i = 0; i < records.size() && records.get(i).offset() < stopOffset; i++) {
-      if (chunk.isFull()) {
+      if (!chunk.hasRoomFor(records.get(i))) {
         ConsumerRecord<ByteBuffer, ByteBuffer> last = records.get(i - 1);
         chunk.setNextPosition(new LogPosition(last.offset() + 1, last.leaderEpoch().orElse(-1)));
         queue.publishChunk(chunk);

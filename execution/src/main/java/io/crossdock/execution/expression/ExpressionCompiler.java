@@ -19,6 +19,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -87,8 +88,7 @@ public final class ExpressionCompiler {
               cast, Casts.bindKernel(cast.operand().type(), cast.type(), context));
       case Expression.Comparison comparison ->
           createKernelEvaluator(
-              comparison.mapChildren(ExpressionCompiler::normalizeJson),
-              Comparisons.bindKernel(comparison.operator()));
+              prepareOperands(comparison), Comparisons.bindKernel(comparison.operator()));
       case Expression.InList list ->
           createKernelEvaluator(list, Comparisons.bindInList(list.operand().type(), list.values()));
       case Expression.And and -> new LogicalEvaluator(createOperands(and), false);
@@ -251,11 +251,28 @@ public final class ExpressionCompiler {
     return index;
   }
 
-  /** Only jsonb has comparisons, so JSON operands are compared in its normal form. */
-  private static Expression normalizeJson(Expression operand) {
-    return operand.type().equals(DataType.JSON)
-        ? FunctionRegistry.createCall("jsonb", List.of(operand))
-        : operand;
+  private static Expression prepareOperands(Expression.Comparison comparison) {
+    if (comparison.left().type().equals(DataType.JSON)) {
+      // Only jsonb has comparisons.
+      return comparison.mapChildren(
+          operand -> FunctionRegistry.createCall("jsonb", List.of(operand)));
+    }
+    // The common type of two NUMERIC types can lack digits. A value that does not fit it exceeds
+    // every value of the other operand, so the comparison has a result.
+    return isLimitedWidening(comparison.left()) == isLimitedWidening(comparison.right())
+        ? comparison
+        : comparison.mapChildren(operand ->
+            isLimitedWidening(operand)
+                ? new Expression.Call("widen_for_comparison", operand.getChildren(), operand.type())
+                : operand);
+  }
+
+  private static boolean isLimitedWidening(Expression expression) {
+    return expression instanceof Expression.Cast(Expression operand, DataType type)
+        && type.precision() == DataType.MAX_PRECISION
+        && operand.type().kind() == TypeKind.NUMERIC
+        && operand.type().scale() < type.scale()
+        && Casts.canFail(operand.type(), type);
   }
 
   private static void negateBooleans(FlatVector[] arguments, int rowCount, FlatVector result) {

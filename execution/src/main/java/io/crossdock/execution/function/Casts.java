@@ -25,6 +25,7 @@ import io.crossdock.vector.IntVector;
 import io.crossdock.vector.PhysicalType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowVector;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.Dates;
@@ -39,12 +40,15 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 
 /** The kernels of the conversions that {@link TypeCoercion#canCast} allows. */
 public final class Casts {
   private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
   private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+
+  private static final List<String> RELATIVE_DAYS = List.of("yesterday", "today", "tomorrow");
 
   private Casts() {}
 
@@ -270,13 +274,39 @@ public final class Casts {
 
   private static Kernel createParsingKernel(CallSite site) {
     ZoneId zone = site.getZone();
+    boolean isDateTime = TypeCoercion.canCastImplicitly(site.resultType(), DataType.TIMESTAMPTZ);
     return (arguments, rowCount, result) -> {
       BytesVector input = (BytesVector) arguments[0];
       for (int i = 0; i < rowCount; i++) {
-        ValueText.appendParsed(
-            input.getData(), input.getStarts()[i], input.getLengths()[i], zone, result);
+        int start = input.getStarts()[i];
+        int length = input.getLengths()[i];
+        if (isDateTime && length > 0 && input.getData()[start] > '9') {
+          ValueText.parse(site.resultType(), replaceRelativeTime(input.getString(i), site), zone)
+              .appendTo(result);
+        } else {
+          ValueText.appendParsed(input.getData(), start, length, zone, result);
+        }
       }
     };
+  }
+
+  /** Returns true for a date spelling whose value depends on the start time of the job. */
+  public static boolean isRelativeTime(String text) {
+    return text.equalsIgnoreCase("now") || RELATIVE_DAYS.stream().anyMatch(text::equalsIgnoreCase);
+  }
+
+  /** Replaces now, today, tomorrow or yesterday with its value at the start of the job. */
+  private static String replaceRelativeTime(String text, CallSite site) {
+    long now = site.context().nowMicros();
+    int dayIndex = RELATIVE_DAYS.indexOf(text.toLowerCase(Locale.ROOT));
+    if (dayIndex >= 0) {
+      long today = Math.floorDiv(TimeZones.toLocal(site.getZone(), now), MICROS_PER_DAY);
+      return ValueText.format(
+          DataType.DATE, new ScalarValue.LongValue(today + dayIndex - 1), site.getZone());
+    }
+    return text.equalsIgnoreCase("now")
+        ? ValueText.format(DataType.TIMESTAMPTZ, new ScalarValue.LongValue(now), site.getZone())
+        : text;
   }
 
   private static Kernel createFormattingKernel(CallSite site) {

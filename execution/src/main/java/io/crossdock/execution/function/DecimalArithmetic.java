@@ -17,6 +17,7 @@ import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.LongVector;
+import io.crossdock.vector.QueryException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -72,6 +73,11 @@ final class DecimalArithmetic {
                     Math.min(getIntegerDigits(types.get(0)), getIntegerDigits(types.get(1))),
                     getMaxScale(types)),
             mapRows(row -> row.getDecimal(0).remainder(checkDivisor(row.getDecimal(1)))));
+    table
+        .define(
+            "widen_for_comparison",
+            "Internal: converts to the common type of a comparison, and saturates a value that does not fit.")
+        .add("numeric -> numeric", _ -> DecimalArithmetic::widenSaturating, INFALLIBLE);
     table
         .define("div", "Integer quotient, truncated toward zero.")
         .add(
@@ -202,6 +208,22 @@ final class DecimalArithmetic {
                     checkDivisor(Decimals.toBigDecimal(arguments[1], i)),
                     result.getType().scale(),
                     RoundingMode.HALF_UP));
+      }
+    }
+  }
+
+  private static void widenSaturating(FlatVector[] arguments, int rowCount, FlatVector result) {
+    try {
+      Casts.rescaleExact(arguments, rowCount, result);
+    } catch (QueryException _) {
+      for (int i = result.getSize(); i < rowCount; i++) {
+        BigDecimal value =
+            Decimals.toBigDecimal(arguments[0], i).setScale(result.getType().scale());
+        if (value.precision() <= DataType.MAX_PRECISION) {
+          Decimals.appendBigDecimal(result, value);
+        } else {
+          ((Int128Vector) result).appendInt128(value.signum() * Long.MAX_VALUE, 0);
+        }
       }
     }
   }

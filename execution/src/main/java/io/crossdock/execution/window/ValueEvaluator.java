@@ -23,6 +23,10 @@ final class ValueEvaluator implements WindowEvaluator {
   private final FrameFinder frames;
   private final boolean usesFrame;
   private final boolean isBackward;
+  // True if the result is the value at one end of the frame, whatever lies between the ends.
+  private final boolean readsFrameEnd;
+  // The first value of a spilled partition, or for last_value its last.
+  private final FlatVector partitionEndValue;
   private final FlatVector candidates;
   private final FlatVector result;
   private final int[] ranges = new int[FrameFinder.FRAME_LENGTH];
@@ -41,6 +45,12 @@ final class ValueEvaluator implements WindowEvaluator {
     this.frames = frames;
     usesFrame = call.name().endsWith("_value");
     isBackward = call.name().equals("lag") || call.name().equals("last_value");
+    readsFrameEnd =
+        usesFrame
+            && arguments.size() == 1
+            && !call.ignoresNulls()
+            && call.frame().exclusion() == WindowCall.Exclusion.NO_OTHERS;
+    partitionEndValue = FlatVector.create(call.output().type());
     candidates = FlatVector.create(call.output().type());
     result = FlatVector.create(call.output().type());
   }
@@ -82,23 +92,38 @@ final class ValueEvaluator implements WindowEvaluator {
         sourceRows[foundCount++] = source;
       }
     }
-    candidates.appendRange(
-        arguments.getFirst().evaluate(batch, sourceRows, foundCount), 0, foundCount);
+    if (partitions.getPart() != null
+        && readsFrameEnd
+        && (isBackward ? frames.isEndUnbounded() : frames.isStartUnbounded())) {
+      candidates.appendRepeated(partitionEndValue, 0, foundCount);
+    } else {
+      candidates.appendRange(
+          arguments.getFirst().evaluate(batch, sourceRows, foundCount), 0, foundCount);
+    }
     return NullPropagation.gatherRows(candidates, candidateIndexes, count, result);
   }
 
   @Override
   public int findInputStart(int row) {
     return usesFrame
-        ? frames.findBoundaries(row, false).min().orElseThrow()
+        ? frames.findBoundaries(row, readsFrameEnd).min().orElseThrow()
         : row - getMaxDistance();
   }
 
   @Override
   public int findInputEnd(int row) {
     return usesFrame
-        ? frames.findBoundaries(row, false).max().orElseThrow()
+        ? frames.findBoundaries(row, readsFrameEnd).max().orElseThrow()
         : row + 1 + getMaxDistance();
+  }
+
+  @Override
+  public void summarizeRows(RowBatch batch, long firstRow) {
+    if (isBackward || firstRow == 0) {
+      partitionEndValue.clear();
+      partitionEndValue.appendRow(
+          arguments.getFirst().evaluate(batch), isBackward ? batch.rowCount() - 1 : 0);
+    }
   }
 
   /** Returns how far {@code lag} or {@code lead} can reach, up to the size of the batch. */

@@ -151,6 +151,17 @@ class WindowOperatorTest {
       calls.add(
           new WindowCall(
               runner.createColumn(DataType.INTEGER), "ntile", List.of(seven), null, false, frame));
+      for (String name : List.of("first_value", "last_value")) {
+        Frame plainFrame = new Frame(frame.mode(), frame.start(), frame.end(), Exclusion.NO_OTHERS);
+        calls.add(
+            new WindowCall(
+                runner.createColumn(DataType.INTEGER),
+                name,
+                List.of(columns.get(2)),
+                null,
+                false,
+                plainFrame));
+      }
       for (String name : List.of("row_number", "rank", "dense_rank", "percent_rank", "cume_dist")) {
         calls.add(
             new WindowCall(

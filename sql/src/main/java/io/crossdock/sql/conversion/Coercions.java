@@ -1,6 +1,7 @@
 package io.crossdock.sql.conversion;
 
 import com.google.common.primitives.Longs;
+import io.crossdock.execution.function.Casts;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.ResolvedFunction;
 import io.crossdock.execution.function.TypeCoercion;
@@ -105,6 +106,9 @@ final class Coercions {
       Integer parameterIndex = untypedParameterIndexes.get(literal);
       if (parameterIndex != null && parameterTypes.get(parameterIndex).kind() == TypeKind.UNKNOWN) {
         parameterTypes.set(parameterIndex, type);
+      }
+      if (!type.equals(DataType.TEXT) && Casts.isRelativeTime(literal.value().toString())) {
+        return TypeCoercion.coerce(literal, type);
       }
       return literal.value().isNull()
           ? Literal.ofNull(type)

@@ -64,12 +64,6 @@ final class CatalogMacros {
               "pg_get_statisticsobjdef_columns" ->
               "NULL::text";
           case "pg_table_size" -> "NULL::bigint";
-          case "pg_size_pretty" ->
-              """
-              CASE WHEN abs($1) < 10240 THEN $1::text || ' bytes' WHEN abs($1) < 10485248 THEN round($1 / 1024.0) || ' kB'
-              WHEN abs($1) < 10736893952 THEN round($1 / 1048576.0) || ' MB' WHEN abs($1) < 10994579406848 THEN round($1 / 1073741824.0) || ' GB'
-              ELSE round($1 / 1099511627776.0) || ' TB' END\
-              """;
           default -> null;
         };
     return definition == null ? null : expandDefinition(name, definition, arguments);
