@@ -156,8 +156,8 @@ record RandomTable(List<TableColumn> columns, List<RowBatch> batches) {
                       .pow(type.precision() > 18 ? 3 : 1)
                       .remainder(BigInteger.TEN.pow(type.precision())),
                   type.scale()));
-      case TEXT, JSON ->
-          ScalarValue.ofText(distribution.textPrefix() + (number == 0 ? "" : number));
+      case JSON -> ScalarValue.ofText(" ".repeat(distribution.bitCount() % 3) + "[" + number + "]");
+      case TEXT -> ScalarValue.ofText(distribution.textPrefix() + (number == 0 ? "" : number));
       case BYTEA ->
           new BytesValue(BigInteger.valueOf(number).pow(distribution.bitCount() % 9).toByteArray());
       case UUID, INTERVAL -> new Int128Value(number, number * 31);

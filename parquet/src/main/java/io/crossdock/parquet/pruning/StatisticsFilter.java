@@ -74,9 +74,18 @@ public final class StatisticsFilter {
     };
   }
 
-  private static EqualityConstraint createConstraint(Column column, List<ScalarValue> values) {
+  private static @Nullable EqualityConstraint createConstraint(
+      Column column, List<ScalarValue> values) {
+    if (!isComparedAsStored(column.type())) {
+      return null;
+    }
     return new EqualityConstraint(
         column, values.stream().filter(value -> !value.isNull()).toList());
+  }
+
+  /** JSON is compared in a normal form, about which the statistics of its text say nothing. */
+  private static boolean isComparedAsStored(DataType type) {
+    return type.kind() != TypeKind.JSON;
   }
 
   private int findOutcomes(Expression predicate) {
@@ -144,6 +153,9 @@ public final class StatisticsFilter {
       ComparisonOperator operator, DataType type, ColumnBounds left, ColumnBounds right) {
     if (!left.mayHaveValues() || !right.mayHaveValues()) {
       return CAN_BE_NULL;
+    }
+    if (!isComparedAsStored(type)) {
+      return CAN_BE_ANYTHING;
     }
     int leastOrder =
         left.min().isNull() || right.max().isNull()

@@ -54,6 +54,7 @@ final class PageReader {
   private int[] repetitionLevels = new int[0];
   private int[] definitionLevels = new int[0];
   private int[] valueIndexes = new int[0];
+  private int[] presentIndexes = new int[0];
   private FlatVector values;
   private int presentCount;
   private boolean isDictionaryEncoded;
@@ -283,8 +284,10 @@ final class PageReader {
   private void decodeIndexes(ByteSource body) {
     FlatVector entries = dictionary == null ? decodeDictionary() : dictionary;
     int valueCount = entries.getSize() - (entries.mayHaveNulls() ? 1 : 0);
+    boolean hasNulls = presentCount < entryCount;
     valueIndexes = ensureEntryCapacity(valueIndexes);
-    int[] indexes = valueIndexes;
+    presentIndexes = hasNulls ? ensureEntryCapacity(presentIndexes) : presentIndexes;
+    int[] indexes = hasNulls ? presentIndexes : valueIndexes;
     if (presentCount > 0) {
       RleDecoder.decodeValues(body, body.readUnsignedByte(), indexes, presentCount);
     }
@@ -296,19 +299,17 @@ final class PageReader {
       throw new ParquetFormatException(
           "an index exceeds the dictionary of %d values".formatted(valueCount));
     }
-    if (presentCount < entryCount) {
+    if (hasNulls) {
       if (!entries.mayHaveNulls()) {
         // A published dictionary is immutable, so the NULL entry goes into a copy.
         entries = dictionary == null ? entries : entries.copy();
         entries.appendNull();
       }
-      int[] levels = definitionLevels;
-      int maxLevel = leaf.maxDefinitionLevel();
-      int remaining = presentCount;
-      for (int i = entryCount - 1; i >= 0; i--) {
-        int present = isPresent(levels[i], maxLevel);
-        remaining -= present;
-        indexes[i] = valueCount + ((indexes[remaining] - valueCount) & -present);
+      indexes[presentCount] = valueCount;
+      indexPresentValues();
+      int[] entryIndexes = valueIndexes;
+      for (int i = 0; i < entryCount; i++) {
+        entryIndexes[i] = indexes[entryIndexes[i]];
       }
     }
     dictionary = entries;
@@ -376,7 +377,10 @@ final class PageReader {
 
   long getRetainedBytes() {
     long arrayBytes =
-        ((long) repetitionLevels.length + definitionLevels.length + valueIndexes.length)
+        ((long) repetitionLevels.length
+                + definitionLevels.length
+                + valueIndexes.length
+                + presentIndexes.length)
             * Integer.BYTES;
     return arrayBytes
         + decompressedBytes.getBytes().length

@@ -83,4 +83,19 @@ class StatisticsFilterTest {
                 createComparison(date, EQUAL, -1), -Intervals.MICROS_PER_DAY, -1, false))
         .isEqualTo(Match.ALL);
   }
+
+  @Test
+  void doesNotCompareJsonByItsText() {
+    Expression equality =
+        new Expression.Comparison(
+            EQUAL,
+            new Column(1, "j", DataType.JSON),
+            new Expression.Literal(DataType.JSON, ScalarValue.ofText("[1]")));
+    ScalarValue stored = ScalarValue.ofText("[ 1 ]");
+    assertThat(
+            StatisticsFilter.evaluatePredicate(
+                equality, _ -> new ColumnBounds(stored, stored, false, true)))
+        .isEqualTo(Match.SOME);
+    assertThat(StatisticsFilter.findEqualityConstraint(equality)).isNull();
+  }
 }
