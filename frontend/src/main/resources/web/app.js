@@ -2,7 +2,7 @@
 const REFRESH_INTERVAL_MS = 2000;
 const CHART_POINT_COUNT = 60;
 const WORKLOAD_CLASSES = ['stream', 'interactive', 'batch'];
-const TABLE_NAMES = ['nodes', 'jobs', 'tasks', 'checkpoints', 'source_offsets'];
+const TABLE_NAMES = ['nodes', 'jobs', 'stages', 'checkpoints', 'source_offsets'];
 
 const expandedJobKeys = new Set();
 const lagHistoryByView = new Map();
@@ -72,7 +72,7 @@ function createCpuBar(node) {
   const availableMillis = (snapshot.time - previousSnapshot.time) * node.core_count;
   const segments = WORKLOAD_CLASSES.map(name => [(node[`${name}_cpu_ms`] - previous[`${name}_cpu_ms`]) / availableMillis, name]);
   const total = Math.min(1, segments.reduce((sum, [fraction]) => sum + fraction, 0));
-  return createBar(segments, `${Math.round(100 * total)}% of ${node.core_count} cores`);
+  return createBar(segments, `${(total * node.core_count).toFixed(1)} of ${node.core_count}`);
 }
 
 function renderNodes() {
@@ -80,7 +80,7 @@ function renderNodes() {
     ['Name', node => node.name + (node.is_leader ? ' (leader)' : '')],
     ['State', node => createState(node.state)],
     ['Address', node => node.address],
-    ['CPU', createCpuBar],
+    ['Cores in use', createCpuBar],
     ['Memory', node => createUsageBar(node.memory_used_bytes, node.memory_limit_bytes)],
     ['Disk', node => createUsageBar(node.disk_used_bytes, node.disk_limit_bytes)],
     ['Cache', node => node.role === 'worker' ? formatBytes(node.cache_bytes) : '', 'number'],
@@ -108,30 +108,45 @@ function renderStreams() {
   ], 'No materialized views or sinks.');
 }
 
-/** Returns the largest input of the tasks, divided by their median input. */
-function computeSkew(tasks) {
-  const rowCounts = tasks.map(task => task.input_row_count).sort((left, right) => left - right);
-  return rowCounts.at(-1) / Math.max(1, rowCounts[Math.floor((rowCounts.length - 1) / 2)]);
+/** Returns the largest input of a stage's finished tasks, divided by their mean input. */
+function formatSkew(stage) {
+  return stage.input_row_count > 0 ? (stage.max_task_input_row_count * stage.finished_task_count / stage.input_row_count).toFixed(1) : '';
+}
+
+/** Orders the stages depth first from the root, each with its depth. A shared input appears under each consumer. */
+function flattenStageGraph(stages) {
+  const stagesById = new Map(stages.map(stage => [String(stage.stage_id), stage]));
+  const getInputs = stage => stage.input_stage_ids.split(',').flatMap(id => stagesById.get(id) ?? []);
+  const expandedStages = new Set();
+  const visitStage = (stage, depth) => {
+    const inputs = expandedStages.has(stage) ? [] : getInputs(stage);
+    expandedStages.add(stage);
+    return [{...stage, depth}, ...inputs.flatMap(input => visitStage(input, depth + 1))];
+  };
+  const inputStages = new Set(stages.flatMap(getInputs));
+  return stages.filter(stage => !inputStages.has(stage)).flatMap(stage => visitStage(stage, 0));
 }
 
 function renderJobDetails(job) {
-  const stages = [...Map.groupBy(snapshot.tasks.filter(task => task.job_id === job.job_id), task => task.stage_id).values()];
+  const stages = flattenStageGraph(snapshot.stages.filter(stage => stage.job_id === job.job_id));
   return createElement('div', {},
       createElement('pre', {}, job.sql),
       createElement('pre', {className: job.error ? 'failed' : 'queued'}, job.error ?? job.queue_reason ?? ''),
-      createTable(stages.sort((left, right) => left[0].stage_id - right[0].stage_id), [
-        ['Stage', tasks => tasks[0].stage_id],
-        ['Live tasks', tasks => tasks.length, 'number'],
-        ['Retries', tasks => tasks.filter(task => task.attempt_number > 0).length, 'number'],
-        ['Rows in', tasks => formatCount(sumColumn(tasks, 'input_row_count')), 'number'],
-        ['Rows out', tasks => formatCount(sumColumn(tasks, 'output_row_count')), 'number'],
-        ['Skew', tasks => computeSkew(tasks).toFixed(1), 'number'],
-        ['Spilled', tasks => formatBytes(sumColumn(tasks, 'spilled_bytes')), 'number'],
-        ['Busy', tasks => formatMillis(sumColumn(tasks, 'busy_ms')), 'number'],
-        ['Blocked', tasks => formatMillis(sumColumn(tasks, 'backpressured_ms')), 'number'],
-      ], 'No live tasks.'));
+      createTable(stages, [
+        ['Stage and its inputs', stage => `${'\u2003'.repeat(stage.depth)}${stage.depth > 0 ? '\u2514 ' : ''}${stage.stage_id}`],
+        ['State', stage => createState(stage.state)],
+        ['Tasks', createTaskBar],
+        ['Retried', stage => stage.retried_task_count, 'number'],
+        ['Rows in', stage => formatCount(stage.input_row_count), 'number'],
+        ['Rows out', stage => formatCount(stage.output_row_count), 'number'],
+        ['Output', stage => formatBytes(stage.output_bytes), 'number'],
+        ['Skew', formatSkew, 'number'],
+        ['Spilled', stage => formatBytes(stage.spilled_bytes), 'number'],
+        ['CPU', stage => formatMillis(stage.cpu_ms), 'number'],
+      ], 'Stages are shown while a query or batch job runs.'));
 }
 
+const createTaskBar = row => createBar([[row.finished_task_count / row.task_count]], `${row.finished_task_count} of ${row.task_count}`);
 const getJobKey = job => `${job.job_id}/${job.name}`;
 const isActive = job => job.state === 'running' || job.state === 'queued';
 
@@ -155,8 +170,7 @@ function renderJobs() {
     ['State', job => createState(job.state)],
     ['User', job => job.user_name],
     ['Statement', job => createElement('button', {className: 'statement', onclick: () => toggleJob(job)}, job.sql)],
-    ['Tasks', job => job.kind === 'stream'
-        ? '' : createBar([[job.finished_task_count / job.task_count]], `${job.finished_task_count} of ${job.task_count}`)],
+    ['Tasks', job => job.kind === 'stream' ? '' : createTaskBar(job)],
     ['Retried', job => job.retried_task_count, 'number'],
     ['Spilled', job => formatBytes(job.spilled_bytes), 'number'],
     ['CPU', job => formatMillis(job.cpu_ms), 'number'],

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Option;
     defaultValueProvider = NodeSettingsProvider.class)
 public final class MasterCommand implements Callable<Integer> {
   @Mixin private NodeOptions node;
+  @Mixin private TlsOptions tls;
 
   @Option(
       names = "--warehouse",
@@ -111,14 +113,19 @@ public final class MasterCommand implements Callable<Integer> {
       throw new CommandException("--masters has no entry for --name " + node.name);
     }
     node.checkListenHost(localAddress.host());
-    node.checkListenHost(listenHost);
+    SSLContext tlsContext = tls.createContext();
+    if (tlsContext == null) {
+      node.checkListenHost(listenHost);
+    }
     MasterServer master =
         MasterServer.start(
             new MasterConfig(
                 node.name,
                 node.parseMasterAddresses(),
                 node.dataDirectory,
-                warehouseLocation,
+                warehouseLocation.matches("\\w+:.*")
+                    ? warehouseLocation
+                    : Path.of(warehouseLocation).toAbsolutePath().toString(),
                 node.readS3Config(),
                 node.readNodeSecret(),
                 adminUser,
@@ -130,12 +137,14 @@ public final class MasterCommand implements Callable<Integer> {
     PostgresServer postgresServer =
         PostgresServer.start(
             new InetSocketAddress(listenHost, sqlPort),
+            tlsContext,
             master.getSessionFactory(),
             master::isReady,
             maxConnectionCount);
     WebServer webServer =
         WebServer.start(
             new InetSocketAddress(listenHost, httpPort),
+            tlsContext,
             master.getSessionFactory(),
             healthSupplier);
     Runtime.getRuntime()

@@ -7,6 +7,8 @@ import com.google.common.io.Resources;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.crossdock.master.session.SessionFactory;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -21,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,12 +68,18 @@ public final class WebServer implements AutoCloseable {
     this.healthSupplier = healthSupplier;
   }
 
+  /** Serves HTTPS if {@code tlsContext} is not null. */
   public static WebServer start(
       InetSocketAddress address,
+      @Nullable SSLContext tlsContext,
       SessionFactory sessionFactory,
       Supplier<MasterHealth> healthSupplier)
       throws IOException {
-    HttpServer server = HttpServer.create(address, 0);
+    HttpServer server =
+        tlsContext == null ? HttpServer.create(address, 0) : HttpsServer.create(address, 0);
+    if (server instanceof HttpsServer httpsServer) {
+      httpsServer.setHttpsConfigurator(new HttpsConfigurator(tlsContext));
+    }
     WebServer webServer = new WebServer(server, sessionFactory, healthSupplier);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/", webServer::handleExchange);
@@ -149,7 +158,7 @@ public final class WebServer implements AutoCloseable {
               PrometheusMetrics.CONTENT_TYPE,
               PrometheusMetrics.renderMetrics(client::readSystemTable).getBytes(UTF_8));
       case "/api/jobs" -> Reply.ofJson(200, selectRecentJobs(client.readSystemTable("jobs")));
-      case "/api/nodes", "/api/tasks", "/api/checkpoints", "/api/source_offsets" ->
+      case "/api/nodes", "/api/stages", "/api/tasks", "/api/checkpoints", "/api/source_offsets" ->
           Reply.ofJson(200, client.readSystemTable(path.substring("/api/".length())));
       case CANCEL_PATH -> cancelJob(exchange, client);
       default -> Reply.ofError(404, "not found");

@@ -2,6 +2,7 @@ package io.crossdock.frontend.postgres;
 
 import io.crossdock.master.session.Session;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.SecureRandom;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,16 +28,24 @@ final class ClientConnection {
 
   private final PostgresServer server;
   private final Socket socket;
-  private final MessageReader reader;
-  private final MessageWriter writer;
+  private final @Nullable SSLContext tlsContext;
   private final int connectionId;
   private final int cancelKey = RANDOM.nextInt();
   private final long loginDeadlineNanos = System.nanoTime() + LOGIN_TIMEOUT.toNanos();
   private volatile @Nullable Session session;
 
-  ClientConnection(PostgresServer server, Socket socket, int connectionId) throws IOException {
+  // These are replaced when TLS starts, which is before the session is published.
+  private Socket protocolSocket;
+  private MessageReader reader;
+  private MessageWriter writer;
+
+  ClientConnection(
+      PostgresServer server, Socket socket, @Nullable SSLContext tlsContext, int connectionId)
+      throws IOException {
     this.server = server;
     this.socket = socket;
+    this.tlsContext = tlsContext;
+    this.protocolSocket = socket;
     this.connectionId = connectionId;
     socket.setTcpNoDelay(true);
     socket.setKeepAlive(true);
@@ -54,6 +64,7 @@ final class ClientConnection {
         writer.writeError("FATAL", QueryProcessor.convertFailure(exception));
         writer.flush();
       }
+      protocolSocket.close(); // Sends TLS's closing alert.
     } catch (IOException exception) {
       LOGGER.debug("Connection {} ended: {}", connectionId, exception.toString());
     }
@@ -76,16 +87,34 @@ final class ClientConnection {
       Message message = reader.readStartupMessage();
       int code = message.readInt();
       switch (code) {
-        case SSL_REQUEST_CODE, GSS_ENCRYPTION_REQUEST_CODE -> writer.refuseEncryption();
+        case SSL_REQUEST_CODE -> negotiateTls();
+        case GSS_ENCRYPTION_REQUEST_CODE -> writer.answerEncryptionRequest(false);
         case CANCEL_REQUEST_CODE -> {
           server.cancelStatement(message.readInt(), message.readInt());
           return null;
         }
         default -> {
+          if (tlsContext != null && protocolSocket == socket) {
+            throw new QueryException(
+                SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                "this master requires TLS; set sslmode");
+          }
           return parseStartupMessage(code >>> 16, code & 0xFFFF, message);
         }
       }
     }
+  }
+
+  /** A new reader discards any plaintext that followed the request. */
+  private void negotiateTls() throws IOException {
+    if (tlsContext == null || protocolSocket != socket) {
+      writer.answerEncryptionRequest(false);
+      return;
+    }
+    writer.answerEncryptionRequest(true);
+    protocolSocket = tlsContext.getSocketFactory().createSocket(socket, null, true);
+    reader = new MessageReader(protocolSocket);
+    writer = new MessageWriter(protocolSocket.getOutputStream());
   }
 
   private Map<String, String> parseStartupMessage(

@@ -96,9 +96,9 @@ final class MessageWriter {
     putByte('C').putString(code).putByte('M').putString(text);
   }
 
-  /** Answers SSLRequest or GSSENCRequest; the client may continue without encryption. */
-  void refuseEncryption() throws IOException {
-    output.write('N');
+  /** Answers SSLRequest or GSSENCRequest with one byte, which is not a message. */
+  void answerEncryptionRequest(boolean isAccepted) throws IOException {
+    output.write(isAccepted ? 'S' : 'N');
   }
 
   /** Blocks while the client does not read, which is the backpressure on a result. */

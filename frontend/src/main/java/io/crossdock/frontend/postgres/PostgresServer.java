@@ -17,6 +17,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,7 @@ public final class PostgresServer implements AutoCloseable {
   private static final int SUPERVISION_INTERVAL_MILLIS = 1_000;
 
   private final ServerSocket serverSocket;
+  private final @Nullable SSLContext tlsContext;
   private final SessionFactory sessionFactory;
   private final BooleanSupplier readiness;
   private final int maxSessionCount;
@@ -46,10 +49,12 @@ public final class PostgresServer implements AutoCloseable {
 
   private PostgresServer(
       ServerSocket serverSocket,
+      @Nullable SSLContext tlsContext,
       SessionFactory sessionFactory,
       BooleanSupplier readiness,
       int maxSessionCount) {
     this.serverSocket = serverSocket;
+    this.tlsContext = tlsContext;
     this.sessionFactory = sessionFactory;
     this.readiness = readiness;
     this.maxSessionCount = maxSessionCount;
@@ -60,10 +65,12 @@ public final class PostgresServer implements AutoCloseable {
   /**
    * Starts to listen.
    *
+   * @param tlsContext if not null, clients must use TLS
    * @param readiness while false, logins fail with 57P03, so that clients try their next host
    */
   public static PostgresServer start(
       InetSocketAddress address,
+      @Nullable SSLContext tlsContext,
       SessionFactory sessionFactory,
       BooleanSupplier readiness,
       int maxSessionCount)
@@ -72,7 +79,7 @@ public final class PostgresServer implements AutoCloseable {
     serverSocket.setReuseAddress(true);
     serverSocket.bind(address, RESERVED_SOCKET_COUNT);
     PostgresServer server =
-        new PostgresServer(serverSocket, sessionFactory, readiness, maxSessionCount);
+        new PostgresServer(serverSocket, tlsContext, sessionFactory, readiness, maxSessionCount);
     server.supervisor.scheduleWithFixedDelay(
         () -> server.connectionsById.values().forEach(ClientConnection::checkClient),
         SUPERVISION_INTERVAL_MILLIS,
@@ -109,7 +116,7 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   private void startConnection(Socket socket, int connectionId) throws IOException {
-    ClientConnection connection = new ClientConnection(this, socket, connectionId);
+    ClientConnection connection = new ClientConnection(this, socket, tlsContext, connectionId);
     connectionsById.put(connectionId, connection);
     Thread.ofPlatform()
         .name("postgres-" + connectionId)

@@ -49,6 +49,7 @@ class PostgresServerTest {
     server =
         PostgresServer.start(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            null,
             sessionFactory,
             isReady::get,
             0);

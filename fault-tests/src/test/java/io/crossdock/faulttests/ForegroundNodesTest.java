@@ -1,0 +1,176 @@
+package io.crossdock.faulttests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.bench.cluster.CommandResult;
+import io.crossdock.bench.cluster.LocalCluster;
+import io.crossdock.bench.query.SqlClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.sql.DriverManager;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A master with TLS and a worker, started by the {@code master} and {@code worker} commands. */
+@Timeout(300)
+class ForegroundNodesTest {
+  private static final String SECRET = "0123456789abcdef0123456789abcdef";
+
+  @TempDir Path directory;
+  private final List<Process> processes = new ArrayList<>();
+
+  @AfterEach
+  void killNodes() throws InterruptedException {
+    for (Process process : processes) {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void servesClientsOnlyOverTls() throws Exception {
+    Files.writeString(directory.resolve("secret"), SECRET + "\n");
+    runKeytool(
+        "-genkeypair", "-keyalg", "EC", "-dname", "CN=localhost", "-ext", "san=dns:localhost");
+    runKeytool("-exportcert", "-rfc", "-file", directory.resolve("certificate.pem").toString());
+    int[] ports = findFreePorts(4);
+    String masters = "m1=127.0.0.1:" + ports[0];
+    startNode(
+        masters,
+        "master",
+        "--name=m1",
+        "--data-directory=m1",
+        "--sql-port=" + ports[1],
+        "--http-port=" + ports[2],
+        "--warehouse=tables",
+        "--admin-password-file=secret",
+        "--startup-mode=create_cluster",
+        "--tls-keystore-file=keys.p12",
+        "--tls-password-file=secret");
+    Process worker =
+        startNode(
+            masters,
+            "worker",
+            "--name=w1",
+            "--data-directory=w1",
+            "--cores=1",
+            "--port=" + ports[3]);
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .sslContext(createTrustContext())
+            .build()) {
+      TestCluster.waitUntil(
+          "the worker has registered", () -> isWorkerRegistered(client, ports[2]));
+    }
+
+    String url =
+        "jdbc:postgresql://localhost:%d/crossdock?user=admin&password=%s&sslmode="
+            .formatted(ports[1], SECRET);
+    assertThatThrownBy(() -> DriverManager.getConnection(url + "disable").close())
+        .hasMessageContaining("requires TLS");
+    try (SqlClient client =
+        new SqlClient(() ->
+            DriverManager.getConnection(
+                url + "verify-full&sslrootcert=" + directory.resolve("certificate.pem")))) {
+      // This runs long enough for the server to probe the socket, and ends with a cancel request.
+      assertThatThrownBy(() ->
+              client.executeSql("SELECT sum(x % 7) FROM generate_series(1, 1000000000000) g(x)", 3))
+          .hasMessageContaining("canceling statement");
+      client.executeSql("CREATE TABLE numbers AS SELECT x FROM generate_series(1, 50000) g(x)");
+      assertThat(client.executeSql("SELECT * FROM numbers").rows()).hasSize(50_000);
+    }
+    assertThat(directory.resolve("tables")).isNotEmptyDirectory();
+
+    worker.destroy();
+    worker.waitFor();
+    assertThat(directory.resolve("worker.log")).content().contains("draining");
+  }
+
+  /** The two nodes have different working directories, and share settings through variables. */
+  private Process startNode(String masters, String role, String... options) throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            Stream.concat(Stream.of(LocalCluster.getLauncher(), role), Stream.of(options))
+                .toList());
+    builder.directory(
+        (role.equals("master") ? directory : Files.createDirectory(directory.resolve(role)))
+            .toFile());
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "CROSSDOCK_MASTERS",
+                masters,
+                "CROSSDOCK_NODE_SECRET_FILE",
+                directory.resolve("secret").toString(),
+                "CROSSDOCK_JAVA_OPTS",
+                "-Xmx512m"));
+    processes.add(
+        builder
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve(role + ".log").toFile())
+            .start());
+    return processes.getLast();
+  }
+
+  private void runKeytool(String... arguments) {
+    Stream<String> commonArguments =
+        Stream.of(
+            Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+            "-keystore",
+            directory.resolve("keys.p12").toString(),
+            "-storepass",
+            SECRET);
+    CommandResult.readOutput(Stream.concat(commonArguments, Stream.of(arguments)).toList());
+  }
+
+  private SSLContext createTrustContext() throws Exception {
+    TrustManagerFactory trustManagers =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trustManagers.init(
+        KeyStore.getInstance(directory.resolve("keys.p12").toFile(), SECRET.toCharArray()));
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trustManagers.getTrustManagers(), null);
+    return context;
+  }
+
+  private boolean isWorkerRegistered(HttpClient client, int httpPort) throws InterruptedException {
+    assertThat(processes).allMatch(Process::isAlive);
+    try {
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create("https://localhost:" + httpPort + "/health")).build();
+      HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+      return response.statusCode() == 200 && response.body().contains("\"worker_count\":1");
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+
+  private static int[] findFreePorts(int count) throws IOException {
+    List<ServerSocket> sockets = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      sockets.add(new ServerSocket(0, 0, InetAddress.getLoopbackAddress()));
+    }
+    for (ServerSocket socket : sockets) {
+      socket.close();
+    }
+    return sockets.stream().mapToInt(ServerSocket::getLocalPort).toArray();
+  }
+}
