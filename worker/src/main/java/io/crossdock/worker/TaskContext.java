@@ -55,6 +55,14 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
         OperatorContext.super.getGuaranteedBytes());
   }
 
+  @Override
+  public long getWorkingSetBytes() {
+    return Math.clamp(
+        worker.config().memoryBytes() / worker.config().coreCount() / 6,
+        2 << 20,
+        OperatorContext.super.getWorkingSetBytes());
+  }
+
   public IoClass getIoClass() {
     return workloadClass == WorkloadClass.BATCH ? IoClass.BATCH : IoClass.QUERY;
   }

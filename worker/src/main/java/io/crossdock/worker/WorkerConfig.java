@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param address the host to bind and to advertise, and the port
  * @param memoryBytes the capacity of the memory pool; the heap should be about 1.4 times this plus
- *     128 MB
+ *     256 MB
  * @param diskLimitBytes the most that the exchange store may keep in {@code dataDirectory}
  * @param failureDomain workers with equal values do not hold each other's snapshot replicas: the
  *     host, or the worker's name in a local cluster
