@@ -154,13 +154,16 @@ final class ExpressionConverter {
           convertBetween(
               operands.stream().map(this::convertTuple).toList(), form == Form.BETWEEN_SYMMETRIC);
       case IN -> convertInList(convertTuple(operands.getFirst()), (RexCall) operands.getLast());
-      case CASE -> convertCase(null, operands);
+      case CASE -> withoutMultiplier().convertCase(null, operands);
       case SIMPLE_CASE ->
-          convertCase(
-              coercions.resolveUntyped(convertExpression(operands.getFirst())),
-              operands.subList(1, operands.size()));
+          withoutMultiplier()
+              .convertCase(
+                  coercions.resolveUntyped(
+                      withoutMultiplier().convertExpression(operands.getFirst())),
+                  operands.subList(1, operands.size()));
       case COALESCE ->
-          new Expression.Coalesce(coercions.convertToCommonType(convertExpressions(operands)));
+          new Expression.Coalesce(
+              coercions.convertToCommonType(withoutMultiplier().convertExpressions(operands)));
       case NULLIF -> coercions.createCall("nullif", convertExpressions(operands));
       case ARRAY -> {
         if (operands.isEmpty()) {
@@ -188,9 +191,11 @@ final class ExpressionConverter {
     if (RowMultiplier.isSetReturning(name)) {
       if (multiplier == null) {
         throw QueryException.createUnsupported(
-            "set-returning function " + name + " outside FROM and the top level of a select list");
+            "set-returning function "
+                + name
+                + " in a condition, CASE, aggregate or window function");
       }
-      return multiplier.addFunction(name, withoutMultiplier().convertExpressions(operands));
+      return multiplier.addFunction(name, convertExpressions(operands));
     } else if (WindowFunctions.hasFunction(name)) {
       throw new QueryException(
           SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");

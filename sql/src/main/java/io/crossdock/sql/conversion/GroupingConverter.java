@@ -36,9 +36,12 @@ final class GroupingConverter {
   private static final Set<String> NULL_SKIPPING_AGGREGATES =
       Set.of("count", "sum", "avg", "min", "max");
 
+  private static final Set<String> CONCATENATING_AGGREGATES = Set.of("string_agg", "array_agg");
+
   private final QueryContext context;
   private final AlgebraNodes.Grouping grouping;
   private final List<RexNode> inputValues;
+  private final List<Column> inputFields;
   private final PlanBuilder builder;
   private final ExpressionConverter converter;
   private final List<Column> keys = new ArrayList<>();
@@ -61,14 +64,18 @@ final class GroupingConverter {
     }
     ConvertedPlan plan = new RelationConverter(context).convertNode(input);
     builder = new PlanBuilder(context, plan.node());
-    converter = new ExpressionConverter(context, builder, plan.fields(), null);
+    inputFields = plan.fields();
+    converter = new ExpressionConverter(context, builder, inputFields, null);
   }
 
   ConvertedPlan convertGrouping() {
-    grouping
-        .getKeys()
-        .forEach(index ->
-            keys.add(builder.computeColumn(converter.convertExpression(inputValues.get(index)))));
+    RowMultiplier multiplier = new RowMultiplier(context, builder);
+    List<Expression> keyValues =
+        new ExpressionConverter(context, builder, inputFields, multiplier)
+            .convertExpressions(
+                grouping.getKeys().asList().stream().map(inputValues::get).toList());
+    multiplier.addUnnest();
+    keyValues.forEach(value -> keys.add(builder.computeColumn(value)));
     List<Column> results =
         grouping.getCalls().stream()
             .map(call ->
@@ -145,7 +152,7 @@ final class GroupingConverter {
       resultType = DataType.ofNumeric(DataType.MAX_PRECISION, aggregate.resultScale());
     }
     Column output = context.createColumn(aggregate.name(), resultType);
-    calls.add(
+    AggregateCall call =
         new AggregateCall(
             output,
             aggregate.name(),
@@ -153,7 +160,22 @@ final class GroupingConverter {
             aggregate.isDistinct(),
             filter == null ? null : builder.computeColumn(filter),
             builder.computeSortKeys(sortValues, aggregate.sortOrders()),
-            List.of()));
+            List.of());
+    boolean takesInputOrder =
+        !call.isDistinct()
+            && call.sortKeys().isEmpty()
+            && CONCATENATING_AGGREGATES.contains(call.name());
+    calls.add(
+        takesInputOrder
+            ? new AggregateCall(
+                output,
+                call.name(),
+                arguments,
+                false,
+                call.filter(),
+                builder.getInputOrder(),
+                List.of())
+            : call);
     return output;
   }
 

@@ -32,12 +32,22 @@ final class PlanBuilder {
   private final Map<WindowKeys, List<WindowCall>> pendingWindows = new LinkedHashMap<>();
   private final Set<Column> pendingColumns = new HashSet<>();
   private final Map<Expression, Column> computedColumns = new HashMap<>();
+  private final List<SortKey> inputOrder;
   private PlanNode node;
   private @Nullable Set<Column> nodeColumns;
 
   PlanBuilder(QueryContext context, PlanNode node) {
     this.context = context;
     this.node = node;
+    inputOrder = LogicalNodes.findOrder(node);
+  }
+
+  /**
+   * Returns the order of a sorted subquery. In PostgreSQL, {@code string_agg(x, ',')} and {@code
+   * row_number() OVER ()} follow it, and queries rely on that.
+   */
+  List<SortKey> getInputOrder() {
+    return inputOrder;
   }
 
   PlanNode getNode() {

@@ -144,15 +144,24 @@ final class Predicates {
     }
     String operator = quantified.operator();
     DataType elementType = array.type().getElementType();
-    if (elementType.kind() != TypeKind.ARRAY
-        && context.foldConstants(array)
-            instanceof Literal(_, ScalarValue.ListValue(List<ScalarValue> values))) {
-      List<Expression> elements =
-          values.stream().<Expression>map(element -> new Literal(elementType, element)).toList();
+    List<Expression> elements =
+        switch (context.foldConstants(array)) {
+          case Literal(_, ScalarValue.ListValue(List<ScalarValue> values)) ->
+              values.stream()
+                  .<Expression>map(element -> new Literal(elementType, element))
+                  .toList();
+          case Expression.Call call when call.name().equals("array") -> call.arguments();
+          default -> null;
+        };
+    if (elements != null
+        && elementType.kind() != TypeKind.ARRAY
+        && FunctionRegistry.isDeterministic(value)) {
+      validateRepeatedOperand(value);
       if (elements.isEmpty()) {
         return Literal.ofBoolean(quantified.isAll());
       } else if (operator.equals(quantified.isAll() ? "<>" : "=")) {
-        Expression membership = testConstants(value, elements);
+        Expression membership =
+            testMembership(List.of(value), elements.stream().map(List::of).toList());
         return quantified.isAll() ? new Expression.Not(membership) : membership;
       }
       List<Expression> terms =
@@ -163,7 +172,8 @@ final class Predicates {
     }
     String name = operator + (quantified.isAll() ? " all" : " any");
     if (!FunctionRegistry.hasFunction(name)) {
-      throw QueryException.createUnsupported(name + " over an array that is not constant");
+      throw QueryException.createUnsupported(
+          name + " over an array that is not a constructor or a constant");
     }
     return coercions.createCall(name, List.of(value, array));
   }

@@ -140,6 +140,11 @@ final class RelationConverter {
       }
       fields.add(column);
     }
+    // Sort keys that are not select items stay available to an enclosing query.
+    builder
+        .getInputOrder()
+        .forEach(key ->
+            assignments.putIfAbsent(key.column(), new Assignment(key.column(), key.column())));
     return new ConvertedPlan(
         new PlanNode.Project(builder.getNode(), List.copyOf(assignments.values())),
         fields,

@@ -3,6 +3,7 @@ package io.crossdock.sql.conversion;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
@@ -15,8 +16,11 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +46,11 @@ final class RowMultiplier {
 
   private final QueryContext context;
   private final PlanBuilder builder;
-  private final List<Expression> arrays = new ArrayList<>();
-  private final List<Column> elements = new ArrayList<>();
+
+  /** The arrays by element column, for each depth of nesting. One level advances in lockstep. */
+  private final List<Map<Column, Expression>> levels = new ArrayList<>();
+
+  private boolean flattensArray;
   private @Nullable Column ordinality;
   private PlanNode.@Nullable TimeWindow timeWindow;
 
@@ -70,13 +77,31 @@ final class RowMultiplier {
       throw new QueryException(
           SqlState.UNDEFINED_FUNCTION, "function unnest requires one array or map");
     }
-    arrays.add(array);
-    elements.add(context.createColumn(name, array.type().getElementType()));
-    return elements.getLast();
+    Column element = addArray(name, array);
+    // As in PostgreSQL, unnest returns the scalars of a multidimensional array.
+    while (name.equals("unnest") && element.type().kind() == TypeKind.ARRAY) {
+      flattensArray = true;
+      element = addArray(name, element);
+    }
+    return element;
+  }
+
+  private Column addArray(String name, Expression array) {
+    Set<Column> inputs = Expressions.findColumns(array);
+    int depth = levels.size();
+    while (depth > 0 && Collections.disjoint(levels.get(depth - 1).keySet(), inputs)) {
+      depth--;
+    }
+    if (depth == levels.size()) {
+      levels.add(new LinkedHashMap<>());
+    }
+    Column element = context.createColumn(name, array.type().getElementType());
+    levels.get(depth).put(element, array);
+    return element;
   }
 
   Expression getOrdinality() {
-    if (arrays.isEmpty()) {
+    if (levels.isEmpty()) {
       return Literal.ofLong(DataType.BIGINT, 1);
     }
     ordinality = context.createColumn("ordinality", DataType.BIGINT);
@@ -84,20 +109,28 @@ final class RowMultiplier {
   }
 
   void addUnnest() {
-    if (arrays.isEmpty()) {
-      return;
+    if ((levels.size() > 1 && ordinality != null)
+        || (flattensArray && levels.stream().anyMatch(level -> level.size() > 1))) {
+      throw QueryException.createUnsupported(
+          "unnest of nested arrays with ordinality or beside another set-returning function");
     }
-    ScanSource.Series series =
-        arrays.size() == 1 && ordinality == null ? findConstantSeries(arrays.getFirst()) : null;
-    if (series != null && builder.getNode().equals(LogicalNodes.SINGLE_ROW)) {
-      Column value = elements.getFirst();
-      builder.setNode(
-          PlanNode.TableScan.of(
-              context.ids.createScanId(),
-              series,
-              List.of(new PlanNode.ScanColumn(value, TableColumn.of(value.name(), value.type())))));
-    } else {
-      builder.setNode(new PlanNode.Unnest(builder.getNode(), arrays, elements, ordinality, false));
+    for (Map<Column, Expression> level : levels) {
+      List<Column> elements = List.copyOf(level.keySet());
+      List<Expression> arrays = List.copyOf(level.values());
+      ScanSource.Series series =
+          arrays.size() == 1 && ordinality == null ? findConstantSeries(arrays.getFirst()) : null;
+      if (series != null && builder.getNode().equals(LogicalNodes.SINGLE_ROW)) {
+        Column value = elements.getFirst();
+        builder.setNode(
+            PlanNode.TableScan.of(
+                context.ids.createScanId(),
+                series,
+                List.of(
+                    new PlanNode.ScanColumn(value, TableColumn.of(value.name(), value.type())))));
+      } else {
+        builder.setNode(
+            new PlanNode.Unnest(builder.getNode(), arrays, elements, ordinality, false));
+      }
     }
   }
 

@@ -166,14 +166,8 @@ final class SubqueryConverter {
 
   private Expression joinArray(PlanNode subquery, Column value) {
     Column array = context.createColumn("array", DataType.ofArray(value.type()));
-    // The projection above a sort only drops the keys that are not select items.
-    PlanNode input =
-        subquery instanceof PlanNode.Project project
-                && project.input().getOutputColumns().contains(value)
-            ? project.input()
-            : subquery;
     joinAggregates(
-        input,
+        subquery,
         List.of(
             new AggregateCall(
                 array,
@@ -181,7 +175,7 @@ final class SubqueryConverter {
                 List.of(value),
                 false,
                 null,
-                LogicalNodes.findOrder(input),
+                LogicalNodes.findOrder(subquery),
                 List.of())));
     return new Expression.Coalesce(
         List.of(array, new Literal(array.type(), new ScalarValue.ListValue(List.of()))));

@@ -7,6 +7,7 @@ import io.crossdock.execution.function.TypeCoercion;
 import io.crossdock.execution.window.WindowFunctions;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
+import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.plan.WindowCall.BoundKind;
 import io.crossdock.sql.decorrelation.LogicalNodes;
@@ -19,12 +20,22 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 
 /** Adds a window function to the plan over which it is evaluated. */
 final class WindowConverter {
+  private static final Set<String> PEER_FUNCTIONS =
+      Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
+  private static final WindowCall.Frame WHOLE_PARTITION =
+      new WindowCall.Frame(
+          WindowCall.FrameMode.ROWS,
+          new WindowCall.Bound(BoundKind.UNBOUNDED_PRECEDING, null),
+          new WindowCall.Bound(BoundKind.UNBOUNDED_FOLLOWING, null),
+          WindowCall.Exclusion.NO_OTHERS);
+
   private final QueryContext context;
   private final PlanBuilder builder;
   private final ExpressionConverter converter;
@@ -71,9 +82,18 @@ final class WindowConverter {
                 windowOperands.subList(keyCount, windowOperands.size()));
 
     Column output = context.createColumn(function.name(), signature.resultType());
+    List<SortKey> sortKeys = builder.computeSortKeys(sortValues, window.sortOrders());
+    if (sortKeys.isEmpty()
+        && !builder.getInputOrder().isEmpty()
+        && frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
+        && !PEER_FUNCTIONS.contains(function.name())) {
+      sortKeys = builder.getInputOrder();
+      // Without ORDER BY all rows are peers, so a RANGE frame is the whole partition.
+      frame = frame.mode() == WindowCall.FrameMode.ROWS ? frame : WHOLE_PARTITION;
+    }
     builder.addWindowCall(
         partitionKeys,
-        builder.computeSortKeys(sortValues, window.sortOrders()),
+        sortKeys,
         new WindowCall(
             output, function.name(), arguments, filterColumn, function.ignoresNulls(), frame));
     return output;

@@ -103,6 +103,18 @@ final class StatementParser {
       return new DefinitionParser(cursor, this).parseAlter();
     } else if (cursor.acceptTokens("insert")) {
       return parseInsert();
+    } else if (isAtInsertAfterWith()) {
+      SqlToken first = cursor.peekToken();
+      cursor.WithList();
+      String withClause = getTextFrom(first);
+      cursor.expectTokens("insert");
+      Statement.Insert insert = parseInsert();
+      return new Statement.Insert(
+          insert.table(),
+          insert.columnNames(),
+          insert.isOverwrite(),
+          insert.replaceCondition(),
+          new ParsedQuery(withClause + " (" + insert.query().sql() + ")"));
     } else if (cursor.acceptTokens("truncate")) {
       cursor.acceptTokens("table");
       return new Statement.Truncate(cursor.parseQualifiedName());
@@ -129,7 +141,21 @@ final class StatementParser {
     return new Statement.Query(parseQuery());
   }
 
-  private Statement parseInsert() throws ParseException {
+  private boolean isAtInsertAfterWith() {
+    SqlToken token = cursor.peekToken();
+    if (!token.matches("with")) {
+      return false;
+    }
+    while (token.category != Category.END && !token.matches(";") && !token.matches("select")) {
+      if (token.closingToken != null && token.closingToken.getNext().matches("insert")) {
+        return true;
+      }
+      token = (token.closingToken == null ? token : token.closingToken).getNext();
+    }
+    return false;
+  }
+
+  private Statement.Insert parseInsert() throws ParseException {
     boolean isOverwrite = cursor.acceptTokens("overwrite");
     if (!isOverwrite) {
       cursor.expectTokens("into");

@@ -71,7 +71,17 @@ final class NameResolver {
     }
     List<SqlNode> operands = new ArrayList<>();
     for (SqlNode operand : call.getOperandList()) {
-      operands.add(resolveExpression(operand));
+      if (construct instanceof Construct.Row
+          && operand instanceof SqlIdentifier star
+          && star.isStar()) {
+        getColumns(star.names.get(star.names.size() - 2))
+            .forEach(column -> operands.add(column.expression()));
+      } else {
+        operands.add(resolveExpression(operand));
+      }
+    }
+    if (construct instanceof Construct.Row && operands.size() != call.operandCount()) {
+      return SyntaxNodes.createRow(operands);
     }
     if (construct instanceof Construct.Aggregate || construct instanceof Construct.WindowFunction) {
       validateOperands(construct, operands);
