@@ -1,0 +1,80 @@
+package io.crossdock.faulttests.promises;
+
+import io.crossdock.faulttests.promises.Operation.Failure;
+import io.crossdock.faulttests.promises.Violation.Promise;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+
+/** Runs the workload around a fault schedule, checks its history and prints the report. */
+final class CheckRun {
+  private static final int MAX_PRINTED_VIOLATION_COUNT = 8;
+
+  /** Injects faults, records their intervals, and returns when all nodes are running again. */
+  interface FaultSchedule {
+    void injectFaults(Workload workload, History history)
+        throws IOException, InterruptedException, TimeoutException;
+  }
+
+  private CheckRun() {}
+
+  /** Returns whether the history has no violation. */
+  static boolean runCheck(
+      String jdbcUrl, String bootstrapServers, Path historyFile, FaultSchedule schedule)
+      throws IOException, InterruptedException {
+    List<Violation> violations = new ArrayList<>();
+    try (History history = new History(historyFile);
+        Workload workload = new Workload(jdbcUrl, bootstrapServers, history)) {
+      try {
+        workload.startClients();
+        System.out.println("The workload is running; history: " + historyFile.toAbsolutePath());
+        schedule.injectFaults(workload, history);
+        workload.finishClients();
+      } catch (TimeoutException exception) {
+        violations.add(new Violation(Promise.AVAILABILITY, "no recovery: " + exception));
+      }
+      List<Operation> operations = history.getOperations();
+      violations.addAll(HistoryChecker.findViolations(operations, history.getFaults()));
+      printOutcomeCounts(operations);
+      printViolations(violations);
+      if (violations.isEmpty()) {
+        workload.dropStreams();
+      }
+    }
+    return violations.isEmpty();
+  }
+
+  private static void printOutcomeCounts(List<Operation> operations) {
+    Map<Operation.Kind, Map<String, Integer>> counts = new TreeMap<>();
+    Map<String, String> examplesBySqlState = new TreeMap<>();
+    for (Operation operation : operations) {
+      Failure failure = operation.failure();
+      counts
+          .computeIfAbsent(operation.kind(), _ -> new TreeMap<>())
+          .merge(failure == null ? "ok" : failure.sqlState(), 1, Integer::sum);
+      if (failure != null) {
+        examplesBySqlState.putIfAbsent(failure.sqlState(), operation.formatSummary());
+      }
+    }
+    counts.forEach((kind, outcomes) -> System.out.println(kind + " " + outcomes));
+    examplesBySqlState.values().forEach(example -> System.out.println("First error: " + example));
+  }
+
+  private static void printViolations(List<Violation> violations) {
+    violations.stream()
+        .collect(Collectors.groupingBy(Violation::promise, TreeMap::new, Collectors.toList()))
+        .forEach((promise, group) ->
+            group.stream()
+                .limit(MAX_PRINTED_VIOLATION_COUNT)
+                .forEach(violation ->
+                    System.out.printf(
+                        "VIOLATION %s (of %d): %s%n",
+                        promise, group.size(), violation.description())));
+    System.out.println(violations.size() + " violations");
+  }
+}

@@ -1,0 +1,141 @@
+package io.crossdock.faulttests.promises;
+
+import io.crossdock.faulttests.promises.Operation.Kind;
+import io.crossdock.faulttests.promises.Violation.Promise;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Checks a history against every guarantee. It knows nothing but the history. */
+final class HistoryChecker {
+  static final String DUPLICATE_OBJECT = "42710";
+
+  private final List<Operation> operations;
+  private final List<FaultInterval> faults;
+  private final List<Violation> violations = new ArrayList<>();
+
+  private HistoryChecker(List<Operation> operations, List<FaultInterval> faults) {
+    this.operations = operations;
+    this.faults = faults;
+  }
+
+  /** Requires that each client's {@code operations} are in the order of their execution. */
+  static List<Violation> findViolations(List<Operation> operations, List<FaultInterval> faults) {
+    HistoryChecker checker = new HistoryChecker(operations, faults);
+    checker.checkEventLog();
+    checker.checkQueries();
+    checker.checkJobs();
+    checker.checkSchedule();
+    checker.checkFailures();
+    checker.violations.addAll(TableChecker.findViolations(operations));
+    checker.violations.addAll(StreamChecker.findViolations(operations));
+    return checker.violations;
+  }
+
+  static boolean hasRunState(Operation read, String state) {
+    return read.rows().stream().anyMatch(row -> row.startsWith(state + "|"));
+  }
+
+  /** A retry that finds the job of its lost request is an acknowledgement too. */
+  static boolean isJobAcknowledged(Operation creation) {
+    return creation.isSuccessful() || creation.hasSqlState(DUPLICATE_OBJECT);
+  }
+
+  private void checkEventLog() {
+    selectSuccessful(Kind.SEND_EVENTS)
+        .filter(send -> !send.rows().isEmpty())
+        .forEach(send -> addViolation(Promise.EVENT_LOG, send, "offsets " + send.rows()));
+  }
+
+  private void checkQueries() {
+    Map<String, List<String>> baselines = new HashMap<>();
+    selectSuccessful(Kind.BASELINE).forEach(query -> baselines.put(query.subject(), query.rows()));
+    selectSuccessful(Kind.QUERY)
+        .filter(query -> !query.rows().equals(baselines.get(query.subject())))
+        .forEach(query ->
+            addViolation(
+                Promise.QUERY_RESULT,
+                query,
+                "returned %s, expected %s"
+                    .formatted(query.rows(), baselines.get(query.subject()))));
+  }
+
+  private void checkJobs() {
+    Map<String, Operation> acknowledgements = new HashMap<>();
+    operations.stream()
+        .filter(operation -> operation.kind() == Kind.CREATE_JOB && isJobAcknowledged(operation))
+        .forEach(creation -> acknowledgements.put(creation.subject(), creation));
+    for (Operation read : selectSuccessful(Kind.READ_JOB_RUNS).toList()) {
+      Operation creation = acknowledgements.get(read.subject());
+      if (creation == null || !creation.precedes(read)) {
+        continue;
+      }
+      if (read.rows().size() != 1) {
+        addViolation(Promise.JOB_RUNS_ONCE, read, "the job has the runs " + read.rows());
+      } else if ((hasRunState(read, "failed") || hasRunState(read, "cancelled"))
+          && faults.stream()
+              .noneMatch(fault ->
+                  fault.isAnyFailurePermitted()
+                      && fault.overlaps(creation.startNanos(), read.endNanos()))) {
+        addViolation(Promise.AVAILABILITY, read, "the job ended as " + read.rows());
+      }
+    }
+  }
+
+  /** Due times have no gap or duplicate, and each successful run has written one row. */
+  private void checkSchedule() {
+    Map<Long, Operation> successesByMinute = new HashMap<>();
+    for (Operation read : selectSuccessful(Kind.READ_SCHEDULED_RUNS).toList()) {
+      TreeSet<Long> minutes = new TreeSet<>();
+      for (String row : read.rows()) {
+        long minute = Long.parseLong(row.substring(0, row.indexOf('|')));
+        minutes.add(minute);
+        if (row.endsWith("|succeeded")) {
+          successesByMinute.putIfAbsent(minute, read);
+        }
+      }
+      if (!minutes.isEmpty()
+          && (minutes.size() != read.rows().size()
+              || minutes.last() - minutes.first() + 1 != minutes.size())) {
+        addViolation(Promise.JOB_RUNS_ONCE, read, "the schedule has the runs " + read.rows());
+      }
+    }
+    for (Operation read : selectSuccessful(Kind.READ_SCHEDULED_OUTPUT).toList()) {
+      if (read.parseIntegerRows().stream().anyMatch(row -> row[1] != 1)
+          || successesByMinute.entrySet().stream()
+              .anyMatch(success ->
+                  success.getValue().precedes(read)
+                      && !read.rows().contains(success.getKey() + "|1"))) {
+        addViolation(Promise.JOB_RUNS_ONCE, read, "the schedule has the output " + read.rows());
+      }
+    }
+  }
+
+  private void checkFailures() {
+    for (Operation operation : operations) {
+      if (operation.isSuccessful()
+          || (operation.kind() == Kind.CREATE_JOB && isJobAcknowledged(operation))) {
+        continue;
+      }
+      if (faults.stream()
+          .filter(fault -> fault.overlaps(operation.startNanos(), operation.endNanos()))
+          .noneMatch(fault ->
+              fault.isAnyFailurePermitted()
+                  || fault.lostAddresses().contains(operation.address()))) {
+        addViolation(Promise.AVAILABILITY, operation, "no fault permits this failure");
+      }
+    }
+  }
+
+  private Stream<Operation> selectSuccessful(Kind kind) {
+    return operations.stream()
+        .filter(operation -> operation.kind() == kind && operation.isSuccessful());
+  }
+
+  private void addViolation(Promise promise, Operation operation, String description) {
+    violations.add(new Violation(promise, operation.formatSummary() + ": " + description));
+  }
+}

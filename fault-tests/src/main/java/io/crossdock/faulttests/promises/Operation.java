@@ -1,0 +1,95 @@
+package io.crossdock.faulttests.promises;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request of a client and its response. Times are nanoseconds since the history's start.
+ *
+ * @param subject identifies the query, write or stream output within {@code kind}
+ * @param address the master's {@code host:port}
+ * @param rows each row as its text values joined by "|"
+ */
+record Operation(
+    Kind kind,
+    String subject,
+    long startNanos,
+    long endNanos,
+    String address,
+    String sql,
+    List<String> rows,
+    @Nullable Failure failure) {
+
+  enum Kind {
+    SETUP,
+    /** A query on a constant table before the first fault. */
+    BASELINE,
+    QUERY,
+    /** An append to the ledger; the subject is its write id. */
+    APPEND,
+    /** An append in a transaction that is rolled back. */
+    ROLLBACK,
+    /** A durable job that appends to the ledger; the subject is its write id. */
+    CREATE_JOB,
+    WAIT_FOR_JOB,
+    /** One row of state and error for each run of a job. */
+    READ_JOB_RUNS,
+    /** Rows of write id, row count and id sum. */
+    READ_LEDGER,
+    /** A replacement of the register table; the subject is its write id. */
+    OVERWRITE,
+    /** Rows as for {@link #READ_LEDGER}. */
+    READ_REGISTER,
+    /** Rows of due minute and state for the scheduled job. */
+    READ_SCHEDULED_RUNS,
+    /** Rows of due minute and row count from the scheduled job's table. */
+    READ_SCHEDULED_OUTPUT,
+    /** The rows of a {@link StreamOutput}, whose name is the subject. */
+    READ_OUTPUT,
+    /** Rows of partition and committed offset for a {@link StreamOutput}. */
+    READ_OFFSETS,
+    /** One row for each event of a send: partition, sequence number and offset. Only mismatches. */
+    SEND_EVENTS,
+    /** One row with the number of events that each partition finally holds. */
+    CLOSE_PRODUCER
+  }
+
+  record Failure(String sqlState, String message) {
+    /** Whether the statement may have taken effect, or may still do so. */
+    boolean isOutcomeUnknown() {
+      return sqlState.startsWith("08") || sqlState.equals("40003") || sqlState.equals("57P01");
+    }
+  }
+
+  boolean isSuccessful() {
+    return failure == null;
+  }
+
+  boolean hasSqlState(String sqlState) {
+    return failure != null && failure.sqlState().equals(sqlState);
+  }
+
+  /** Whether this operation ended before {@code other} started. */
+  boolean precedes(Operation other) {
+    return endNanos < other.startNanos;
+  }
+
+  /** Parses rows whose values are all integers. */
+  List<long[]> parseIntegerRows() {
+    return rows.stream()
+        .map(row -> Arrays.stream(row.split("\\|", -1)).mapToLong(Long::parseLong).toArray())
+        .toList();
+  }
+
+  String formatSummary() {
+    return "%s %s on %s at %.3f-%.3f s%s"
+        .formatted(
+            kind,
+            subject,
+            address,
+            startNanos / 1e9,
+            endNanos / 1e9,
+            failure == null ? "" : " (" + failure.sqlState() + ": " + failure.message() + ")");
+  }
+}

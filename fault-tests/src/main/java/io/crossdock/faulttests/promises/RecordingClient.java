@@ -1,0 +1,145 @@
+package io.crossdock.faulttests.promises;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.hash.Hashing;
+import io.crossdock.bench.query.SqlClient;
+import io.crossdock.faulttests.promises.Operation.Failure;
+import io.crossdock.faulttests.promises.Operation.Kind;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A SQL client that sends successive statements to successive masters, so that every master
+ * coordinates every kind of statement, and records them. For one thread at a time.
+ */
+final class RecordingClient implements AutoCloseable {
+  private static final Pattern URL_PATTERN = Pattern.compile("(jdbc:postgresql://)([^/]+)(/.*)");
+  private static final int MAX_RECORDED_QUERY_ROW_COUNT = 20;
+  private static final int FETCH_ROW_COUNT = 5_000;
+
+  /** Gives the small tables of the workload plans with shuffles and many tasks. */
+  private static final String SESSION_SETTINGS = "SET size_estimate_factor = 100";
+
+  private record Master(String address, SqlClient client) {}
+
+  private final List<Master> masters = new ArrayList<>();
+  private final History history;
+  private final String namePrefix;
+  private int statementCount;
+
+  /** Each "$" in a statement is replaced by {@code namePrefix}. */
+  RecordingClient(String jdbcUrl, String namePrefix, History history) {
+    this.history = history;
+    this.namePrefix = namePrefix;
+    Matcher url = URL_PATTERN.matcher(jdbcUrl);
+    if (!url.matches()) {
+      throw new IllegalArgumentException("jdbcUrl must match " + URL_PATTERN);
+    }
+    for (String address : url.group(2).split(",", -1)) {
+      String masterUrl = url.group(1) + address + url.group(3);
+      masters.add(new Master(address, new SqlClient(() -> openConnection(masterUrl))));
+    }
+  }
+
+  /** Runs {@code sql} once. A failure is part of the returned operation. */
+  Operation executeSql(Kind kind, Object subject, String sql) {
+    Master master = masters.get(statementCount++ % masters.size());
+    String resolvedSql = sql.replace("$", namePrefix);
+    List<String> rows = List.of();
+    Failure failure = null;
+    long startNanos = history.readNanos();
+    try {
+      rows =
+          kind == Kind.QUERY || kind == Kind.BASELINE
+              ? readQueryResult(master.client(), resolvedSql)
+              : readRows(master.client(), resolvedSql);
+    } catch (SQLException exception) {
+      failure =
+          new Failure(
+              requireNonNullElse(exception.getSQLState(), "08000"),
+              String.valueOf(exception.getMessage()));
+      // Discards a failed transaction.
+      master.client().close();
+    }
+    Operation operation =
+        new Operation(
+            kind,
+            subject.toString(),
+            startNanos,
+            history.readNanos(),
+            master.address(),
+            resolvedSql,
+            rows,
+            failure);
+    history.addOperation(operation);
+    return operation;
+  }
+
+  @Override
+  public void close() {
+    masters.forEach(master -> master.client().close());
+  }
+
+  private static Connection openConnection(String url) throws SQLException {
+    Properties properties = new Properties();
+    // A machine that loses power does not close its connections.
+    properties.setProperty("socketTimeout", "90");
+    properties.setProperty("connectTimeout", "10");
+    Connection connection = DriverManager.getConnection(url, properties);
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(SESSION_SETTINGS);
+    } catch (SQLException exception) {
+      connection.close();
+      throw exception;
+    }
+    return connection;
+  }
+
+  private static List<String> readRows(SqlClient client, String sql) throws SQLException {
+    try (Statement statement = client.getConnection().createStatement()) {
+      return statement.execute(sql) ? formatRows(statement.getResultSet()) : List.of();
+    }
+  }
+
+  /** Fetches in parts, so that a fault can interrupt a result. A long result becomes its hash. */
+  private static List<String> readQueryResult(SqlClient client, String sql) throws SQLException {
+    Connection connection = client.getConnection();
+    connection.setAutoCommit(false);
+    List<String> rows;
+    try (Statement statement = connection.createStatement()) {
+      statement.setFetchSize(FETCH_ROW_COUNT);
+      rows = formatRows(statement.executeQuery(sql));
+    }
+    connection.setAutoCommit(true);
+    if (rows.size() <= MAX_RECORDED_QUERY_ROW_COUNT) {
+      return rows;
+    }
+    return List.of(
+        rows.size() + " rows, " + Hashing.sha256().hashString(String.join("\n", rows), UTF_8));
+  }
+
+  /** The text of a double identifies its bits. */
+  private static List<String> formatRows(ResultSet result) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    int columnCount = result.getMetaData().getColumnCount();
+    while (result.next()) {
+      StringJoiner row = new StringJoiner("|");
+      for (int column = 1; column <= columnCount; column++) {
+        row.add(result.getString(column));
+      }
+      rows.add(row.toString());
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,304 @@
+package io.crossdock.faulttests.promises;
+
+import io.crossdock.bench.Tasks;
+import io.crossdock.bench.stream.EventTopic;
+import io.crossdock.faulttests.promises.Operation.Kind;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Concurrent clients that query, write, create jobs, send events and read stream outputs. They
+ * record every response and continue after any failure.
+ */
+final class Workload implements AutoCloseable {
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration READ_DELAY = Duration.ofMillis(200);
+  private static final Duration WRITE_DELAY = Duration.ofMillis(300);
+
+  /** One iteration of a client's loop. Returns whether it succeeded. */
+  private interface Step {
+    boolean runStep(RecordingClient client, long iteration)
+        throws InterruptedException, ExecutionException;
+  }
+
+  private final class ClientLoop {
+    final String name;
+    final Future<?> task;
+    volatile long lastSuccessStartNanos = -1;
+
+    ClientLoop(String name, Duration delay, Step step) {
+      this.name = name;
+      task =
+          Tasks.startTask(
+              name,
+              () -> {
+                try (RecordingClient client = createClient()) {
+                  for (long iteration = 0; !isStopping; iteration++) {
+                    long startNanos = history.readNanos();
+                    if (step.runStep(client, iteration)) {
+                      lastSuccessStartNanos = startNanos;
+                    }
+                    Thread.sleep(delay);
+                  }
+                }
+                return name;
+              });
+    }
+  }
+
+  private final String jdbcUrl;
+  private final String bootstrapServers;
+  private final History history;
+  private final String namePrefix = "check" + System.currentTimeMillis() + "_";
+  private final EventTopic topic;
+  private final EventSender sender;
+  private final List<ClientLoop> loops = new ArrayList<>();
+  private final AtomicLong lastWriteId = new AtomicLong();
+  private final Queue<Long> acknowledgedJobIds = new ConcurrentLinkedQueue<>();
+  private final Map<StreamOutput, Long> visibleEventCounts = new ConcurrentHashMap<>();
+  private volatile boolean isStopping;
+
+  Workload(String jdbcUrl, String bootstrapServers, History history) throws InterruptedException {
+    this.jdbcUrl = jdbcUrl;
+    this.bootstrapServers = bootstrapServers;
+    this.history = history;
+    topic =
+        EventTopic.create(
+            bootstrapServers,
+            namePrefix + "events",
+            Event.PARTITION_COUNT,
+            Map.of("flush.messages", "1"));
+    sender = new EventSender(bootstrapServers, topic.getName(), history);
+  }
+
+  /** Creates the tables and streams, and starts the clients. No fault may precede its return. */
+  void startClients() throws InterruptedException, TimeoutException {
+    try (RecordingClient client = createClient()) {
+      Stream.of(
+              BatchStatements.SETUP_STATEMENTS.stream(),
+              StreamOutput.listSetupStatements(bootstrapServers, topic.getName()).stream(),
+              Stream.of(StreamOutput.values()).map(StreamOutput::getCreateSql))
+          .flatMap(statements -> statements)
+          .forEach(sql -> requireSuccess(client.executeSql(Kind.SETUP, "", sql)));
+      for (int index = 0; index < BatchStatements.QUERIES.size(); index++) {
+        requireSuccess(client.executeSql(Kind.BASELINE, index, BatchStatements.QUERIES.get(index)));
+      }
+    }
+    startLoop(
+        "producer",
+        RETRY_DELAY,
+        (_, _) -> {
+          sender.sendEvents();
+          return true;
+        });
+    for (int index = 0; index < 2; index++) {
+      int offset = 2 * index;
+      startLoop("query-" + index, READ_DELAY, (client, count) -> runQuery(client, count + offset));
+      startLoop("job-" + index, WRITE_DELAY, (client, _) -> runJob(client));
+    }
+    startLoop("append", WRITE_DELAY, this::appendRows);
+    startLoop("overwrite", WRITE_DELAY, (client, _) -> overwriteRows(client));
+    startLoop("table-reader", READ_DELAY, (client, _) -> readTables(client));
+    for (StreamOutput output : StreamOutput.values()) {
+      startLoop(output.name(), READ_DELAY, (client, _) -> readOutput(client, output));
+    }
+    waitForProgress();
+  }
+
+  /** Waits until every client has succeeded again and every output shows new events. */
+  void waitForProgress() throws InterruptedException, TimeoutException {
+    long startNanos = history.readNanos();
+    waitForStreamProgress();
+    waitUntilEmpty(
+        "clients without a success",
+        () ->
+            loops.stream()
+                .filter(loop -> loop.lastSuccessStartNanos < startNanos)
+                .map(loop -> loop.name)
+                .toList());
+  }
+
+  /** Waits until every output shows an event that was not acknowledged before this call. */
+  void waitForStreamProgress() throws InterruptedException, TimeoutException {
+    long eventCount = sender.getAcknowledgedCount() + 1;
+    waitUntilEmpty(
+        "outputs with fewer than " + eventCount + " events per partition",
+        () ->
+            Stream.of(StreamOutput.values())
+                .filter(output -> visibleEventCounts.getOrDefault(output, 0L) < eventCount)
+                .toList());
+  }
+
+  /** Stops the clients, and reads the final state of every job, table and stream output. */
+  void finishClients() throws InterruptedException, TimeoutException {
+    isStopping = true;
+    waitUntilEmpty(
+        "running clients",
+        () -> loops.stream().filter(loop -> !loop.task.isDone()).map(loop -> loop.name).toList());
+    sender.recordFinalCount();
+    try (RecordingClient client = createClient()) {
+      waitUntilEmpty(
+          "outputs without every event",
+          () ->
+              Stream.of(StreamOutput.values())
+                  .filter(output ->
+                      !readOutput(client, output)
+                          || visibleEventCounts.getOrDefault(output, 0L)
+                              < sender.getAcknowledgedCount())
+                  .toList());
+      waitUntilEmpty(
+          "unread jobs",
+          () -> {
+            acknowledgedJobIds.removeIf(writeId -> readJobRuns(client, writeId).isSuccessful());
+            return List.copyOf(acknowledgedJobIds);
+          });
+      waitUntilEmpty("unread tables", () -> readTables(client) ? List.of() : List.of("all"));
+    }
+  }
+
+  /** Drops the streams, the schedule and the topic, which would otherwise keep running. */
+  void dropStreams() {
+    try (RecordingClient client = createClient()) {
+      client.executeSql(Kind.SETUP, "", "DROP JOB $scheduled");
+      for (StreamOutput output : StreamOutput.values()) {
+        client.executeSql(Kind.SETUP, "", output.formatDropSql());
+      }
+    }
+    topic.close();
+  }
+
+  @Override
+  public void close() {
+    isStopping = true;
+    loops.forEach(loop -> loop.task.cancel(true));
+    sender.close();
+  }
+
+  private RecordingClient createClient() {
+    return new RecordingClient(jdbcUrl, namePrefix, history);
+  }
+
+  private void startLoop(String name, Duration delay, Step step) {
+    loops.add(new ClientLoop(name, delay, step));
+  }
+
+  private static boolean runQuery(RecordingClient client, long iteration) {
+    int index = (int) (iteration % BatchStatements.QUERIES.size());
+    return client.executeSql(Kind.QUERY, index, BatchStatements.QUERIES.get(index)).isSuccessful();
+  }
+
+  private boolean appendRows(RecordingClient client, long iteration) {
+    long writeId = lastWriteId.incrementAndGet();
+    Operation write =
+        switch ((int) (iteration % 5)) {
+          case 1, 3 ->
+              client.executeSql(
+                  Kind.APPEND, writeId, BatchStatements.formatTransaction(writeId, "COMMIT"));
+          case 4 ->
+              client.executeSql(
+                  Kind.ROLLBACK, writeId, BatchStatements.formatTransaction(writeId, "ROLLBACK"));
+          default -> client.executeSql(Kind.APPEND, writeId, BatchStatements.formatAppend(writeId));
+        };
+    return write.isSuccessful();
+  }
+
+  private boolean overwriteRows(RecordingClient client) {
+    long writeId = lastWriteId.incrementAndGet();
+    return client
+        .executeSql(Kind.OVERWRITE, writeId, BatchStatements.formatOverwrite(writeId))
+        .isSuccessful();
+  }
+
+  /** Creates a job, with retries, and follows it until its run has ended or has disappeared. */
+  private boolean runJob(RecordingClient client) throws InterruptedException {
+    long writeId = lastWriteId.incrementAndGet();
+    String sql = "CREATE JOB $job_" + writeId + " AS " + BatchStatements.formatAppend(writeId);
+    while (!HistoryChecker.isJobAcknowledged(client.executeSql(Kind.CREATE_JOB, writeId, sql))) {
+      Thread.sleep(RETRY_DELAY);
+    }
+    acknowledgedJobIds.add(writeId);
+    while (true) {
+      client.executeSql(Kind.WAIT_FOR_JOB, writeId, "WAIT FOR JOB $job_" + writeId);
+      Operation read = readJobRuns(client, writeId);
+      if (read.isSuccessful()
+          && !HistoryChecker.hasRunState(read, "queued")
+          && !HistoryChecker.hasRunState(read, "running")) {
+        return HistoryChecker.hasRunState(read, "succeeded");
+      }
+      Thread.sleep(RETRY_DELAY);
+    }
+  }
+
+  private static Operation readJobRuns(RecordingClient client, long writeId) {
+    return client.executeSql(
+        Kind.READ_JOB_RUNS,
+        writeId,
+        "SELECT state, error FROM system.job_runs WHERE job_name = '$job_" + writeId + "'");
+  }
+
+  /** Has four statements, so that each visits all of three masters in turn. */
+  private static boolean readTables(RecordingClient client) {
+    return Stream.of(
+            client.executeSql(Kind.READ_LEDGER, "", BatchStatements.formatTableRead("ledger")),
+            client.executeSql(Kind.READ_REGISTER, "", BatchStatements.formatTableRead("register")),
+            client.executeSql(Kind.READ_SCHEDULED_RUNS, "", BatchStatements.SCHEDULED_RUNS_QUERY),
+            client.executeSql(
+                Kind.READ_SCHEDULED_OUTPUT, "", BatchStatements.SCHEDULED_OUTPUT_QUERY))
+        .allMatch(Operation::isSuccessful);
+  }
+
+  private boolean readOutput(RecordingClient client, StreamOutput output) {
+    Operation read = client.executeSql(Kind.READ_OUTPUT, output, output.formatStateQuery());
+    client.executeSql(Kind.READ_OFFSETS, output, output.formatOffsetQuery());
+    if (read.isSuccessful()) {
+      visibleEventCounts.put(
+          output,
+          IntStream.range(0, Event.PARTITION_COUNT)
+              .mapToLong(partition -> StreamChecker.computePrefixLength(read, partition))
+              .min()
+              .orElseThrow());
+    }
+    return read.isSuccessful();
+  }
+
+  private static void requireSuccess(Operation operation) {
+    if (!operation.isSuccessful()) {
+      throw new IllegalStateException(operation.formatSummary() + " in: " + operation.sql());
+    }
+  }
+
+  private void waitUntilEmpty(String description, Supplier<List<?>> pendingItems)
+      throws InterruptedException, TimeoutException {
+    Instant deadline = Instant.now().plus(PROGRESS_TIMEOUT);
+    while (true) {
+      List<?> items = pendingItems.get();
+      for (ClientLoop loop : loops) {
+        if (loop.task.isDone()) {
+          Tasks.awaitTask(loop.task);
+        }
+      }
+      if (items.isEmpty()) {
+        return;
+      }
+      if (Instant.now().isAfter(deadline)) {
+        throw new TimeoutException(
+            "%s after %d s: %s".formatted(description, PROGRESS_TIMEOUT.toSeconds(), items));
+      }
+      Thread.sleep(RETRY_DELAY);
+    }
+  }
+}
