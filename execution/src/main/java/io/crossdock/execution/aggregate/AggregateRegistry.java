@@ -271,11 +271,6 @@ public final class AggregateRegistry {
     return RESOLVERS.containsKey(name);
   }
 
-  /** Returns true if the result of {@code call} can change with the order of its input rows. */
-  public static boolean dependsOnInputOrder(AggregateCall call) {
-    return !resolve(call).isMergeable() && call.sortKeys().isEmpty() && !call.isDistinct();
-  }
-
   /**
    * Returns the state columns of {@code call}, or none if it cannot be merged. The state of a
    * {@code DISTINCT} call grows with its input.

@@ -17,10 +17,9 @@ public final class PartialAggregationOperator implements Operator {
   private static final int MAX_GROUP_COUNT = 1 << 20;
 
   /**
-   * A table that has more groups per input row costs more than the exchange of the rows that it
-   * removes.
+   * A full table that removes a smaller fraction of its rows costs more than their exchange would.
    */
-  private static final double MAX_GROUPS_PER_ROW = 0.85;
+  private static final double MIN_REDUCTION = 0.3;
 
   private static final int BYPASS_ROWS_PER_SAMPLED_ROW = 16;
 
@@ -67,8 +66,11 @@ public final class PartialAggregationOperator implements Operator {
     }
     isOverLimit = isOverLimit || !memory.tryReserve(states.getPeakBytes());
     isFlushing = isOverLimit || groupCount >= maxGroupCount;
+    // Among uniformly drawn keys, the fraction of repeats grows in proportion to the table's size.
+    double requiredReduction =
+        MIN_REDUCTION * (isFlushing ? 1 : (double) groupCount / maxGroupCount);
     if ((isFlushing || groupCount >= SAMPLE_GROUP_COUNT)
-        && groupCount > MAX_GROUPS_PER_ROW * tableRowCount
+        && groupCount > (1 - requiredReduction) * (double) tableRowCount
         && !node.groupKeys().isEmpty()) {
       remainingBypassRowCount = BYPASS_ROWS_PER_SAMPLED_ROW * tableRowCount;
       isFlushing = true;

@@ -79,15 +79,6 @@ public final class CpuScheduler implements AutoCloseable {
     return callLocked(() -> runQueue.getCpuNanos(workloadClass));
   }
 
-  /** Returns the number of runnable tasks that wait for a thread. */
-  public int getQueuedTaskCount() {
-    return callLocked(runQueue::getTaskCount);
-  }
-
-  public int getThreadCount() {
-    return threads.size();
-  }
-
   /** Cancels all tasks and waits until they are closed. */
   @Override
   public void close() {

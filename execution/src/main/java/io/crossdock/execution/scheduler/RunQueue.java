@@ -38,7 +38,6 @@ final class RunQueue<T> {
   private final List<PriorityQueue<Job>> jobsByClass = new ArrayList<>();
   private final long[] creditNanos = new long[MINIMUM_SHARES.length];
   private final long[] classCpuNanos = new long[MINIMUM_SHARES.length];
-  private int taskCount;
 
   RunQueue() {
     for (int i = 0; i < MINIMUM_SHARES.length; i++) {
@@ -62,7 +61,6 @@ final class RunQueue<T> {
     } else {
       tasks.addLast(task);
     }
-    taskCount++;
   }
 
   /** Removes and returns the next task to run, or returns null if there is none. */
@@ -85,7 +83,7 @@ final class RunQueue<T> {
     } else {
       enqueueJob(job);
     }
-    taskCount--;
+
     return task;
   }
 
@@ -104,10 +102,6 @@ final class RunQueue<T> {
       }
       creditNanos[i] = Math.clamp(creditNanos[i] + change, -MAX_CREDIT_NANOS, MAX_CREDIT_NANOS);
     }
-  }
-
-  int getTaskCount() {
-    return taskCount;
   }
 
   long getCpuNanos(WorkloadClass workloadClass) {

@@ -21,7 +21,7 @@ public final class TaskHandle {
   final AtomicLong cpuNanos = new AtomicLong();
   final AtomicLong blockedNanos = new AtomicLong();
   // Written under the scheduler's lock.
-  volatile State state = State.QUEUED;
+  State state = State.QUEUED;
   volatile @Nullable Throwable failure;
   long blockedSinceNanos;
 
@@ -54,9 +54,5 @@ public final class TaskHandle {
   /** Returns the total duration of the waits that have ended. */
   public long getBlockedNanos() {
     return blockedNanos.get();
-  }
-
-  public boolean isBlocked() {
-    return state == State.BLOCKED;
   }
 }

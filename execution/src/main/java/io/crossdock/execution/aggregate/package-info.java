@@ -1,0 +1,2 @@
+/** Aggregate functions and the aggregation operators. */
+package io.crossdock.execution.aggregate;

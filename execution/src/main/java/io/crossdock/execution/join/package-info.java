@@ -1,0 +1,2 @@
+/** Hash joins, their spilling and their runtime filters. */
+package io.crossdock.execution.join;

@@ -1,0 +1,2 @@
+/** The cooperative CPU scheduler of a worker. */
+package io.crossdock.execution.scheduler;
