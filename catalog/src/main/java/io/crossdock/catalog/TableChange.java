@@ -24,6 +24,10 @@ public record TableChange(
     return new TableChange(files, List.of(), List.of(), true);
   }
 
+  public boolean isEmpty() {
+    return isAppend() && addedFiles.isEmpty();
+  }
+
   public boolean isAppend() {
     return removedFilePaths.isEmpty() && deletionVectors.isEmpty() && !replacesAllFiles;
   }

@@ -27,6 +27,7 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.io.FileIO;
 
 /**
  * Iceberg tables and Parquet files on the blob store. Thread-safe; every method can block.
@@ -116,12 +117,12 @@ public final class TableStore implements ScanPlanner {
     Snapshot snapshot = metadata.currentSnapshot();
     return snapshot == null
         ? List.of()
-        : loadManifests(metadata, snapshot.allManifests(readOnlyIo).reversed());
+        : loadManifests(metadata, readOnlyIo, snapshot.allManifests(readOnlyIo).reversed());
   }
 
   /** Returns the contents of those of {@code files} that have live entries. */
   private List<ManifestContents> loadManifests(
-      TableMetadata metadata, Collection<ManifestFile> files) {
+      TableMetadata metadata, FileIO fileIo, Collection<ManifestFile> files) {
     List<ManifestFile> liveManifests =
         files.stream()
             .filter(manifest -> manifest.hasAddedFiles() || manifest.hasExistingFiles())
@@ -133,7 +134,7 @@ public final class TableStore implements ScanPlanner {
         liveManifests.stream().filter(manifest -> !contents.containsKey(manifest.path())).toList();
     List<ManifestContents> loaded =
         ConcurrentCalls.mapAll(
-            missing, manifest -> new ManifestContents(manifest, readOnlyIo, metadata.specsById()));
+            missing, manifest -> new ManifestContents(manifest, fileIo, metadata.specsById()));
     for (int i = 0; i < missing.size(); i++) {
       contents.put(missing.get(i).path(), loaded.get(i));
       manifests.put(missing.get(i).path(), loaded.get(i));
@@ -149,15 +150,40 @@ public final class TableStore implements ScanPlanner {
    * the base does not have.
    */
   public String prepareCommit(String baseLocation, TableChange change) {
-    if (change.isAppend() && change.addedFiles().isEmpty()) {
-      return baseLocation;
+    return change.isEmpty()
+        ? baseLocation
+        : stageChange(loadTable(baseLocation), change).writeMetadata();
+  }
+
+  /**
+   * Like {@link #prepareCommit}, but the new version has only the new snapshot. It takes one round
+   * of writes and no listing, which keeps the interval short in which a commit can conflict.
+   */
+  public Expiry prepareCommitAndExpire(String baseLocation, TableChange change) {
+    if (change.isEmpty()) {
+      return new Expiry(baseLocation, List.of());
     }
     IcebergTable base = loadTable(baseLocation);
+    StagedTable staged = stageChange(base, change);
+    List<String> unreferencedFiles = new ArrayList<>(stageExpiry(staged, 1));
+    // The metadata log of the new version holds only the base.
+    base.getMetadata().previousFiles().forEach(previous -> unreferencedFiles.add(previous.file()));
+    return new Expiry(staged.writeMetadata(), unreferencedFiles);
+  }
+
+  private Set<String> stageExpiry(StagedTable staged, int retainedSnapshotCount) {
+    return SnapshotExpiry.expireSnapshots(
+        staged,
+        retainedSnapshotCount,
+        files -> loadManifests(staged.current(), staged.io(), files));
+  }
+
+  private StagedTable stageChange(IcebergTable base, TableChange change) {
     StagedTable staged = new StagedTable(metadataFiles, base.getMetadata());
     new SnapshotWriter(base).applyChange(staged.getTable(), change);
     staged.setProperties(
         DistinctCounts.mergeSketches(base.getMetadata().properties(), base.getColumns(), change));
-    return staged.writeMetadata();
+    return staged;
   }
 
   /**
@@ -190,10 +216,7 @@ public final class TableStore implements ScanPlanner {
       return new Expiry(baseLocation, List.of());
     }
     StagedTable staged = new StagedTable(metadataFiles, base.getMetadata());
-    Set<String> unreferencedFiles =
-        new TreeSet<>(
-            SnapshotExpiry.expireSnapshots(
-                staged, retainedSnapshotCount, files -> loadManifests(base.getMetadata(), files)));
+    Set<String> unreferencedFiles = new TreeSet<>(stageExpiry(staged, retainedSnapshotCount));
     // Each retained snapshot had a version of its own, and perhaps one more from an expiry.
     long oldestRetainedVersion =
         StagedTable.parseVersion(baseLocation) - 2L * retainedSnapshotCount;

@@ -232,6 +232,31 @@ class TableStoreTest {
   }
 
   @Test
+  void keepsOneSnapshotAndTwoVersionsWhenEachCommitExpires() throws IOException {
+    String location = createTable(Map.of());
+    List<String> deletedDataFiles = new ArrayList<>();
+    for (int commit = 0; commit <= 40; commit++) {
+      TableChange change =
+          new TableChange(
+              List.of(createFile("data-" + commit, commit)), List.of(), List.of(), commit == 39);
+      TableStore.Expiry expiry = store.prepareCommitAndExpire(location, change);
+      location = expiry.metadataLocation();
+      for (String path : expiry.unreferencedFiles()) {
+        if (path.startsWith("data-")) {
+          deletedDataFiles.add(path);
+        } else {
+          blobStore.delete(path);
+        }
+      }
+      assertThat(new TableStore(blobStore).loadTable(location).listDataFiles())
+          .hasSize(commit % 39 + 1);
+    }
+    assertThat(deletedDataFiles).hasSize(39).doesNotContain("data-39", "data-40");
+    // Two versions, one manifest list and two manifests.
+    assertThat(blobStore.list(directory + "/metadata")).hasSize(5);
+  }
+
+  @Test
   void rejectsChangeOfMissingFile() {
     String location =
         store.prepareCommit(

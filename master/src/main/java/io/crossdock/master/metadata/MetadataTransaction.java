@@ -68,6 +68,14 @@ public final class MetadataTransaction implements MetadataView {
     return !writes.isEmpty();
   }
 
+  /** Returns the keys of {@code keyspace} that this transaction sets or removes. */
+  public List<String> listWrittenKeys(Keyspace<?> keyspace) {
+    return writes.keySet().stream()
+        .filter(key -> key.keyspace().equals(keyspace.name()))
+        .map(Key::key)
+        .toList();
+  }
+
   /** Returns the log entry of this transaction. */
   public MetadataCommand buildCommand(String commandId) {
     List<MetadataCommand.Write> encoded = new ArrayList<>();

@@ -9,6 +9,7 @@ import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,8 +32,11 @@ public final class SqlTransaction {
   /** A view this many log entries old is renewed before the commit, well within deduplication. */
   private static final int MAX_VIEW_AGE = 1000;
 
+  private static final Duration COMMIT_TICKET_TIMEOUT = Duration.ofMinutes(1);
+
   private final MetadataLog log;
   private final SnapshotPins pins;
+  private final CommitQueue commitQueue;
   private final Instant startTime;
   private final List<Consumer<MetadataTransaction>> changes = new ArrayList<>();
   private final List<String> writeIds = new ArrayList<>();
@@ -43,6 +47,7 @@ public final class SqlTransaction {
   public SqlTransaction(MasterContext context, Instant startTime) {
     log = context.log();
     pins = context.pins();
+    commitQueue = new CommitQueue(log, context.config().name(), COMMIT_TICKET_TIMEOUT);
     this.startTime = startTime;
   }
 
@@ -106,9 +111,7 @@ public final class SqlTransaction {
         if (log.getLocalSnapshot().getIndex() - attempt.getSnapshot().getIndex() > MAX_VIEW_AGE) {
           attempt = refreshView();
         }
-        while (attempt.hasWrites() && !log.commit(attempt)) {
-          attempt = refreshView();
-        }
+        commitQueue.commitInOrder(attempt, this::refreshView);
       }
     }
     endListeners.forEach(listener -> listener.accept(Optional.empty()));

@@ -41,8 +41,7 @@ final class TableCommit {
       if (prepared != null) {
         filesOfLostAttempts.addAll(prepared.addedFiles());
       }
-      TableStore.Expiry expiry =
-          tableStore.expireSnapshots(tableStore.prepareCommit(baseLocation, change), 1);
+      TableStore.Expiry expiry = tableStore.prepareCommitAndExpire(baseLocation, change);
       String location = expiry.metadataLocation();
       prepared =
           new Prepared(
