@@ -28,6 +28,9 @@ def check_prepared_statements(connection):
     for offset in range(4):
         for number in range(7):
             assert connection.execute(f'SELECT %s + {offset}', [number]).fetchone() == (number + offset,)
+    connection.pgconn.prepare(b'named', b'SELECT 1')
+    connection.execute('DEALLOCATE named')
+    expect_error(connection, 'DEALLOCATE named', psycopg.errors.InvalidSqlStatementName)
 
 
 def check_transactions(connection):

@@ -77,6 +77,10 @@ class ClusterCommandsTest {
           assertThat(cluster.getCommands().getNode(name).state()).isEqualTo("stopped");
           cluster.startNodes(name);
         }
+        cluster.killNode("master-2");
+        cluster.killNode("master-3");
+        cluster.startNodes("master-2");
+        cluster.startNodes("master-3");
         assertThat(cluster.queryRows(SUM_QUERY)).containsExactly(EXPECTED_SUM);
         assertThat(appendRecord(cluster, topic)).isEqualTo(2);
       }

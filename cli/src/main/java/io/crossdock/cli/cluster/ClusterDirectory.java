@@ -170,6 +170,14 @@ final class ClusterDirectory {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
     Files.move(temporaryFile, path, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(parent);
+  }
+
+  /** Makes a file's content, or a directory's entries, durable. */
+  static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
   }
 
   static void writeProperties(Path path, Map<String, Object> values) throws IOException {

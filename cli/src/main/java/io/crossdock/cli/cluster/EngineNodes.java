@@ -124,6 +124,10 @@ final class EngineNodes {
     // A master that is paused or dies meanwhile must not delay the start of another node.
     List<Node> startedMasters =
         masters.stream().filter(processes.listStartedNodes()::contains).toList();
+    if (!startedMasters.isEmpty() && masters.size() < spec.masterCount()) {
+      System.err.println("A master rejoins only when all other masters run; start them too.");
+      return;
+    }
     try (HttpClient client =
         HttpClient.newBuilder()
             .proxy(HttpClient.Builder.NO_PROXY)

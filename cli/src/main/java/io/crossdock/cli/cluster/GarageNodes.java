@@ -2,6 +2,7 @@ package io.crossdock.cli.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.MoreFiles;
 import io.crossdock.cli.CommandException;
 import io.crossdock.cli.cluster.ClusterDirectory.Secret;
 import java.io.IOException;
@@ -47,6 +48,7 @@ final class GarageNodes {
     }
     for (Node node : nodes) {
       waitUntilSuccessful(node, "status");
+      syncMetadataFiles(node);
     }
     List<Node> runningNodes = processes.listRunningNodes(spec.listNodes(NodeRole.BLOB_STORE));
     Map<Node, String> nodeIds = new LinkedHashMap<>();
@@ -66,11 +68,26 @@ final class GarageNodes {
     if (!Files.exists(directory.getSecretFile(Secret.S3_SECRET_ACCESS_KEY))) {
       createBucket(runningNodes.getFirst());
     }
+    for (Node node : runningNodes) {
+      syncMetadataFiles(node);
+    }
     if (runningNodes.size() > ClusterSpec.GARAGE_NODE_COUNT / 2) {
       for (Node node : nodes) {
         waitUntilSuccessful(node, "bucket", "info", BUCKET);
       }
     }
+  }
+
+  /**
+   * Garage does not fsync its key and layout files, and cannot start if a power loss empties them.
+   */
+  private void syncMetadataFiles(Node node) throws IOException {
+    Path metadataDirectory = directory.getDataDirectory(node).resolve("metadata");
+    for (Path path : MoreFiles.listFiles(metadataDirectory)) {
+      ClusterDirectory.syncPath(path);
+    }
+    ClusterDirectory.syncPath(metadataDirectory);
+    ClusterDirectory.syncPath(directory.getDataDirectory(node));
   }
 
   private String buildConfig(Node node) {

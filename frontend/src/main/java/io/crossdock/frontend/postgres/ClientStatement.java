@@ -9,11 +9,13 @@ import io.crossdock.master.session.StatementResult;
 import io.crossdock.master.system.PostgresType;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.Statement;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a Parse message. Its types are resolved when they are first needed. */
@@ -33,6 +35,20 @@ final class ClientStatement {
 
   boolean isEmpty() {
     return parsedStatement == null;
+  }
+
+  /** Removes from {@code statements} what this statement names, if it is a DEALLOCATE. */
+  void applyDeallocation(Map<String, ClientStatement> statements) {
+    if (parsedStatement != null
+        && parsedStatement.statement() instanceof Statement.Deallocate(String name)) {
+      if (name == null) {
+        statements.clear();
+      } else if (statements.remove(name) == null) {
+        throw new QueryException(
+            SqlState.INVALID_SQL_STATEMENT_NAME,
+            "prepared statement \"" + name + "\" does not exist");
+      }
+    }
   }
 
   boolean hasParameters() {

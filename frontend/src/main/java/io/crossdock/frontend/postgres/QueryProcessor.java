@@ -126,6 +126,7 @@ final class QueryProcessor {
         }
         commandTag = portal.writeRows(0, session.getTimeZone(), writer);
       }
+      statement.applyDeallocation(statements);
       if (index == parsedStatements.size() - 1) {
         // A failed commit must replace the last CommandComplete.
         endImplicitTransaction();
@@ -245,6 +246,7 @@ final class QueryProcessor {
     if (commandTag == null) {
       writer.writeEmptyMessage('s');
     } else {
+      portal.getStatement().applyDeallocation(statements);
       writeCommandComplete(commandTag);
     }
   }
@@ -277,9 +279,6 @@ final class QueryProcessor {
   }
 
   private void writeCommandComplete(String commandTag) {
-    if (commandTag.equals("DEALLOCATE ALL") || commandTag.equals("DISCARD ALL")) {
-      statements.clear();
-    }
     writeNotices();
     writer.beginMessage('C').putString(commandTag).endMessage();
   }
