@@ -5,11 +5,14 @@ import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.RowSelector;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of an aggregation node and their states. */
@@ -19,6 +22,13 @@ final class GroupedStates {
   private final int[] stateIndexes;
   private final GroupTable table;
   private final AggregateSet aggregates;
+
+  /**
+   * By key position, the minimum of a key whose equal values can differ in form (-0 and 0, 1 month
+   * and 30 days). It replaces the first value seen, which depends on the order of the input.
+   */
+  private final Map<Integer, Accumulator> keyMinimums = new HashMap<>();
+
   private final RowBuffer outputKeys;
   private final RowSelector selector;
   private int[] groupIds = new int[0];
@@ -40,6 +50,12 @@ final class GroupedStates {
     table = new GroupTable(ColumnLayout.getTypes(node.groupKeys()), maxBytes / 3);
     aggregates = new AggregateSet(node.calls(), isFinal ? List.of() : inputColumns);
     outputKeys = new RowBuffer(ColumnLayout.getTypes(node.groupKeys()));
+    for (int i = 0; i < keyIndexes.length; i++) {
+      Column key = node.groupKeys().get(i);
+      if (key.type().isFloatingPoint() || key.type().equals(DataType.INTERVAL)) {
+        keyMinimums.put(i, AggregateRegistry.createAccumulator("min", List.of(key)));
+      }
+    }
     selector = new RowSelector(node.input().getOutputTypes());
     aggregates.ensureGroupCount(getGroupCount());
   }
@@ -112,6 +128,7 @@ final class GroupedStates {
     if (count == 0) {
       outputOffset = 0;
       table.clear();
+      keyMinimums.values().forEach(Accumulator::clear);
       aggregates.clear();
       aggregates.ensureGroupCount(getGroupCount());
       return null;
@@ -124,6 +141,8 @@ final class GroupedStates {
     }
     outputKeys.clear();
     outputKeys.appendRange(table.getKeys(), outputOffset, count);
+    keyMinimums.forEach((position, minimum) ->
+        minimum.readResults(outputGroupIds, count, outputKeys.getColumn(position)));
     outputOffset += count;
     List<ColumnVector> columns = new ArrayList<>(outputKeys.getBatch().columns());
     columns.addAll(
@@ -134,7 +153,11 @@ final class GroupedStates {
   }
 
   long getRetainedBytes() {
-    return table.getRetainedBytes() + aggregates.getRetainedBytes();
+    long byteCount = table.getRetainedBytes() + aggregates.getRetainedBytes();
+    for (Accumulator minimum : keyMinimums.values()) {
+      byteCount += minimum.getRetainedBytes();
+    }
+    return byteCount;
   }
 
   /**
@@ -146,6 +169,10 @@ final class GroupedStates {
   }
 
   private void accumulateBatch(RowBatch batch) {
+    keyMinimums.forEach((position, minimum) -> {
+      minimum.ensureGroupCount(table.getGroupCount());
+      minimum.addRows(groupIds, List.of(batch.getColumn(keyIndexes[position])), batch.rowCount());
+    });
     if (node.step() == PlanNode.AggregateStep.FINAL) {
       aggregates.mergeStates(
           groupIds, batch.selectColumns(stateIndexes).columns(), batch.rowCount());

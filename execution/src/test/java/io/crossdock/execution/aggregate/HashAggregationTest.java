@@ -66,6 +66,22 @@ class HashAggregationTest {
     context.assertReleased();
   }
 
+  @Test
+  void formOfAKeyDoesNotDependOnInputOrder() {
+    for (List<Double> values : List.of(List.of(0.0, -0.0), List.of(-0.0, 0.0))) {
+      PlanRunner runner = new PlanRunner(new TestContext(), 1);
+      PlanNode.TableScan table =
+          runner.createTable(
+              List.of(DataType.DOUBLE),
+              values.stream().map(value -> TestRows.createRow(value)).toList());
+      assertThat(
+              runner.runPlan(
+                  AggregationPlans.createPartialAndFinal(
+                      runner, table, table.outputs(), List.of())))
+          .containsExactly(List.of(-0.0));
+    }
+  }
+
   private static void checkAggregation(int seed, int rowCount, TestContext context) {
     Random random = new Random(seed);
     int keyCount = random.nextInt(4);
