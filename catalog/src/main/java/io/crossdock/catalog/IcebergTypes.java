@@ -9,6 +9,7 @@ import io.crossdock.vector.TypeKind;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
@@ -46,6 +48,21 @@ final class IcebergTypes {
         TypeUtil.assignIncreasingFreshIds(new Schema(toFields(columns, new AtomicInteger())));
     recordSqlTypes(columns, schema.columns(), properties);
     return schema;
+  }
+
+  /** Adds a nullable column to {@code table}, and returns the properties that it needs. */
+  static Map<String, String> addColumn(Table table, TableColumn column) {
+    if (table.schema().asStruct().field(column.name()) != null) {
+      throw new QueryException(
+          SqlState.DUPLICATE_COLUMN, "column \"%s\" already exists".formatted(column.name()));
+    }
+    table
+        .updateSchema()
+        .addColumn(null, column.name(), toIcebergType(column, new AtomicInteger()))
+        .commit();
+    Map<String, String> properties = new HashMap<>();
+    recordSqlTypes(List.of(column), List.of(table.schema().columns().getLast()), properties);
+    return properties;
   }
 
   private static List<NestedField> toFields(List<TableColumn> columns, AtomicInteger lastId) {

@@ -88,6 +88,17 @@ public final class TableStore implements ScanPlanner {
         .writeMetadata();
   }
 
+  /**
+   * Writes a version with one more column, which is NULL in existing rows, and returns its
+   * location.
+   */
+  public String addColumn(String baseLocation, TableColumn column) {
+    IcebergTable base = loadTable(baseLocation);
+    StagedTable staged = new StagedTable(metadataFiles, base.getMetadata());
+    staged.setProperties(IcebergTypes.addColumn(staged.getTable(), column));
+    return staged.writeMetadata();
+  }
+
   public IcebergTable loadTable(String metadataLocation) {
     IcebergTable table = tables.getIfPresent(metadataLocation);
     if (table == null) {

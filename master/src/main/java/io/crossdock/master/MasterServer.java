@@ -189,7 +189,12 @@ public final class MasterServer implements AutoCloseable {
         transaction.put(
             Role.KEYSPACE,
             config.adminUser(),
-            new Role(config.adminUser(), true, ScramVerifier.fromPassword(config.adminPassword())));
+            new Role(
+                config.adminUser(),
+                true,
+                true,
+                ScramVerifier.fromPassword(config.adminPassword()),
+                List.of()));
         transaction.put(
             Relations.SCHEMAS,
             Relations.DEFAULT_SCHEMA,

@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
  * @param schema null if the statement gave none, so that the search path applies
  */
 public record QualifiedName(@Nullable String schema, String name) {
+  /** Returns {@code name} as a quoted identifier, for generated SQL. */
+  public static String quoteIdentifier(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
   @Override
   public String toString() {
     return schema == null ? name : schema + "." + name;

@@ -3,6 +3,7 @@ package io.crossdock.sql;
 import io.crossdock.vector.DataType;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,12 +49,58 @@ public sealed interface Statement {
       ParsedQuery query)
       implements Statement {}
 
+  /** How a target row and a source row relate in a clause of MERGE. */
+  enum MatchKind {
+    MATCHED,
+    NOT_MATCHED_BY_TARGET,
+    NOT_MATCHED_BY_SOURCE
+  }
+
+  /** What a clause of MERGE does. */
+  enum RowAction {
+    INSERT,
+    UPDATE,
+    DELETE,
+    NOTHING
+  }
+
+  /**
+   * A WHEN clause of MERGE.
+   *
+   * @param columnNames the assigned columns; empty for an INSERT of the leading columns
+   */
+  record RowClause(
+      MatchKind match,
+      ParsedExpression condition,
+      RowAction action,
+      List<String> columnNames,
+      List<ParsedExpression> values) {}
+
+  /**
+   * MERGE, or UPDATE or DELETE as a MERGE with one MATCHED clause.
+   *
+   * @param command UPDATE, DELETE or MERGE
+   * @param withClause the text of the leading WITH clause, or empty
+   * @param sourceSql the text of the FROM or USING list
+   * @param condition the WHERE or ON condition
+   */
+  record ChangeRows(
+      String command,
+      String withClause,
+      QualifiedName table,
+      String alias,
+      @Nullable String sourceSql,
+      ParsedExpression condition,
+      List<RowClause> clauses)
+      implements Statement {}
+
   record Truncate(QualifiedName table) implements Statement {}
 
   record CreateView(QualifiedName name, boolean orReplace, ParsedQuery query)
       implements Statement {}
 
-  record CreateSchema(String name, boolean ifNotExists) implements Statement {}
+  record CreateSchema(String name, boolean ifNotExists, @Nullable String ownerName)
+      implements Statement {}
 
   /** The kinds of object that DROP and ALTER name. */
   enum ObjectKind {
@@ -63,10 +110,12 @@ public sealed interface Statement {
     SOURCE,
     SINK,
     JOB,
-    SCHEMA
+    SCHEMA,
+    ROLE,
+    SECRET
   }
 
-  /** The name of a job or schema has no schema part. */
+  /** The name of a job, schema, role or secret has no schema part. */
   record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean isCascade)
       implements Statement {}
 
@@ -80,12 +129,14 @@ public sealed interface Statement {
   /** {@code WATERMARK FOR column AS column - delay}. */
   record Watermark(String columnName, long delayMicros) {}
 
+  /** {@code secretNames} has the secret of each option of the form {@code name = SECRET secret}. */
   record CreateSource(
       QualifiedName name,
       boolean ifNotExists,
       List<ColumnDefinition> columns,
       @Nullable Watermark watermark,
-      Map<String, String> options)
+      Map<String, String> options,
+      Map<String, String> secretNames)
       implements Statement {}
 
   record CreateMaterializedView(
@@ -148,4 +199,60 @@ public sealed interface Statement {
 
   /** DEALLOCATE of one prepared statement, or of all if {@code name} is null. */
   record Deallocate(@Nullable String name) implements Statement {}
+
+  /** A password or a secret's value, which {@code toString} omits. */
+  record Credential(String value) {
+    @Override
+    public String toString() {
+      return "(hidden)";
+    }
+  }
+
+  /**
+   * CREATE or ALTER ROLE. A null attribute is not given.
+   *
+   * @param password empty to remove the password
+   * @param groupNames the roles of IN ROLE
+   */
+  record DefineRole(
+      String name,
+      boolean isCreate,
+      @Nullable Boolean isSuperuser,
+      @Nullable Boolean canLogin,
+      @Nullable Credential password,
+      List<String> groupNames)
+      implements Statement {}
+
+  record CreateSecret(String name, boolean ifNotExists, Credential value) implements Statement {}
+
+  /** USAGE and CREATE apply to schemas, and the others to relations. */
+  enum Privilege {
+    SELECT,
+    INSERT,
+    UPDATE,
+    DELETE,
+    TRUNCATE,
+    USAGE,
+    CREATE
+  }
+
+  /** What the names of a GRANT refer to. */
+  enum GrantTarget {
+    TABLE,
+    SCHEMA,
+    ALL_TABLES_IN_SCHEMA
+  }
+
+  /** GRANT or REVOKE of privileges. The role name {@code public} means every role. */
+  record GrantPrivileges(
+      boolean isRevoke,
+      Set<Privilege> privileges,
+      GrantTarget target,
+      List<QualifiedName> names,
+      List<String> roleNames)
+      implements Statement {}
+
+  /** GRANT or REVOKE of membership. */
+  record GrantRoles(boolean isRevoke, List<String> groupNames, List<String> memberNames)
+      implements Statement {}
 }

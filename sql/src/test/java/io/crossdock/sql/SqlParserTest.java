@@ -39,7 +39,8 @@ class SqlParserTest {
                     new Statement.ColumnDefinition("id", DataType.BIGINT, true),
                     new Statement.ColumnDefinition("Time", DataType.TIMESTAMP, false)),
                 new Statement.Watermark("Time", 5_000_000),
-                Map.of("connector", "kafka", "properties.x", "3")));
+                Map.of("connector", "kafka", "properties.x", "3"),
+                Map.of()));
   }
 
   @Test

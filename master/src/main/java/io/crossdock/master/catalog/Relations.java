@@ -17,6 +17,13 @@ public final class Relations {
   public static final Keyspace<Schema> SCHEMAS = new Keyspace<>("schemas", Schema.class);
   public static final Keyspace<Relation> KEYSPACE = new Keyspace<>("relations", Relation.class);
 
+  /** The last committed UPDATE, DELETE, MERGE or REPLACE WHERE of a table. */
+  public record Rewrite(String writeId) {}
+
+  /** By relation id. */
+  public static final Keyspace<Rewrite> LAST_REWRITES =
+      new Keyspace<>("last_rewrites", Rewrite.class);
+
   private Relations() {}
 
   public static Optional<Relation> findRelation(MetadataView view, String schemaName, String name) {
@@ -31,12 +38,17 @@ public final class Relations {
                 SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name)));
   }
 
-  /** Throws 3F000 if the schema does not exist, and 42P07 if the name is in use. */
-  public static void checkNameAvailable(MetadataView view, String schemaName, String name) {
+  /** Throws 3F000 if the schema does not exist. */
+  public static void checkSchemaExists(MetadataView view, String schemaName) {
     if (view.get(SCHEMAS, schemaName).isEmpty()) {
       throw new QueryException(
           SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(schemaName));
     }
+  }
+
+  /** Throws 3F000 if the schema does not exist, and 42P07 if the name is in use. */
+  public static void checkNameAvailable(MetadataView view, String schemaName, String name) {
+    checkSchemaExists(view, schemaName);
     if (findRelation(view, schemaName, name).isPresent()) {
       throw new QueryException(
           SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name));
@@ -60,6 +72,8 @@ public final class Relations {
   /** Removes a relation that {@code transaction} has read, and schedules its files for deletion. */
   public static void dropRelation(MetadataTransaction transaction, Relation relation) {
     transaction.remove(KEYSPACE, buildKey(relation.schemaName(), relation.name()));
+    transaction.remove(Grants.KEYSPACE, relation.id());
+    transaction.remove(LAST_REWRITES, relation.id());
     if (relation.directory() != null) {
       Garbage.addDirectory(transaction, relation.directory());
     }

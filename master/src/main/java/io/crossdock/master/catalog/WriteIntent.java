@@ -14,9 +14,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param jobId the durable job that the write belongs to, which outlives its master; otherwise
  *     null, and the leader aborts the write when the master's incarnation ends
+ * @param rewrittenTableId the table of which the write replaces some files
  */
 public record WriteIntent(
-    String directory, String masterName, long masterIncarnation, @Nullable String jobId) {
+    String directory,
+    String masterName,
+    long masterIncarnation,
+    @Nullable String jobId,
+    @Nullable String rewrittenTableId) {
   public static final Keyspace<WriteIntent> KEYSPACE =
       new Keyspace<>("write_intents", WriteIntent.class);
 
@@ -28,6 +33,12 @@ public record WriteIntent(
           transaction.remove(KEYSPACE, writeId);
           Garbage.addDirectory(transaction, intent.directory());
         });
+  }
+
+  /** Returns whether a statement is replacing files of the table, which a compaction would fail. */
+  public static boolean isRewriting(MetadataView view, String tableId) {
+    return view.list(KEYSPACE).values().stream()
+        .anyMatch(intent -> tableId.equals(intent.rewrittenTableId()));
   }
 
   boolean isOrphaned(MetadataView view) {

@@ -28,8 +28,10 @@ public final class JobRegistry {
 
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
 
-  /** Asks a master to cancel one of its session jobs. */
-  public record CancelSessionJob(String jobId) {}
+  /**
+   * Asks a master to cancel one of its session jobs, if it is of {@code userName} or that is null.
+   */
+  public record CancelSessionJob(String jobId, @Nullable String userName) {}
 
   /** The reply to {@link CancelSessionJob}. */
   public record CancelReply(boolean wasActive) {}
@@ -124,28 +126,28 @@ public final class JobRegistry {
     this.scheduler = scheduler;
     transport.registerHandler(
         CancelSessionJob.class,
-        (request, context) -> context.reply(new CancelReply(cancelLocalJob(request.jobId()))));
+        (request, context) -> context.reply(new CancelReply(cancelLocalJob(request))));
   }
 
   /** Returns whether this master or one of {@code peers} had the job and cancelled it. Blocks. */
-  public boolean cancelJob(String jobId, List<Connection> peers) {
-    return cancelLocalJob(jobId)
+  public boolean cancelJob(CancelSessionJob request, List<Connection> peers) {
+    return cancelLocalJob(request)
         || peers.stream()
             .anyMatch(peer ->
-                peer.request(
-                        Lane.CONTROL, new CancelSessionJob(jobId), CancelReply.class, PEER_TIMEOUT)
+                peer.request(Lane.CONTROL, request, CancelReply.class, PEER_TIMEOUT)
                     .handle(
                         (response, failure) -> failure == null && response.message().wasActive())
                     .join());
   }
 
-  private boolean cancelLocalJob(String jobId) {
-    TrackedJob job = activeJobs.get(jobId);
-    if (job != null) {
-      job.cancellation.cancel(
-          new QueryException(SqlState.QUERY_CANCELED, "canceling statement due to CANCEL JOB"));
+  private boolean cancelLocalJob(CancelSessionJob request) {
+    TrackedJob job = activeJobs.get(request.jobId());
+    if (job == null || (request.userName() != null && !request.userName().equals(job.userName))) {
+      return false;
     }
-    return job != null;
+    job.cancellation.cancel(
+        new QueryException(SqlState.QUERY_CANCELED, "canceling statement due to CANCEL JOB"));
+    return true;
   }
 
   /** Enqueues a job, which the caller must finish. Throws 53000 if the queue is full. */

@@ -184,7 +184,14 @@ final class RunExecution {
   /** Plans the write, and makes the plan and its input files durable before any task runs. */
   private Optional<WritePlan> createPlan(
       ParsedStatement parsed, StatementScope scope, SnapshotPins.Pin pin) {
-    Optional<WritePlan> planned = WritePlan.planWrite(runId, parsed.statement(), List.of(), scope);
+    // Planning can run a query, which must not wait for the batch permit that this run holds.
+    Optional<WritePlan> planned =
+        WritePlan.planWrite(
+            runId,
+            parsed,
+            List.of(),
+            scope.withSetting("workload_class", "interactive"),
+            cancellation);
     planned.ifPresent(plan -> {
       String location =
           services.context().getRelationDirectory("_plans/" + runId) + "/epoch-" + lease.epoch();
@@ -203,7 +210,8 @@ final class RunExecution {
                 plan.getAbortDirectory(),
                 lease.masterName(),
                 lease.masterIncarnation(),
-                job.jobId()));
+                job.jobId(),
+                plan.getRewrittenTableId()));
         pin.makeDurable(view, runId);
       });
     });

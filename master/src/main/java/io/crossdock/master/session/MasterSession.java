@@ -82,7 +82,8 @@ final class MasterSession implements Session {
         case Statement.ShowVariable show ->
             new PreparedStatement(parsed, types, getShowColumns(show));
         case Statement.Query _, Statement.Explain _ -> describeStatement(parsed, types);
-        case Statement.Insert _, Statement.CreateTableAs _ when !types.isEmpty() ->
+        case Statement.Insert _, Statement.CreateTableAs _, Statement.ChangeRows _
+            when !types.isEmpty() ->
             describeStatement(parsed, types);
         default -> new PreparedStatement(parsed, types, null);
       };

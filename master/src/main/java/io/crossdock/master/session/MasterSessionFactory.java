@@ -26,7 +26,13 @@ public final class MasterSessionFactory implements SessionFactory {
           SqlState.CANNOT_CONNECT_NOW,
           "master %s has not joined a quorum".formatted(services.masters().getLocalName()));
     }
-    return services.context().log().readSnapshot().get(Role.KEYSPACE, userName).map(Role::verifier);
+    return services
+        .context()
+        .log()
+        .readSnapshot()
+        .get(Role.KEYSPACE, userName)
+        .filter(Role::canLogin)
+        .map(Role::verifier);
   }
 
   @Override

@@ -3,12 +3,39 @@ package io.crossdock.master.session;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
+import io.crossdock.vector.QueryException;
 import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** What a server stores of a password for SCRAM-SHA-256 (RFC 5802). */
 public record ScramVerifier(byte[] salt, int iterationCount, byte[] storedKey, byte[] serverKey) {
   private static final int ITERATION_COUNT = 4096;
   private static final SecureRandom RANDOM = new SecureRandom();
+
+  private static final Pattern STORED_FORM =
+      Pattern.compile(
+          "SCRAM-SHA-256\\$([1-9]\\d{0,6}):([A-Za-z0-9+/]{22}==)\\$([A-Za-z0-9+/]{43}=):([A-Za-z0-9+/]{43}=)");
+
+  /**
+   * Accepts a password, or a verifier in PostgreSQL's text form, as psql's password command sends.
+   */
+  public static ScramVerifier fromPasswordOrText(String text) {
+    if (text.matches("md5[0-9a-f]{32}")) {
+      throw QueryException.createUnsupported("MD5 passwords");
+    }
+    Matcher parts = STORED_FORM.matcher(text);
+    if (!parts.matches()) {
+      return fromPassword(text);
+    }
+    Base64.Decoder decoder = Base64.getDecoder();
+    return new ScramVerifier(
+        decoder.decode(parts.group(2)),
+        Integer.parseInt(parts.group(1)),
+        decoder.decode(parts.group(3)),
+        decoder.decode(parts.group(4)));
+  }
 
   /** Derives a verifier with a new random salt. */
   public static ScramVerifier fromPassword(String password) {

@@ -63,6 +63,7 @@ public record SessionSettings(Map<String, String> values) {
           new Definition("max_identifier_length", "63", false, null),
           new Definition("search_path", "\"$user\", public", false, value -> value),
           new Definition("server_encoding", "UTF8", true, null),
+          new Definition("password_encryption", "scram-sha-256", false, null),
           new Definition("server_version", "16.0", true, null),
           new Definition("server_version_num", "160000", false, null),
           new Definition("size_estimate_factor", "1", false, allowAny("[1-9][0-9]{0,8}")),

@@ -2,9 +2,9 @@ package io.crossdock.master.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.master.catalog.AccessControl;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
-import io.crossdock.master.catalog.Role;
 import io.crossdock.master.session.SessionFactory;
 import io.crossdock.master.system.PostgresCatalog;
 import io.crossdock.master.system.SystemCatalog;
@@ -18,13 +18,18 @@ import io.crossdock.sql.Relation.Scan;
 import io.crossdock.sql.Relation.View;
 import io.crossdock.sql.SqlParser;
 import io.crossdock.sql.SqlPlanner;
+import io.crossdock.sql.Statement;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
-import io.crossdock.vector.SqlState;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.text.ValueText;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Resolves the planner's names against a statement's view of the metadata. */
 final class CatalogResolver implements PostgresCatalog.SessionView {
@@ -33,12 +38,33 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
    */
   private static final ScopedValue<Boolean> IS_DESCRIBING_VIEW = ScopedValue.newInstance();
 
+  private static final Set<String> PRIVATE_COLUMNS = Set.of("sql", "error");
+  private static final ScalarValue HIDDEN_TEXT = ScalarValue.ofText("<insufficient privilege>");
+
   private final StatementScope scope;
+  private final String sessionUserName;
+  private final Map<QualifiedName, Scan> internalScans = new HashMap<>();
   private final Map<String, Rows> systemTables = new HashMap<>();
   private boolean hasUnversionedInput;
 
   CatalogResolver(StatementScope scope) {
+    this(scope, scope.userName());
+  }
+
+  /** Within a view, the user of {@code scope} is the view's owner. */
+  private CatalogResolver(StatementScope scope, String sessionUserName) {
     this.scope = scope;
+    this.sessionUserName = sessionUserName;
+  }
+
+  /**
+   * Returns the SQL name by which generated queries read {@code scan}, without a privilege check.
+   */
+  String addInternalScan(Scan scan) {
+    QualifiedName name =
+        new QualifiedName(SystemCatalog.SCHEMA_NAME, "scan_" + internalScans.size());
+    internalScans.put(name, scan);
+    return name.toString();
   }
 
   /** Returns whether a resolved relation may change without a change of the metadata. */
@@ -48,7 +74,9 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
 
   @Override
   public Optional<io.crossdock.sql.Relation> findRelation(QualifiedName name) {
-    if (PostgresCatalog.isCatalogName(name)) {
+    if (internalScans.containsKey(name)) {
+      return Optional.of(internalScans.get(name));
+    } else if (PostgresCatalog.isCatalogName(name)) {
       hasUnversionedInput = true;
       return new PostgresCatalog(scope.transaction(), scope.services().systemCatalog(), this)
           .findRelation(name);
@@ -56,7 +84,10 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
     String schemaName = scope.resolveSchema(name);
     if (!schemaName.equals(SystemCatalog.SCHEMA_NAME)) {
       return Relations.findRelation(scope.transaction(), schemaName, name.name())
-          .map(this::convertRelation);
+          .map(relation -> {
+            scope.getAccessControl().checkRelation(relation, Statement.Privilege.SELECT);
+            return convertRelation(relation);
+          });
     }
     hasUnversionedInput = true;
     SystemCatalog catalog = scope.services().systemCatalog();
@@ -64,7 +95,31 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
         .findColumns(name.name())
         .map(columns ->
             systemTables.computeIfAbsent(
-                name.name(), tableName -> new Rows(columns, catalog.readRows(tableName))));
+                name.name(),
+                tableName ->
+                    new Rows(columns, hideOtherUsersText(columns, catalog.readRows(tableName)))));
+  }
+
+  /** An error message can quote data, so it is as private as the SQL text. */
+  private List<List<ScalarValue>> hideOtherUsersText(
+      List<DataType.Field> columns, List<List<ScalarValue>> rows) {
+    AccessControl access = new AccessControl(scope.transaction(), sessionUserName);
+    List<String> names = columns.stream().map(DataType.Field::name).toList();
+    int userIndex = names.indexOf("user_name");
+    return rows.stream()
+        .map(row ->
+            access.canActAs(
+                    userIndex < 0
+                        ? null
+                        : ValueText.format(DataType.TEXT, row.get(userIndex), ZoneOffset.UTC))
+                ? row
+                : IntStream.range(0, row.size())
+                    .mapToObj(i ->
+                        PRIVATE_COLUMNS.contains(names.get(i)) && !row.get(i).isNull()
+                            ? HIDDEN_TEXT
+                            : row.get(i))
+                    .toList())
+        .toList();
   }
 
   private io.crossdock.sql.Relation convertRelation(Relation relation) {
@@ -79,7 +134,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
         hasUnversionedInput = true;
         yield new View(
             SqlParser.parseQuery(requireNonNull(relation.definitionSql())),
-            new CatalogResolver(scope.withSearchPath(requireNonNull(relation.searchPath()))));
+            new CatalogResolver(scope.enterView(relation), sessionUserName));
       }
       case SOURCE -> {
         SourceDefinition source =
@@ -91,14 +146,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
 
   @Override
   public io.crossdock.sql.Relation resolveFiles(String functionName, String pattern) {
-    if (!scope
-        .transaction()
-        .get(Role.KEYSPACE, scope.userName())
-        .map(Role::isSuperuser)
-        .orElse(false)) {
-      throw new QueryException(
-          SqlState.INSUFFICIENT_PRIVILEGE, "only a superuser may call " + functionName);
-    }
+    scope.getAccessControl().checkSuperuser("call " + functionName);
     if (!functionName.equals("read_parquet")) {
       throw QueryException.createUnsupported(functionName);
     }
@@ -120,7 +168,9 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
     } else if (SystemCatalog.SCHEMA_NAME.equals(name.schema())) {
       return convertFields(scope.services().systemCatalog().findColumns(name.name()).orElseThrow());
     }
-    io.crossdock.sql.Relation relation = findRelation(name).orElseThrow();
+    io.crossdock.sql.Relation relation =
+        convertRelation(
+            Relations.getRelation(scope.transaction(), scope.resolveSchema(name), name.name()));
     if (!(relation instanceof View view)) {
       return ((Scan) relation).columns();
     }

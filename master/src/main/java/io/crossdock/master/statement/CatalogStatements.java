@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.TableChange;
 import io.crossdock.master.MasterContext;
+import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.Role;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.session.ResultColumn;
@@ -21,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 
@@ -39,7 +42,7 @@ final class CatalogStatements {
             .toList();
     Relation table = createEmptyTable(create.name(), columns, create.options(), scope);
     transaction.beginWrite(
-        table.id(), scope.services().createIntent(requireNonNull(table.directory())));
+        table.id(), scope.services().createIntent(requireNonNull(table.directory()), null));
     transaction.refreshView();
     transaction.stageChange(view -> {
       if (view.get(WriteIntent.KEYSPACE, table.id()).isEmpty()) {
@@ -110,6 +113,22 @@ final class CatalogStatements {
         view -> commit.applyTo(view, scope.withTransaction(view).getWritableTable(name)));
   }
 
+  static void addColumn(Statement.AddColumn add, StatementScope scope) {
+    Relation table = scope.getWritableTable(add.name());
+    if (add.column().isNotNull()) {
+      throw QueryException.createUnsupported("ADD COLUMN with NOT NULL");
+    }
+    String location =
+        scope
+            .services()
+            .context()
+            .tableStore()
+            .addColumn(
+                requireNonNull(table.metadataLocation()),
+                TableColumn.of(add.column().name(), add.column().type()));
+    Relations.putRelation(scope.transaction(), table.withMetadataLocation(location));
+  }
+
   static void createView(Statement.CreateView create, StatementScope scope) {
     checkDistinctNames(
         PlannedQuery.planQuery(create.query(), List.of(), scope).getColumns().stream()
@@ -146,7 +165,12 @@ final class CatalogStatements {
           .put(
               Relations.SCHEMAS,
               create.name(),
-              new Relations.Schema(create.name(), scope.userName()));
+              new Relations.Schema(
+                  create.name(),
+                  Role.getRole(
+                          scope.transaction(),
+                          Objects.requireNonNullElse(create.ownerName(), scope.userName()))
+                      .name()));
     } else {
       reportProblem(
           create.ifNotExists(),
@@ -206,6 +230,7 @@ final class CatalogStatements {
         Relations.dropRelation(transaction, relation);
       }
       transaction.remove(Relations.SCHEMAS, name.name());
+      transaction.remove(Grants.KEYSPACE, Grants.buildSchemaKey(name.name()));
     }
   }
 

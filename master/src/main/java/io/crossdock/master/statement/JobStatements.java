@@ -8,10 +8,10 @@ import io.crossdock.master.job.DurableJob;
 import io.crossdock.master.job.JobKind;
 import io.crossdock.master.job.JobLease;
 import io.crossdock.master.job.JobOwnership;
+import io.crossdock.master.job.JobRegistry;
 import io.crossdock.master.job.JobRun;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataTransaction;
-import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.DataType;
@@ -39,7 +39,7 @@ final class JobStatements {
   static void createJob(Statement.CreateJob create, StatementScope scope) {
     if (!isAllowedInJob(create.statement())) {
       throw QueryException.createUnsupported(
-          "a job of a statement other than a query, INSERT, CREATE TABLE, TRUNCATE or DROP TABLE");
+          "a job of a statement other than a query, a table write, CREATE TABLE, TRUNCATE or DROP TABLE");
     }
     MetadataTransaction transaction = scope.transaction();
     if (transaction.get(DurableJob.KEYSPACE, create.name()).isPresent()) {
@@ -80,7 +80,7 @@ final class JobStatements {
   }
 
   static void executeJob(Statement.ExecuteJob execute, StatementScope scope) {
-    DurableJob job = getJob(scope.transaction(), execute.name());
+    DurableJob job = getJob(scope, execute.name());
     if (job.getUnfinishedRuns().size() >= MAX_UNFINISHED_RUNS) {
       throw new QueryException(
           SqlState.INSUFFICIENT_RESOURCES,
@@ -107,13 +107,21 @@ final class JobStatements {
    * Cancels the session job whose id is {@code name}, on any master, unless a job has that name.
    */
   static boolean tryCancelSessionJob(String name, StatementScope scope) {
-    return scope.transaction().get(DurableJob.KEYSPACE, name).isEmpty()
-        && scope.services().jobs().cancelJob(name, scope.services().masters().getPeerConnections());
+    if (scope.transaction().get(DurableJob.KEYSPACE, name).isPresent()) {
+      return false;
+    }
+    String requiredUserName = scope.getAccessControl().canActAs(null) ? null : scope.userName();
+    return scope
+        .services()
+        .jobs()
+        .cancelJob(
+            new JobRegistry.CancelSessionJob(name, requiredUserName),
+            scope.services().masters().getPeerConnections());
   }
 
   /** Cancels the running run and the queued ones. The schedule continues. */
   static void cancelJob(String name, StatementScope scope) {
-    DurableJob job = getJob(scope.transaction(), name);
+    DurableJob job = getJob(scope, name);
     QueryException reason =
         new QueryException(SqlState.QUERY_CANCELED, "job \"%s\" was cancelled".formatted(name));
     for (JobRun run : job.getUnfinishedRuns()) {
@@ -137,7 +145,7 @@ final class JobStatements {
 
   /** Blocks until the run that is now the latest has ended, and throws its error. */
   static void waitForJob(String name, StatementScope scope, Cancellation cancellation) {
-    DurableJob job = getJob(scope.transaction(), name);
+    DurableJob job = getJob(scope, name);
     if (job.runs().isEmpty()) {
       scope.addNotice(
           "job \"%s\" has no run yet; it is first due at %s".formatted(name, job.nextDueTime()));
@@ -166,9 +174,16 @@ final class JobStatements {
     }
   }
 
-  private static DurableJob getJob(MetadataView view, String name) {
-    return view.get(DurableJob.KEYSPACE, name)
-        .orElseThrow(() -> new QueryException(SqlState.UNDEFINED_OBJECT, describeMissingJob(name)));
+  /** Returns a job that the user may control, or throws. */
+  private static DurableJob getJob(StatementScope scope, String name) {
+    DurableJob job =
+        scope
+            .transaction()
+            .get(DurableJob.KEYSPACE, name)
+            .orElseThrow(
+                () -> new QueryException(SqlState.UNDEFINED_OBJECT, describeMissingJob(name)));
+    scope.getAccessControl().checkOwner(job.userName(), "job", name);
+    return job;
   }
 
   private static String describeMissingJob(String name) {

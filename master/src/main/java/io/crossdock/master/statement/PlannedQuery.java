@@ -1,7 +1,5 @@
 package io.crossdock.master.statement;
 
-import static java.util.Objects.requireNonNull;
-
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.session.ResultColumn;
 import io.crossdock.plan.DistributedPlan;
@@ -15,9 +13,11 @@ import io.crossdock.sql.SqlPlanner;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.optimizer.Optimizer;
 import io.crossdock.sql.optimizer.OptimizerSettings;
+import io.crossdock.vector.DataType;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * The logical plan of the query within a statement. It can be distributed once.
@@ -25,9 +25,7 @@ import java.util.function.Function;
  * @param isReusable whether planning again on the same metadata would give the same plan
  */
 record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
-  /**
-   * Plans the query of a SELECT, CREATE TABLE AS, INSERT or EXPLAIN; empty for other statements.
-   */
+  /** Plans the query of a SELECT, table write or EXPLAIN; empty for other statements. */
   static Optional<PlannedQuery> planStatement(
       Statement statement, List<Expression.Literal> parameters, StatementScope scope) {
     return switch (statement) {
@@ -35,10 +33,11 @@ record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
       case Statement.CreateTableAs create ->
           Optional.of(planQuery(create.query(), parameters, scope));
       case Statement.Explain explain -> planStatement(explain.statement(), parameters, scope);
+      case Statement.ChangeRows change ->
+          Optional.of(new RowChangePlanner(change, parameters, scope).planWrittenRows());
       case Statement.Insert insert -> {
-        String location = requireNonNull(scope.getWritableTable(insert.table()).metadataLocation());
         List<TableColumn> columns =
-            scope.services().context().tableStore().loadTable(location).getColumns();
+            scope.loadTable(scope.getWritableTable(insert.table())).getColumns();
         yield Optional.of(
             runPlanner(
                 scope,
@@ -60,6 +59,30 @@ record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
     IdAllocator ids = new IdAllocator();
     LogicalPlan plan = action.apply(new SqlPlanner(resolver, scope.getEvaluationContext(), ids));
     return new PlannedQuery(plan, ids, !resolver.hasUnversionedInput());
+  }
+
+  /** Concatenates the rows of plans that have the same column types and share {@code ids}. */
+  static PlannedQuery combinePlans(List<LogicalPlan> plans, IdAllocator ids) {
+    LogicalPlan first = plans.getFirst();
+    PlanNode root =
+        plans.size() == 1
+            ? first.root()
+            : new PlanNode.UnionAll(
+                plans.stream().map(LogicalPlan::root).toList(),
+                first.fields().stream()
+                    .map(field -> ids.createColumn(field.name(), field.type()))
+                    .toList());
+    // A plan reports TEXT for a parameter that it does not use.
+    List<DataType> parameterTypes =
+        IntStream.range(0, first.parameterTypes().size())
+            .mapToObj(i ->
+                plans.stream()
+                    .map(plan -> plan.parameterTypes().get(i))
+                    .filter(type -> !type.equals(DataType.TEXT))
+                    .findFirst()
+                    .orElse(DataType.TEXT))
+            .toList();
+    return new PlannedQuery(new LogicalPlan(root, first.fields(), parameterTypes), ids, false);
   }
 
   List<ResultColumn> getColumns() {

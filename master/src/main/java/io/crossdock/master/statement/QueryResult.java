@@ -7,14 +7,17 @@ import io.crossdock.exchange.SegmentReader;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.master.job.Cancellation;
 import io.crossdock.master.job.JobRegistry.TrackedJob;
+import io.crossdock.master.query.JobPlan;
 import io.crossdock.master.query.RunningJob;
 import io.crossdock.master.session.ResultColumn;
 import io.crossdock.master.session.StatementResult;
+import io.crossdock.plan.DistributedPlan;
 import io.crossdock.storage.IoClass;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.WorkloadClass;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +40,7 @@ final class QueryResult implements StatementResult {
   private int lostSegmentCount;
   private long rowCount;
 
-  QueryResult(
+  private QueryResult(
       List<ResultColumn> columns,
       List<DataType> types,
       TrackedJob tracked,
@@ -50,6 +53,39 @@ final class QueryResult implements StatementResult {
     this.job = job;
     this.segments = segments;
     this.cancellation = cancellation;
+  }
+
+  /** Starts a job of {@code defaultClass}, unless the session has set another class. */
+  static QueryResult startQuery(
+      String sql,
+      List<ResultColumn> columns,
+      DistributedPlan plan,
+      WorkloadClass defaultClass,
+      StatementScope scope,
+      Cancellation cancellation) {
+    StatementServices services = scope.services();
+    JobPlan jobPlan = scope.resolveSplits(plan);
+    TrackedJob tracked =
+        services
+            .jobs()
+            .enqueueJob(
+                services.context().ownership().generateJobId(),
+                scope.settings().getWorkloadClass(defaultClass),
+                scope.userName(),
+                sql,
+                cancellation);
+    try {
+      return new QueryResult(
+          columns,
+          plan.getRootStage().root().getOutputTypes(),
+          tracked,
+          tracked.start(jobPlan),
+          services.segments(),
+          cancellation);
+    } catch (RuntimeException e) {
+      tracked.finish(QueryException.from(e));
+      throw e;
+    }
   }
 
   RunningJob getJob() {

@@ -1,11 +1,13 @@
 package io.crossdock.master.statement;
 
+import static io.crossdock.sql.QualifiedName.quoteIdentifier;
+
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.query.JobPlan;
-import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
+import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.ParsedExpression;
 import io.crossdock.sql.SqlParser;
 import io.crossdock.sql.SqlPlanner;
@@ -15,17 +17,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The copy-on-write part of INSERT ... REPLACE WHERE: the files that can contain matching rows are
- * removed, and their other rows are written again beside the new ones.
+ * A copy-on-write change: {@code affectedFiles} are removed, and {@code rows} are written.
  *
- * @param keptRows the table's rows for which the condition is not true
- * @param scanId the scan of {@code keptRows}, which must read only {@code affectedFiles}
+ * @param rows the new rows, and the unchanged rows of the affected files
+ * @param isRestricted selects the scans of {@code rows} that must read only the affected files
+ * @param commandTag null to count the written rows
  */
-record RowReplacement(PlanNode keptRows, int scanId, Set<String> affectedFiles) {
-  /** Plans with the column ids of {@code newRows}, so that both can be one plan. */
-  static RowReplacement planReplacement(
+record RowReplacement(
+    PlannedQuery rows,
+    Predicate<PlanNode.TableScan> isRestricted,
+    Set<String> affectedFiles,
+    @Nullable String commandTag) {
+  /**
+   * Plans INSERT ... REPLACE WHERE, which affects the files whose statistics admit matching rows.
+   */
+  static RowReplacement planReplaceWhere(
       Relation table,
       ParsedExpression condition,
       PlannedQuery newRows,
@@ -34,15 +44,15 @@ record RowReplacement(PlanNode keptRows, int scanId, Set<String> affectedFiles) 
     SqlPlanner planner =
         new SqlPlanner(scope.getRelationResolver(), scope.getEvaluationContext(), newRows.ids());
     String matchingSql =
-        "SELECT * FROM %s.%s WHERE (%s\n)"
+        "SELECT * FROM %s.%s WHERE (%s)"
             .formatted(
                 quoteIdentifier(table.schemaName()),
                 quoteIdentifier(table.name()),
                 condition.sql());
     PlanNode matching = planner.planQuery(SqlParser.parseQuery(matchingSql), parameters).root();
-    PlanNode kept =
-        planner.planQuery(SqlParser.parseQuery(matchingSql + " IS NOT TRUE"), parameters).root();
-    List<PlanNode.TableScan> scans = kept.findNodes(PlanNode.TableScan.class);
+    LogicalPlan kept =
+        planner.planQuery(SqlParser.parseQuery(matchingSql + " IS NOT TRUE"), parameters);
+    List<PlanNode.TableScan> scans = kept.root().findNodes(PlanNode.TableScan.class);
     if (scans.size() != 1) {
       throw QueryException.createUnsupported("a subquery on a table in REPLACE WHERE");
     }
@@ -52,31 +62,27 @@ record RowReplacement(PlanNode keptRows, int scanId, Set<String> affectedFiles) 
         .splitsByScanId()
         .values()
         .forEach(splits -> splits.forEach(split -> affectedFiles.add(getPath(split))));
-    return new RowReplacement(kept, scans.getFirst().scanId(), affectedFiles);
-  }
-
-  /** Returns the plan of all rows to write. */
-  PlanNode addKeptRows(PlannedQuery newRows) {
-    List<Column> outputs =
-        keptRows.getOutputColumns().stream()
-            .map(column -> newRows.ids().createColumn(column.name(), column.type()))
-            .toList();
-    return new PlanNode.UnionAll(List.of(keptRows, newRows.logical().root()), outputs);
+    return new RowReplacement(
+        PlannedQuery.combinePlans(List.of(kept, newRows.logical()), newRows.ids()),
+        scan -> scan.scanId() == scans.getFirst().scanId(),
+        affectedFiles,
+        null);
   }
 
   JobPlan restrictSplits(JobPlan job) {
     Map<Integer, List<Split>> splits = new HashMap<>(job.splitsByScanId());
-    splits.computeIfPresent(
-        scanId,
-        (_, all) -> all.stream().filter(split -> affectedFiles.contains(getPath(split))).toList());
+    job.plan().stages().stream()
+        .flatMap(stage -> stage.getScans().stream())
+        .filter(isRestricted)
+        .forEach(scan ->
+            splits.computeIfPresent(
+                scan.scanId(),
+                (_, all) ->
+                    all.stream().filter(split -> affectedFiles.contains(getPath(split))).toList()));
     return new JobPlan(job.plan(), splits, job.sizeFactor());
   }
 
   private static String getPath(Split split) {
     return ((Split.File) split).file().path();
-  }
-
-  private static String quoteIdentifier(String name) {
-    return '"' + name.replace("\"", "\"\"") + '"';
   }
 }

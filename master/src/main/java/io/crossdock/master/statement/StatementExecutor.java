@@ -2,10 +2,12 @@ package io.crossdock.master.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.Role;
+import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.job.Cancellation;
 import io.crossdock.master.job.JobRegistry.TrackedJob;
-import io.crossdock.master.query.JobPlan;
 import io.crossdock.master.query.RunningJob;
 import io.crossdock.master.query.StageMetrics;
 import io.crossdock.master.session.PreparedStatement;
@@ -30,10 +32,12 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the statements of one transaction, except for SET, SHOW and transaction control. */
 public final class StatementExecutor {
+  private static final int MAX_REWRITE_ATTEMPTS = 5;
   private static final List<ResultColumn> EXPLAIN_COLUMNS =
       List.of(new ResultColumn("QUERY PLAN", DataType.TEXT));
 
@@ -88,18 +92,14 @@ public final class StatementExecutor {
       List<Expression.Literal> parameters,
       StatementScope scope,
       Cancellation cancellation) {
+    StatementAuthorizer.authorizeStatement(parsed.statement(), scope);
     return switch (parsed.statement()) {
       case Statement.Query query ->
           executeQuery(parsed.sql(), query, parameters, scope, cancellation);
       case Statement.Explain explain ->
           executeExplain(parsed.sql(), explain, parameters, scope, cancellation);
-      case Statement.CreateTableAs _, Statement.Insert _ ->
-          MaterializedResult.ofCommand(
-              planWrite(parsed.statement(), parameters, scope)
-                  .map(plan ->
-                      plan.formatCommandTag(
-                          runWrite(parsed.sql(), plan, scope, cancellation).getCompletion().join()))
-                  .orElse("CREATE TABLE AS"));
+      case Statement.CreateTableAs _, Statement.Insert _, Statement.ChangeRows _ ->
+          MaterializedResult.ofCommand(executeWrite(parsed, parameters, scope, cancellation));
       case Statement.WaitForJob wait -> {
         JobStatements.waitForJob(wait.name(), scope, cancellation);
         yield MaterializedResult.ofCommand("WAIT FOR JOB");
@@ -107,7 +107,13 @@ public final class StatementExecutor {
       case Statement.CancelJob cancel
           when JobStatements.tryCancelSessionJob(cancel.name(), scope) ->
           MaterializedResult.ofCommand("CANCEL JOB");
-      default -> MaterializedResult.ofCommand(stageCommand(parsed, scope));
+      default -> {
+        // A staged change resolves its names again after a conflict, so it is authorized again.
+        transaction.stageChange(view ->
+            StatementAuthorizer.authorizeStatement(
+                parsed.statement(), scope.withTransaction(view)));
+        yield MaterializedResult.ofCommand(stageCommand(parsed, scope));
+      }
     };
   }
 
@@ -133,49 +139,53 @@ public final class StatementExecutor {
           LocalEvaluator.evaluateRows(plan.getRootStage().root(), plan.context());
       return MaterializedResult.ofRows(query.getColumns(), rows, "SELECT " + rows.size());
     }
-    return startQuery(sql, query.getColumns(), plan, scope, cancellation);
+    return QueryResult.startQuery(
+        sql, query.getColumns(), plan, WorkloadClass.INTERACTIVE, scope, cancellation);
   }
 
-  private QueryResult startQuery(
-      String sql,
-      List<ResultColumn> columns,
-      DistributedPlan plan,
-      StatementScope scope,
+  /**
+   * Returns the command tag. A rewrite that conflicts with another starts again on a new snapshot.
+   */
+  private String executeWrite(
+      ParsedStatement parsed,
+      List<Expression.Literal> parameters,
+      StatementScope firstScope,
       Cancellation cancellation) {
-    JobPlan jobPlan = scope.resolveSplits(plan);
-    TrackedJob tracked =
-        services
-            .jobs()
-            .enqueueJob(
-                services.context().ownership().generateJobId(),
-                scope.settings().getWorkloadClass(WorkloadClass.INTERACTIVE),
-                scope.userName(),
-                sql,
-                cancellation);
-    try {
-      return new QueryResult(
-          columns,
-          plan.getRootStage().root().getOutputTypes(),
-          tracked,
-          tracked.start(jobPlan),
-          services.segments(),
-          cancellation);
-    } catch (RuntimeException e) {
-      tracked.finish(QueryException.from(e));
-      throw e;
+    StatementScope scope = firstScope;
+    for (int attempt = 1; ; attempt++) {
+      Optional<WritePlan> planned = planWrite(parsed, parameters, scope, cancellation);
+      if (planned.isEmpty()) {
+        return "CREATE TABLE AS";
+      }
+      WritePlan plan = planned.get();
+      try {
+        return plan.formatCommandTag(
+            runWrite(parsed.sql(), plan, scope, cancellation).getCompletion().join());
+      } catch (WritePlan.RewriteConflictException conflict) {
+        if (attempt == MAX_REWRITE_ATTEMPTS) {
+          throw conflict;
+        }
+        scope = scope.withTransaction(transaction.refreshView());
+        transaction.stageChange(view -> WriteIntent.abortWrite(view, plan.writeId()));
+      }
     }
   }
 
   private Optional<WritePlan> planWrite(
-      Statement statement, List<Expression.Literal> parameters, StatementScope scope) {
+      ParsedStatement parsed,
+      List<Expression.Literal> parameters,
+      StatementScope scope,
+      Cancellation cancellation) {
     return WritePlan.planWrite(
-        services.context().ownership().generateJobId(), statement, parameters, scope);
+        services.context().ownership().generateJobId(), parsed, parameters, scope, cancellation);
   }
 
   /** Writes the files and stages their commit. */
   private RunningJob runWrite(
       String sql, WritePlan plan, StatementScope scope, Cancellation cancellation) {
-    transaction.beginWrite(plan.writeId(), services.createIntent(plan.getAbortDirectory()));
+    transaction.beginWrite(
+        plan.writeId(),
+        services.createIntent(plan.getAbortDirectory(), plan.getRewrittenTableId()));
     TrackedJob tracked =
         services
             .jobs()
@@ -190,9 +200,14 @@ public final class StatementExecutor {
     List<WrittenFile> files = cancellation.waitFor(job.getCompletion());
     job.release();
     transaction.refreshView();
-    transaction.stageChange(
-        plan.buildCommit(
-            services.context().tableStore(), files, job.getCounters().retriedTaskCount() > 0));
+    try {
+      transaction.stageChange(
+          plan.buildCommit(
+              services.context().tableStore(), files, job.getCounters().retriedTaskCount() > 0));
+    } catch (QueryException e) {
+      tracked.finish(e);
+      throw e;
+    }
     return job;
   }
 
@@ -206,7 +221,12 @@ public final class StatementExecutor {
     DistributedPlan plan;
     Supplier<RunningJob> execution;
     if (explain.isAnalyze() && WritePlan.isTableWrite(explain.statement())) {
-      Optional<WritePlan> write = planWrite(explain.statement(), parameters, scope);
+      Optional<WritePlan> write =
+          planWrite(
+              new ParsedStatement(sql, explain.statement(), parameters.size()),
+              parameters,
+              scope,
+              cancellation);
       if (write.isEmpty()) {
         return MaterializedResult.ofRows(EXPLAIN_COLUMNS, List.of(), "EXPLAIN");
       }
@@ -217,12 +237,18 @@ public final class StatementExecutor {
           PlannedQuery.planStatement(explain.statement(), parameters, scope)
               .orElseThrow(() ->
                   QueryException.createUnsupported(
-                      "EXPLAIN of a statement other than a query, INSERT or CREATE TABLE AS"));
+                      "EXPLAIN of a statement other than a query or a table write"));
       plan = query.distribute(query.logical().root(), scope);
       execution =
           () -> {
             try (QueryResult result =
-                startQuery(sql, query.getColumns(), plan, scope, cancellation)) {
+                QueryResult.startQuery(
+                    sql,
+                    query.getColumns(),
+                    plan,
+                    WorkloadClass.INTERACTIVE,
+                    scope,
+                    cancellation)) {
               result.skipRows();
               return result.getJob();
             }
@@ -277,8 +303,31 @@ public final class StatementExecutor {
       case Statement.Rename rename
           when rename.kind() == ObjectKind.SCHEMA || rename.kind() == ObjectKind.JOB ->
           throw QueryException.createUnsupported("ALTER " + rename.kind() + " ... RENAME");
-      case Statement.AddColumn add when isTableOrView(add.kind()) ->
+      case Statement.AddColumn add when add.kind() == ObjectKind.TABLE ->
+          stageChange("ALTER TABLE", scope, view -> CatalogStatements.addColumn(add, view));
+      case Statement.AddColumn add when add.kind() != ObjectKind.SOURCE ->
           throw QueryException.createUnsupported("ALTER " + add.kind() + " ... ADD COLUMN");
+      case Statement.DefineRole role ->
+          stageChange(
+              role.isCreate() ? "CREATE ROLE" : "ALTER ROLE",
+              scope,
+              view -> RoleStatements.defineRole(role, view));
+      case Statement.Drop drop when drop.kind() == ObjectKind.ROLE ->
+          stageChange("DROP ROLE", scope, view -> RoleStatements.dropRoles(drop, view));
+      case Statement.GrantRoles grant ->
+          stageChange(
+              grant.isRevoke() ? "REVOKE ROLE" : "GRANT ROLE",
+              scope,
+              view -> RoleStatements.grantRoles(grant, view));
+      case Statement.GrantPrivileges grant ->
+          stageChange(
+              grant.isRevoke() ? "REVOKE" : "GRANT",
+              scope,
+              view -> RoleStatements.grantPrivileges(grant, view));
+      case Statement.CreateSecret create ->
+          stageChange("CREATE SECRET", scope, view -> SecretStatements.createSecret(create, view));
+      case Statement.Drop drop when drop.kind() == ObjectKind.SECRET ->
+          stageChange("DROP SECRET", scope, view -> SecretStatements.dropSecrets(drop, view));
       case Statement.CreateJob create ->
           stageChange("CREATE JOB", scope, view -> JobStatements.createJob(create, view));
       case Statement.ExecuteJob execute ->
@@ -296,7 +345,12 @@ public final class StatementExecutor {
           Statement.ResumeJob _ -> {
         AtomicReference<String> commandTag = new AtomicReference<>();
         transaction.stageChange(view ->
-            commandTag.set(services.streams().stageStatement(parsed, scope.withTransaction(view))));
+            commandTag.set(
+                services
+                    .streams()
+                    .stageStatement(
+                        SecretStatements.resolveSecrets(parsed, view),
+                        scope.withTransaction(view))));
         yield requireNonNull(commandTag.get());
       }
       case Statement.Call call ->
@@ -316,7 +370,10 @@ public final class StatementExecutor {
     return kind == ObjectKind.TABLE || kind == ObjectKind.VIEW;
   }
 
+  /** Returns a number that changes with any relation or privilege. */
   private static long getRelationsVersion(StatementScope scope) {
-    return scope.transaction().getSnapshot().getVersion(Relations.KEYSPACE.name(), null);
+    return Stream.of(Relations.KEYSPACE, Role.KEYSPACE, Grants.KEYSPACE)
+        .mapToLong(keyspace -> scope.transaction().getSnapshot().getVersion(keyspace.name(), null))
+        .sum();
   }
 }

@@ -1,5 +1,9 @@
 package io.crossdock.master.statement;
 
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.catalog.IcebergTable;
+import io.crossdock.master.catalog.AccessControl;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.metadata.MetadataTransaction;
@@ -40,15 +44,36 @@ public record StatementScope(
         : new StatementScope(services, view, userName, settings, startTime, scheduledTime, _ -> {});
   }
 
-  StatementScope withSearchPath(String searchPath) {
+  public StatementScope withSetting(String name, String value) {
     return new StatementScope(
         services,
         transaction,
         userName,
-        settings.withValue("search_path", searchPath),
+        settings.withValue(name, value),
         startTime,
         scheduledTime,
         noticeSink);
+  }
+
+  /** Returns the scope of a view's query: its owner's privileges and its own search path. */
+  StatementScope enterView(Relation view) {
+    return new StatementScope(
+        services,
+        transaction,
+        view.ownerName(),
+        settings.withValue("search_path", requireNonNull(view.searchPath())),
+        startTime,
+        scheduledTime,
+        noticeSink);
+  }
+
+  AccessControl getAccessControl() {
+    return new AccessControl(transaction, userName);
+  }
+
+  /** Returns the current version of a table or materialized view. */
+  IcebergTable loadTable(Relation table) {
+    return services.context().tableStore().loadTable(requireNonNull(table.metadataLocation()));
   }
 
   @Override

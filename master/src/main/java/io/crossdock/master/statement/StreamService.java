@@ -10,6 +10,9 @@ import java.util.List;
 
 /** What the rest of the master needs from streaming. Thread-safe. */
 public interface StreamService extends AutoCloseable {
+  /** Follows the name of a view or sink in the name of its error table. */
+  String ERROR_TABLE_SUFFIX = "_errors";
+
   /**
    * Stages a streaming statement in {@code context}'s transaction: CREATE SOURCE, MATERIALIZED VIEW
    * or SINK; DROP, RENAME, ADD COLUMN or SWAP of those; PAUSE or RESUME JOB. May block. After a

@@ -2,12 +2,16 @@ package io.crossdock.master.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.catalog.DataFileInfo;
+import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableStore;
+import io.crossdock.master.catalog.AccessControl;
 import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.WriteIntent;
+import io.crossdock.master.job.Cancellation;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.query.JobPlan;
 import io.crossdock.plan.DistributedPlan;
@@ -17,24 +21,29 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A planned CREATE TABLE AS or INSERT. A durable job stores it, so that every owner runs the same
- * plan on the same snapshots.
+ * A planned table write. A durable job stores it, so that every owner runs the same plan on the
+ * same snapshots.
  *
  * @param table the target as it was at planning time; for CREATE, an empty table that has no name
  *     in the catalog yet
  * @param fileDirectory holds the data files of this write only
  * @param readsTable whether the query reads the target
  * @param replacedFiles the data files that a REPLACE removes
+ * @param lastRewrite for a REPLACE, the rewrite of the target that preceded planning
+ * @param commandTag null if it counts the written rows
  */
 public record WritePlan(
     int formatVersion,
@@ -44,6 +53,8 @@ public record WritePlan(
     String fileDirectory,
     boolean readsTable,
     List<String> replacedFiles,
+    Relations.@Nullable Rewrite lastRewrite,
+    @Nullable String commandTag,
     JobPlan job) {
   public static final int FORMAT_VERSION = 1;
 
@@ -57,17 +68,48 @@ public record WritePlan(
     REPLACE
   }
 
-  /** Returns whether {@code statement} writes a table with tasks. */
-  public static boolean isTableWrite(Statement statement) {
-    return statement instanceof Statement.CreateTableAs || statement instanceof Statement.Insert;
+  /** Another write changed the rows that a REPLACE read. The statement can be run again. */
+  static final class RewriteConflictException extends QueryException {
+    RewriteConflictException(String tableName) {
+      super(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not commit to table \"%s\": another write changed the rows that this write replaces"
+              .formatted(tableName));
+    }
   }
 
-  /** Plans a table write; empty if IF NOT EXISTS finds the table. */
+  /** Returns whether {@code statement} writes a table with tasks. */
+  public static boolean isTableWrite(Statement statement) {
+    return statement instanceof Statement.CreateTableAs
+        || statement instanceof Statement.Insert
+        || statement instanceof Statement.ChangeRows;
+  }
+
+  /**
+   * Plans a table write; empty if IF NOT EXISTS finds the table. UPDATE, DELETE and MERGE run a
+   * query here.
+   */
   public static Optional<WritePlan> planWrite(
       String writeId,
-      Statement statement,
+      ParsedStatement parsed,
       List<Expression.Literal> parameters,
-      StatementScope scope) {
+      StatementScope scope,
+      Cancellation cancellation) {
+    Statement statement = parsed.statement();
+    StatementAuthorizer.authorizeStatement(statement, scope);
+    if (statement instanceof Statement.ChangeRows change) {
+      RowReplacement replacement =
+          new RowChangePlanner(change, parameters, scope)
+              .planReplacement(parsed.sql(), cancellation);
+      return Optional.of(
+          buildPlan(
+              writeId,
+              Mode.REPLACE,
+              scope.getWritableTable(change.table()),
+              replacement.rows(),
+              replacement,
+              scope));
+    }
     if (statement instanceof Statement.Insert insert) {
       Relation table = scope.getWritableTable(insert.table());
       PlannedQuery query = PlannedQuery.planStatement(insert, parameters, scope).orElseThrow();
@@ -82,9 +124,10 @@ public record WritePlan(
                 scope));
       }
       RowReplacement replacement =
-          RowReplacement.planReplacement(
+          RowReplacement.planReplaceWhere(
               table, insert.replaceCondition(), query, parameters, scope);
-      return Optional.of(buildPlan(writeId, Mode.REPLACE, table, query, replacement, scope));
+      return Optional.of(
+          buildPlan(writeId, Mode.REPLACE, table, replacement.rows(), replacement, scope));
     }
     Statement.CreateTableAs create = (Statement.CreateTableAs) statement;
     if (!create.orReplace()
@@ -125,7 +168,7 @@ public record WritePlan(
     String location = requireNonNull(table.metadataLocation());
     WriteTarget target =
         scope.services().context().tableStore().loadTable(location).createWriteTarget(writeId);
-    PlanNode input = replacement == null ? query.logical().root() : replacement.addKeptRows(query);
+    PlanNode input = query.logical().root();
     boolean readsTable =
         input.findNodes(PlanNode.TableScan.class).stream()
             .anyMatch(scan ->
@@ -142,6 +185,8 @@ public record WritePlan(
         target.directory(),
         readsTable,
         replacement == null ? List.of() : List.copyOf(replacement.affectedFiles()),
+        scope.transaction().get(Relations.LAST_REWRITES, table.id()).orElse(null),
+        replacement == null ? null : replacement.commandTag(),
         replacement == null ? job : replacement.restrictSplits(job));
   }
 
@@ -156,8 +201,16 @@ public record WritePlan(
     return createsTable() ? requireNonNull(table.directory()) : fileDirectory;
   }
 
-  /** For REPLACE, the count includes the rows that were written again. */
+  /** Returns the id of the target if the write replaces some of its files. */
+  public @Nullable String getRewrittenTableId() {
+    return replacedFiles.isEmpty() ? null : table.id();
+  }
+
+  /** For REPLACE WHERE, the count includes the rows that were written again. */
   public String formatCommandTag(List<WrittenFile> files) {
+    if (commandTag != null) {
+      return commandTag;
+    }
     return (createsTable() ? "SELECT " : "INSERT 0 ")
         + files.stream().mapToLong(WrittenFile::rowCount).sum();
   }
@@ -183,6 +236,7 @@ public record WritePlan(
         return;
       }
       if (mode == Mode.CREATE_OR_REPLACE && current.isPresent()) {
+        new AccessControl(transaction, table.ownerName()).checkOwner(current.get());
         current.get().checkKind(Relation.Kind.TABLE);
         current.get().checkNotMaintained();
         Relations.dropRelation(transaction, current.get());
@@ -190,7 +244,11 @@ public record WritePlan(
       if (createsTable()) {
         Relations.checkNameAvailable(transaction, table.schemaName(), table.name());
       }
-      commit.applyTo(transaction, createsTable() ? table : checkTarget(current));
+      Relation target = createsTable() ? table : checkTarget(current);
+      if (mode == Mode.REPLACE) {
+        recordRewrite(transaction, tableStore.loadTable(requireNonNull(target.metadataLocation())));
+      }
+      commit.applyTo(transaction, target);
       transaction.remove(WriteIntent.KEYSPACE, writeId);
       if (mayHaveStrayFiles) {
         new Garbage(
@@ -206,12 +264,28 @@ public record WritePlan(
             .filter(relation -> relation.id().equals(table.id()))
             .orElseThrow(() -> createConflict("it was dropped or renamed"));
     target.checkNotMaintained();
-    if (mode != Mode.APPEND
+    if (mode == Mode.OVERWRITE
         && readsTable
         && !Objects.equals(target.metadataLocation(), table.metadataLocation())) {
       throw createConflict("another write changed the rows that this write replaces");
     }
     return target;
+  }
+
+  /**
+   * Rewrites of one table are serializable. An append that commits first is ordered after the
+   * rewrite, which leaves its rows as they are.
+   */
+  private void recordRewrite(MetadataTransaction transaction, IcebergTable current) {
+    Set<String> currentFiles =
+        current.listDataFiles().stream().map(DataFileInfo::path).collect(Collectors.toSet());
+    if (!transaction
+            .get(Relations.LAST_REWRITES, table.id())
+            .equals(Optional.ofNullable(lastRewrite))
+        || !currentFiles.containsAll(replacedFiles)) {
+      throw new RewriteConflictException(table.name());
+    }
+    transaction.put(Relations.LAST_REWRITES, table.id(), new Relations.Rewrite(writeId));
   }
 
   private QueryException createConflict(String reason) {

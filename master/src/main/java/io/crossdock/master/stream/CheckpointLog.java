@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.job.JobLease;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataSnapshot;
@@ -204,7 +205,9 @@ final class CheckpointLog {
       Preparation previous = preparations.get(tableId);
       if (previous == null || !previous.baseLocation().equals(baseLocation)) {
         FileChanges compacted =
-            compaction != null && compaction.tableId().equals(tableId)
+            compaction != null
+                    && compaction.tableId().equals(tableId)
+                    && !WriteIntent.isRewriting(transaction.getSnapshot(), tableId)
                 ? compaction.changes()
                 : null;
         boolean expiresSnapshots =

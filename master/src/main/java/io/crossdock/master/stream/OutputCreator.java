@@ -8,6 +8,7 @@ import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.statement.StatementContext;
+import io.crossdock.master.statement.StreamService;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
@@ -37,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Stages one {@code CREATE MATERIALIZED VIEW} or {@code CREATE SINK}. */
 final class OutputCreator {
-  private static final String ERROR_TABLE_SUFFIX = "_errors";
 
   private final MasterContext master;
   private final StatementContext context;
@@ -55,7 +55,7 @@ final class OutputCreator {
   }
 
   static String getErrorTableName(String outputName) {
-    return outputName + ERROR_TABLE_SUFFIX;
+    return outputName + StreamService.ERROR_TABLE_SUFFIX;
   }
 
   StreamOutput createView(QualifiedName name, Statement.CreateMaterializedView statement) {

@@ -75,7 +75,7 @@ public final class PostgresCatalog {
       int typeLength,
       boolean isNullable) {}
 
-  private record RoleRow(long roleOid, String roleName, boolean isSuperuser) {}
+  private record RoleRow(long roleOid, String roleName, boolean isSuperuser, boolean canLogin) {}
 
   private record SettingRow(String name, String setting) {}
 
@@ -125,7 +125,9 @@ public final class PostgresCatalog {
           createRows(
               RoleRow.class,
               metadata.list(Role.KEYSPACE).values().stream()
-                  .map(role -> new RoleRow(getOid(role.name()), role.name(), role.isSuperuser())));
+                  .map(role ->
+                      new RoleRow(
+                          getOid(role.name()), role.name(), role.isSuperuser(), role.canLogin())));
       case "pg_catalog.crossdock_settings" ->
           createRows(
               SettingRow.class,

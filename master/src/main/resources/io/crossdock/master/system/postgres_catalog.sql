@@ -32,7 +32,7 @@ FROM pg_catalog.crossdock_types;
 
 CREATE VIEW pg_catalog.pg_roles AS
 SELECT role_oid AS oid, role_name AS rolname, is_superuser AS rolsuper, true AS rolinherit, false AS rolcreaterole,
-       false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, false AS rolbypassrls, -1 AS rolconnlimit,
+       false AS rolcreatedb, can_login AS rolcanlogin, false AS rolreplication, false AS rolbypassrls, -1 AS rolconnlimit,
        NULL::timestamptz AS rolvaliduntil
 FROM pg_catalog.crossdock_roles;
 

@@ -54,11 +54,11 @@ class GarbageCollectorTest {
       transaction.put(
           WriteIntent.KEYSPACE,
           "orphaned",
-          new WriteIntent(orphaned.getParent().toString(), "master", 1, null));
+          new WriteIntent(orphaned.getParent().toString(), "master", 1, null, null));
       transaction.put(
           WriteIntent.KEYSPACE,
           "active",
-          new WriteIntent(active.getParent().toString(), "master", 2, null));
+          new WriteIntent(active.getParent().toString(), "master", 2, null, null));
     });
     collector.runRound();
     assertThat(orphaned).doesNotExist();

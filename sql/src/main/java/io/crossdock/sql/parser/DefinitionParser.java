@@ -16,6 +16,7 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.text.ValueText;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +38,8 @@ final class DefinitionParser {
           "generated",
           "like");
 
+  private record Option(String name, String value, boolean isSecret) {}
+
   private final QueryGrammar cursor;
   private final StatementParser statementParser;
 
@@ -47,6 +50,7 @@ final class DefinitionParser {
 
   Statement parseCreate() throws ParseException {
     boolean orReplace = cursor.acceptTokens("or", "replace");
+    boolean isUser = cursor.isAt("user");
     ObjectKind kind = parseObjectKind("CREATE");
     if (orReplace && kind != ObjectKind.VIEW && kind != ObjectKind.TABLE) {
       throw QueryException.createUnsupported("CREATE OR REPLACE " + kind.name().replace('_', ' '));
@@ -54,6 +58,7 @@ final class DefinitionParser {
     boolean ifNotExists =
         kind != ObjectKind.VIEW
             && kind != ObjectKind.JOB
+            && kind != ObjectKind.ROLE
             && cursor.acceptTokens("if", "not", "exists");
     QualifiedName name = parseObjectName(kind);
     return switch (kind) {
@@ -77,7 +82,13 @@ final class DefinitionParser {
             parseDefiningQuery(List.of()));
       }
       case JOB -> parseCreateJob(name.name());
-      case SCHEMA -> new Statement.CreateSchema(name.name(), ifNotExists);
+      case SCHEMA ->
+          new Statement.CreateSchema(
+              name.name(),
+              ifNotExists,
+              cursor.acceptTokens("authorization") ? cursor.parseIdentifier() : null);
+      case ROLE -> new AccessParser(cursor).parseRole(name.name(), true, isUser ? true : null);
+      case SECRET -> new AccessParser(cursor).parseSecret(name.name(), ifNotExists);
     };
   }
 
@@ -93,10 +104,15 @@ final class DefinitionParser {
     ObjectKind kind = parseObjectKind("ALTER");
     cursor.refuseTokens("if", "exists");
     QualifiedName name = parseObjectName(kind);
-    if (cursor.acceptTokens("rename", "to")) {
+    if (kind == ObjectKind.ROLE) {
+      return new AccessParser(cursor).parseRole(name.name(), false, null);
+    } else if (kind == ObjectKind.SECRET) {
+      throw QueryException.createUnsupported("ALTER SECRET");
+    } else if (cursor.acceptTokens("rename", "to")) {
       return new Statement.Rename(kind, name, cursor.parseIdentifier());
     } else if (cursor.acceptTokens("add")) {
       cursor.acceptTokens("column");
+      cursor.refuseTokens("if", "not", "exists");
       return new Statement.AddColumn(kind, name, parseColumn());
     } else if (kind == ObjectKind.MATERIALIZED_VIEW && cursor.acceptTokens("swap", "with")) {
       return new Statement.SwapViews(name, cursor.parseQualifiedName());
@@ -105,6 +121,9 @@ final class DefinitionParser {
   }
 
   private ObjectKind parseObjectKind(String commandName) throws ParseException {
+    if (cursor.acceptTokens("user")) {
+      return ObjectKind.ROLE;
+    }
     for (ObjectKind kind : ObjectKind.values()) {
       if (cursor.acceptTokens(Ascii.toLowerCase(kind.name()).split("_"))) {
         return kind;
@@ -115,7 +134,8 @@ final class DefinitionParser {
   }
 
   private QualifiedName parseObjectName(ObjectKind kind) throws ParseException {
-    return kind == ObjectKind.JOB || kind == ObjectKind.SCHEMA
+    return EnumSet.of(ObjectKind.JOB, ObjectKind.SCHEMA, ObjectKind.ROLE, ObjectKind.SECRET)
+            .contains(kind)
         ? new QualifiedName(null, cursor.parseIdentifier())
         : cursor.parseQualifiedName();
   }
@@ -155,8 +175,13 @@ final class DefinitionParser {
       }
     } while (cursor.acceptTokens(","));
     cursor.expectTokens(")");
+    Map<String, String> options = new LinkedHashMap<>();
+    Map<String, String> secretNames = new LinkedHashMap<>();
+    parseOptionList(true)
+        .forEach(option ->
+            (option.isSecret() ? secretNames : options).put(option.name(), option.value()));
     return new Statement.CreateSource(
-        name, ifNotExists, validateColumns(columns), watermark, parseOptions());
+        name, ifNotExists, validateColumns(columns), watermark, options, secretNames);
   }
 
   private Statement.Watermark parseWatermark() throws ParseException {
@@ -223,33 +248,40 @@ final class DefinitionParser {
       return query;
     }
     String nameList =
-        columnNames.stream()
-            .map(name -> '"' + name.replace("\"", "\"\"") + '"')
-            .collect(Collectors.joining(", "));
+        columnNames.stream().map(QualifiedName::quoteIdentifier).collect(Collectors.joining(", "));
     return new ParsedQuery("SELECT * FROM (" + query.sql() + ") AS t (" + nameList + ")");
   }
 
   private Map<String, String> parseOptions() throws ParseException {
     Map<String, String> options = new LinkedHashMap<>();
-    if (cursor.acceptTokens("with")) {
-      for (Map.Entry<String, String> option : cursor.parseParenthesizedList(this::parseOption)) {
-        if (options.put(option.getKey(), option.getValue()) != null) {
-          throw new QueryException(
-              SqlState.INVALID_PARAMETER_VALUE,
-              "option \"" + option.getKey() + "\" specified more than once");
-        }
+    parseOptionList(false).forEach(option -> options.put(option.name(), option.value()));
+    return options;
+  }
+
+  private List<Option> parseOptionList(boolean allowsSecrets) throws ParseException {
+    List<Option> options =
+        cursor.acceptTokens("with")
+            ? cursor.parseParenthesizedList(() -> parseOption(allowsSecrets))
+            : List.of();
+    Set<String> names = new HashSet<>();
+    for (Option option : options) {
+      if (!names.add(option.name())) {
+        throw new QueryException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "option \"" + option.name() + "\" specified more than once");
       }
     }
     return options;
   }
 
-  private Map.Entry<String, String> parseOption() throws ParseException {
+  private Option parseOption(boolean allowsSecrets) throws ParseException {
     String name =
         cursor.peekToken().category == SqlToken.Category.STRING
             ? cursor.parseString()
             : cursor.parseLabel();
     cursor.expectTokens("=");
-    cursor.refuseTokens("secret");
-    return Map.entry(name, statementParser.parseValue());
+    return allowsSecrets && cursor.acceptTokens("secret")
+        ? new Option(name, cursor.parseIdentifier(), true)
+        : new Option(name, statementParser.parseValue(), false);
   }
 }

@@ -15,14 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses statements, apart from those that {@link DefinitionParser} parses. */
 final class StatementParser {
+  private static final Set<String> WRITE_COMMANDS = Set.of("insert", "update", "delete", "merge");
   private static final Set<String> UNSUPPORTED_COMMANDS =
       Set.of(
-          "update",
-          "delete",
-          "merge",
           "copy",
-          "grant",
-          "revoke",
           "prepare",
           "declare",
           "fetch",
@@ -55,7 +51,7 @@ final class StatementParser {
   List<ParsedStatement> parseStatements() throws ParseException {
     List<ParsedStatement> statements = new ArrayList<>();
     do {
-      if (!isAtEnd()) {
+      if (!cursor.isAtEnd()) {
         SqlToken first = cursor.peekToken();
         Statement statement = parseStatement();
         statements.add(
@@ -77,6 +73,12 @@ final class StatementParser {
     SqlToken first = cursor.peekToken();
     cursor.FullQuery();
     return new ParsedQuery(getTextFrom(first));
+  }
+
+  ParsedExpression parseExpression() throws ParseException {
+    SqlToken first = cursor.peekToken();
+    cursor.expressionParser.parseExpression();
+    return new ParsedExpression(getTextFrom(first));
   }
 
   /** Returns the text from {@code first} to the last consumed token. */
@@ -101,20 +103,14 @@ final class StatementParser {
       return new DefinitionParser(cursor, this).parseDrop();
     } else if (cursor.acceptTokens("alter")) {
       return new DefinitionParser(cursor, this).parseAlter();
-    } else if (cursor.acceptTokens("insert")) {
-      return parseInsert();
-    } else if (isAtInsertAfterWith()) {
+    } else if (WRITE_COMMANDS.contains(cursor.peekToken().getKeyword())) {
+      return parseWrite("");
+    } else if (isAtWriteAfterWith()) {
       SqlToken first = cursor.peekToken();
       cursor.WithList();
-      String withClause = getTextFrom(first);
-      cursor.expectTokens("insert");
-      Statement.Insert insert = parseInsert();
-      return new Statement.Insert(
-          insert.table(),
-          insert.columnNames(),
-          insert.isOverwrite(),
-          insert.replaceCondition(),
-          new ParsedQuery(withClause + " (" + insert.query().sql() + ")"));
+      return parseWrite(getTextFrom(first));
+    } else if (cursor.isAt("grant") || cursor.isAt("revoke")) {
+      return new AccessParser(cursor).parseGrant();
     } else if (cursor.acceptTokens("truncate")) {
       cursor.acceptTokens("table");
       return new Statement.Truncate(cursor.parseQualifiedName());
@@ -141,13 +137,23 @@ final class StatementParser {
     return new Statement.Query(parseQuery());
   }
 
-  private boolean isAtInsertAfterWith() {
+  private Statement parseWrite(String withClause) throws ParseException {
+    Statement statement =
+        cursor.acceptTokens("insert")
+            ? parseInsert(withClause)
+            : new RowChangeParser(cursor, this).parseChange(withClause);
+    cursor.refuseTokens("returning");
+    return statement;
+  }
+
+  private boolean isAtWriteAfterWith() {
     SqlToken token = cursor.peekToken();
     if (!token.matches("with")) {
       return false;
     }
     while (token.category != Category.END && !token.matches(";") && !token.matches("select")) {
-      if (token.closingToken != null && token.closingToken.getNext().matches("insert")) {
+      if (token.closingToken != null
+          && WRITE_COMMANDS.contains(token.closingToken.getNext().getKeyword())) {
         return true;
       }
       token = (token.closingToken == null ? token : token.closingToken).getNext();
@@ -155,7 +161,7 @@ final class StatementParser {
     return false;
   }
 
-  private Statement.Insert parseInsert() throws ParseException {
+  private Statement.Insert parseInsert(String withClause) throws ParseException {
     boolean isOverwrite = cursor.acceptTokens("overwrite");
     if (!isOverwrite) {
       cursor.expectTokens("into");
@@ -164,19 +170,19 @@ final class StatementParser {
     }
     QualifiedName table = cursor.parseQualifiedName();
     List<String> columnNames = cursor.parseColumnNames();
-    ParsedExpression replaceCondition = null;
-    if (!isOverwrite && cursor.acceptTokens("replace", "where")) {
-      SqlToken first = cursor.peekToken();
-      cursor.expressionParser.parseExpression();
-      replaceCondition = new ParsedExpression(getTextFrom(first));
-    }
+    ParsedExpression replaceCondition =
+        !isOverwrite && cursor.acceptTokens("replace", "where") ? parseExpression() : null;
     ParsedQuery query =
         cursor.acceptTokens("default", "values")
             ? new ParsedQuery("VALUES (DEFAULT)")
             : parseQuery();
     cursor.refuseTokens("on", "conflict");
-    cursor.refuseTokens("returning");
-    return new Statement.Insert(table, columnNames, isOverwrite, replaceCondition, query);
+    return new Statement.Insert(
+        table,
+        columnNames,
+        isOverwrite,
+        replaceCondition,
+        withClause.isEmpty() ? query : new ParsedQuery(withClause + " (" + query.sql() + ")"));
   }
 
   private Statement parseExplain() throws ParseException {
@@ -250,7 +256,7 @@ final class StatementParser {
    */
   private boolean parseTransactionModes() throws ParseException {
     boolean isReadOnly = false;
-    while (!isAtEnd()) {
+    while (!cursor.isAtEnd()) {
       cursor.refuseTokens("isolation", "level", "serializable");
       if (cursor.acceptTokens("read", "only")) {
         isReadOnly = true;
@@ -306,9 +312,5 @@ final class StatementParser {
     return cursor.acceptTokens("all")
         ? "all"
         : Ascii.toLowerCase(cursor.parseQualifiedName().toString());
-  }
-
-  private boolean isAtEnd() {
-    return cursor.isAt(";") || cursor.peekToken().category == Category.END;
   }
 }

@@ -54,6 +54,11 @@ abstract class TokenCursor {
     return true;
   }
 
+  /** Returns true at the end of a statement. */
+  boolean isAtEnd() {
+    return isAt(";") || peekToken().category == Category.END;
+  }
+
   /** Consumes {@code keywords} if they are the next tokens. */
   boolean acceptTokens(String... keywords) {
     if (!isAt(keywords)) {

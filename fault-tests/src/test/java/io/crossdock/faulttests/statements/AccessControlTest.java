@@ -1,0 +1,192 @@
+package io.crossdock.faulttests.statements;
+
+import static io.crossdock.faulttests.statements.StatementCluster.assertSqlState;
+import static io.crossdock.faulttests.statements.StatementCluster.executeSql;
+import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.faulttests.TestCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+
+/** Roles, grants and secrets, through pgjdbc and psql. */
+class AccessControlTest {
+  @RegisterExtension static final StatementCluster CLUSTER = new StatementCluster("--workers=1");
+  private static final String DENIED = "42501";
+
+  private static Connection createUser(Connection admin, String name) throws SQLException {
+    executeSql(admin, "CREATE USER %s PASSWORD 'password of %s'".formatted(name, name));
+    return CLUSTER.connectUser(name, "password of " + name);
+  }
+
+  @Test
+  void loginFollowsTheRole() throws SQLException {
+    try (Connection admin = CLUSTER.connectAdmin();
+        Connection user = createUser(admin, "ana")) {
+      executeSql(user, "ALTER USER ana PASSWORD 'second'");
+      assertThatThrownBy(() -> CLUSTER.connectUser("ana", "password of ana"))
+          .hasMessageContaining("authentication failed");
+      CLUSTER.connectUser("ana", "second").close();
+      assertSqlState(user, "ALTER USER ana SUPERUSER", DENIED);
+      executeSql(admin, "ALTER ROLE ana NOLOGIN");
+      assertThatThrownBy(() -> CLUSTER.connectUser("ana", "second"))
+          .hasMessageContaining("authentication failed");
+      assertThat(
+              queryRows(admin, "SELECT rolcanlogin, rolsuper FROM pg_roles WHERE rolname = 'ana'"))
+          .containsExactly("f|f");
+      assertSqlState(admin, "CREATE USER ana", "42710");
+      assertSqlState(
+          admin, "ALTER ROLE %s NOSUPERUSER".formatted(admin.getMetaData().getUserName()), "55006");
+    }
+  }
+
+  @Test
+  void acceptsAVerifierThatTheClientComputed() throws SQLException {
+    try (Connection admin = CLUSTER.connectAdmin()) {
+      executeSql(admin, "CREATE USER hashed");
+      admin
+          .unwrap(PGConnection.class)
+          .alterUserPassword("hashed", "client side".toCharArray(), null);
+      CLUSTER.connectUser("hashed", "client side").close();
+    }
+  }
+
+  @Test
+  void privilegesComeFromGrantsGroupsAndViews() throws SQLException {
+    try (Connection admin = CLUSTER.connectAdmin();
+        Connection user = createUser(admin, "ben")) {
+      executeSql(
+          admin,
+          "CREATE SCHEMA hr; CREATE TABLE hr.pay AS SELECT 1 AS id, 900 AS amount; CREATE VIEW staff AS SELECT id FROM hr.pay");
+      assertSqlState(user, "SELECT * FROM staff", DENIED);
+      executeSql(
+          admin, "CREATE ROLE readers; GRANT readers TO ben; GRANT SELECT ON staff TO readers");
+      assertThat(queryRows(user, "SELECT * FROM staff")).containsExactly("1");
+      executeSql(admin, "GRANT SELECT, INSERT ON ALL TABLES IN SCHEMA hr TO ben");
+      assertSqlState(user, "SELECT * FROM hr.pay", DENIED);
+      executeSql(admin, "GRANT USAGE ON SCHEMA hr TO ben; ALTER TABLE hr.pay RENAME TO wages");
+      executeSql(user, "INSERT INTO hr.wages SELECT id + 1, amount FROM hr.wages");
+      for (String sql :
+          List.of(
+              "UPDATE hr.wages SET amount = 0",
+              "DELETE FROM hr.wages",
+              "TRUNCATE hr.wages",
+              "INSERT OVERWRITE hr.wages VALUES (1, 1)",
+              "EXPLAIN ANALYZE DELETE FROM hr.wages",
+              "CREATE JOB erase AS TRUNCATE hr.wages",
+              "DROP TABLE hr.wages",
+              "ALTER TABLE hr.wages ADD COLUMN note text",
+              "GRANT ALL ON hr.wages TO ben",
+              "CREATE TABLE hr.mine (i int)",
+              "CREATE TABLE mine (i int)",
+              "DROP SCHEMA hr CASCADE")) {
+        assertSqlState(user, sql, DENIED);
+      }
+      executeSql(admin, "GRANT CREATE ON SCHEMA hr TO ben; REVOKE SELECT ON hr.wages FROM ben");
+      assertSqlState(user, "CREATE VIEW hr.leak AS SELECT * FROM hr.wages", DENIED);
+      assertSqlState(user, "CREATE OR REPLACE TABLE hr.wages AS SELECT 1 AS id", DENIED);
+      executeSql(user, "CREATE TABLE hr.mine (i int)");
+      assertSqlState(admin, "GRANT ben TO readers", "0LP01");
+      assertSqlState(admin, "DROP ROLE ben", "2BP01");
+      executeSql(admin, "DROP TABLE hr.mine; DROP ROLE ben; CREATE ROLE ben");
+      assertSqlState(user, "INSERT INTO hr.wages VALUES (3, 3)", DENIED);
+    }
+  }
+
+  @Test
+  void administrationRequiresASuperuser(@TempDir Path directory) throws SQLException {
+    try (Connection admin = CLUSTER.connectAdmin();
+        Connection user = createUser(admin, "cem")) {
+      for (String sql :
+          List.of(
+              "SELECT * FROM read_parquet('%s')".formatted(directory),
+              "SELECT * FROM read_csv('%s')".formatted(directory),
+              "CREATE SOURCE s (i int) WITH (connector = 'kafka')",
+              "CREATE USER other",
+              "CREATE SECRET s AS 'x'",
+              "DROP SECRET s",
+              "CREATE SCHEMA mine",
+              "CALL system.add_files('t', '%s')".formatted(directory))) {
+        assertSqlState(user, sql, DENIED);
+      }
+    }
+  }
+
+  @Test
+  void jobsOfOtherUsersArePrivate() throws Exception {
+    try (Connection admin = CLUSTER.connectAdmin();
+        Connection user = createUser(admin, "dee")) {
+      executeSql(
+          admin,
+          "CREATE JOB yearly SCHEDULE '0 0 1 1 *' AS SELECT 'confidential'; CREATE VIEW all_jobs AS SELECT * FROM system.jobs; GRANT SELECT ON all_jobs TO PUBLIC");
+      queryRows(admin, "SELECT count(*), 'confidential' FROM generate_series(1, 10)");
+      queryRows(user, "SELECT count(*), 'mine' FROM generate_series(1, 10)");
+      assertThat(queryRows(user, "SELECT sql FROM system.jobs UNION ALL SELECT sql FROM all_jobs"))
+          .anyMatch(sql -> sql.contains("mine"))
+          .noneMatch(sql -> sql.contains("confidential"));
+      for (String command : List.of("EXECUTE", "CANCEL", "WAIT FOR", "DROP")) {
+        assertSqlState(user, command + " JOB yearly", DENIED);
+      }
+      try (Connection busy = CLUSTER.connectAdmin();
+          ExecutorService executor = Executors.newSingleThreadExecutor()) {
+        Future<?> query =
+            executor.submit(() ->
+                assertSqlState(
+                    busy,
+                    "SELECT sum(i % 7) FROM generate_series(1, 1000000000000) t(i)",
+                    "57014"));
+        String findJob = "SELECT job_id FROM system.jobs WHERE state = 'running'";
+        TestCluster.waitUntil("the query runs", () -> !queryRows(user, findJob).isEmpty());
+        String cancel = "CANCEL JOB \"%s\"".formatted(queryRows(user, findJob).getFirst());
+        try {
+          assertSqlState(user, cancel, "42704");
+        } finally {
+          executeSql(admin, cancel);
+        }
+        query.get();
+      }
+    }
+  }
+
+  @Test
+  void credentialsAreNeverShown() throws Exception {
+    try (Connection admin = CLUSTER.connectAdmin()) {
+      executeSql(admin, "CREATE SECRET broker AS 'hunter2'; CREATE USER eva PASSWORD 'hunter2'");
+      String source = "CREATE SOURCE s (i int) WITH (connector = 'kafka', %s)";
+      Map.of(
+              "CREATE SECRET broker AS 'hunter2'",
+              "42710",
+              "CREATE SECRET other 'hunter2'",
+              "42601",
+              "CREATE USER fay 'hunter2'",
+              "42601",
+              "CREATE USER fay PASSWORD hunter2",
+              "42601",
+              "CREATE JOB j AS CREATE USER fay PASSWORD 'hunter2'",
+              "0A000",
+              source.formatted("sasl_password = 'hunter2'"),
+              "22023",
+              source.formatted("topic = SECRET broker"),
+              "22023",
+              source.formatted("sasl_password = SECRET missing"),
+              "42704")
+          .forEach(
+              (sql, state) -> assertSqlState(admin, sql, state).hasMessageNotContaining("hunter2"));
+      assertThat(queryRows(admin, "SELECT * FROM system.jobs"))
+          .noneMatch(row -> row.contains("hunter2"));
+      executeSql(admin, "DROP SECRET broker");
+      assertSqlState(admin, "DROP SECRET broker", "42704");
+    }
+  }
+}

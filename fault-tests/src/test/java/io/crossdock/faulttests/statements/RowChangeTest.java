@@ -1,0 +1,231 @@
+package io.crossdock.faulttests.statements;
+
+import static io.crossdock.faulttests.statements.StatementCluster.assertSqlState;
+import static io.crossdock.faulttests.statements.StatementCluster.executeSql;
+import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.faulttests.TestCluster;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.LocalDate;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** UPDATE, DELETE, MERGE and ADD COLUMN. */
+class RowChangeTest {
+  @RegisterExtension static final StatementCluster CLUSTER = new StatementCluster("--brokers=1");
+
+  private static void createParcels(Connection connection, String name) throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TABLE %s (id int NOT NULL, hub text, due date) WITH (partitioning = 'hub')"
+            .formatted(name));
+    executeSql(
+        connection,
+        "INSERT INTO %s (id, hub) VALUES (1, 'a'), (2, 'a'), (3, 'b'), (4, NULL)".formatted(name));
+  }
+
+  private static void assertRows(Connection connection, String table, String... expectedRows)
+      throws SQLException {
+    assertThat(queryRows(connection, "SELECT * FROM " + table))
+        .containsExactlyInAnyOrder(expectedRows);
+  }
+
+  @Test
+  void updatesAndDeletesMatchingRows() throws SQLException {
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      createParcels(connection, "plain");
+      assertThat(
+              executeSql(
+                  connection,
+                  "UPDATE plain p SET due = '2026-03-15', (id, hub) = (id * 10, 'c') WHERE p.hub <> 'a' OR id = 1"))
+          .isEqualTo(2);
+      assertRows(
+          connection, "plain", "10|c|2026-03-15", "2|a|null", "30|c|2026-03-15", "4|null|null");
+      assertThat(executeSql(connection, "UPDATE plain SET due = DEFAULT WHERE id < 0")).isZero();
+      assertThat(
+              executeSql(
+                  connection,
+                  "DELETE FROM plain WHERE id = (SELECT max(id) FROM plain) OR hub = 'a'"))
+          .isEqualTo(2);
+      try (PreparedStatement update =
+          connection.prepareStatement("UPDATE plain SET due = ? WHERE id = ?")) {
+        update.setObject(1, LocalDate.of(2026, 1, 2));
+        update.setInt(2, 4);
+        assertThat(update.executeUpdate()).isEqualTo(1);
+      }
+      assertSqlState(connection, "UPDATE plain SET id = NULL", "23502");
+      assertSqlState(connection, "UPDATE plain SET missing = 1", "42703");
+      assertSqlState(connection, "UPDATE plain SET id = max(id)", "42803");
+      assertSqlState(connection, "DELETE FROM plain WHERE random() < 0.5", "0A000");
+      assertRows(connection, "plain", "10|c|2026-03-15", "4|null|2026-01-02");
+      executeSql(connection, "UPDATE plain SET hub = gen_random_uuid()");
+      executeSql(connection, "CREATE JOB purge AS DELETE FROM plain; WAIT FOR JOB purge");
+      assertRows(connection, "plain");
+    }
+  }
+
+  @Test
+  void joinsChangeEachRowOnce() throws SQLException {
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      createParcels(connection, "joined");
+      executeSql(connection, "INSERT INTO joined VALUES (1, 'a')");
+      assertThat(
+              executeSql(
+                  connection,
+                  "UPDATE joined SET hub = name, due = '2026-03-15' FROM (VALUES (1, 'x'), (1, 'x'), (9, 'y')) v(k, name) WHERE id = k"))
+          .isEqualTo(2);
+      assertThat(
+              executeSql(
+                  connection,
+                  "WITH gone AS (SELECT * FROM (VALUES (2), (2), (4)) v(k)) DELETE FROM joined USING gone WHERE id = k"))
+          .isEqualTo(2);
+      assertThat(
+              executeSql(
+                  connection,
+                  "UPDATE joined j SET id = (SELECT count(*) FROM joined o WHERE o.id < j.id) WHERE hub = 'b'"))
+          .isEqualTo(1);
+      assertRows(connection, "joined", "1|x|2026-03-15", "1|x|2026-03-15", "2|b|null");
+    }
+  }
+
+  @Test
+  void mergeAppliesTheFirstApplicableClause() throws SQLException {
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      createParcels(connection, "merged");
+      assertThat(
+              executeSql(
+                  connection,
+                  """
+                  MERGE INTO merged t
+                  USING (VALUES (1, 'drop'), (2, 'z'), (3, 'keep'), (5, 'new'), (6, NULL)) s(id, hub) ON t.id = s.id
+                  WHEN MATCHED AND s.hub = 'drop' THEN DELETE
+                  WHEN MATCHED AND s.hub = 'keep' THEN DO NOTHING
+                  WHEN MATCHED THEN UPDATE SET hub = t.hub || s.hub
+                  WHEN NOT MATCHED AND hub <> '' THEN INSERT (hub, id, due) VALUES (hub, s.id, '2026-03-15')
+                  WHEN NOT MATCHED BY SOURCE THEN UPDATE SET hub = 'lost'
+                  """))
+          .isEqualTo(4);
+      assertRows(connection, "merged", "2|az|null", "3|b|null", "4|lost|null", "5|new|2026-03-15");
+      assertSqlState(
+          connection,
+          "MERGE INTO merged USING (VALUES (2), (2)) s(k) ON id = k WHEN MATCHED THEN DELETE",
+          "21000");
+    }
+  }
+
+  @Test
+  void addedColumnIsNullInExistingRows() throws SQLException {
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(connection, "CREATE TABLE widened AS SELECT 1 AS id");
+      executeSql(
+          connection,
+          "BEGIN; ALTER TABLE widened ADD COLUMN size smallint; ALTER TABLE widened ADD tags text[]; INSERT INTO widened VALUES (2, 7, '{a}'); UPDATE widened SET id = id + size WHERE size > 0; COMMIT");
+      assertRows(connection, "widened", "1|null|null", "9|7|{a}");
+      assertThat(queryRows(connection, "SELECT id FROM widened WHERE size IS NULL"))
+          .containsExactly("1");
+      assertSqlState(connection, "ALTER TABLE widened ADD COLUMN size int", "42701");
+    }
+  }
+
+  @Test
+  void rewritesConflictWithEachOtherButNotWithAppends() throws SQLException {
+    try (Connection first = CLUSTER.connectAdmin();
+        Connection second = CLUSTER.connectAdmin()) {
+      executeSql(first, "CREATE TABLE contended AS SELECT 1 AS id");
+      executeSql(first, "BEGIN; UPDATE contended SET id = id + 10");
+      executeSql(second, "INSERT INTO contended VALUES (2)");
+      executeSql(first, "COMMIT");
+      String upsert =
+          "MERGE INTO contended USING (SELECT 3 AS k) s ON id = k WHEN NOT MATCHED THEN INSERT VALUES (k)";
+      executeSql(first, "BEGIN; " + upsert);
+      executeSql(second, upsert);
+      assertSqlState(first, "COMMIT", "40001");
+      assertRows(first, "contended", "11", "2", "3");
+    }
+  }
+
+  @Test
+  void concurrentUpdatesLoseNoIncrement() throws Exception {
+    CLUSTER.getCluster().executeSql("CREATE TABLE counter AS SELECT 0 AS total");
+    Callable<Integer> increment =
+        () -> {
+          try (Connection connection = CLUSTER.connectAdmin()) {
+            return executeSql(connection, "UPDATE counter SET total = total + 1");
+          } catch (SQLException error) {
+            assertThat(error.getSQLState()).isEqualTo("40001");
+            return 0;
+          }
+        };
+    int successCount = 0;
+    try (ExecutorService executor = Executors.newFixedThreadPool(3)) {
+      for (Future<Integer> result : executor.invokeAll(Collections.nCopies(15, increment))) {
+        successCount += result.get();
+      }
+    }
+    assertThat(successCount).isPositive();
+    assertThat(CLUSTER.getCluster().queryRows("SELECT total FROM counter"))
+        .containsExactly("" + successCount);
+  }
+
+  @Test
+  void rewritesBesideASinkKeepEachRowOnce() throws Exception {
+    String servers = CLUSTER.getCluster().getBootstrapServers();
+    try (Connection connection = CLUSTER.connectAdmin();
+        Admin admin = Admin.create(Map.of("bootstrap.servers", servers));
+        KafkaProducer<String, String> producer =
+            new KafkaProducer<>(
+                Map.of("bootstrap.servers", servers),
+                new StringSerializer(),
+                new StringSerializer())) {
+      admin.createTopics(List.of(new NewTopic("scans", 1, (short) 1))).all().get();
+      executeSql(
+          connection,
+          """
+          CREATE SOURCE scans (id int) WITH (connector = 'kafka', bootstrap_servers = '%s', topic = 'scans',
+            checkpoint_interval = '100 milliseconds');
+          CREATE TABLE scanned (id int);
+          CREATE SINK ingest INTO scanned AS SELECT id FROM scans;
+          ALTER TABLE scanned ADD COLUMN visits int
+          """
+              .formatted(servers));
+      int sentCount = 0;
+      int updatedCount = 0;
+      for (int round = 0; round < 3; round++) {
+        // The open transaction spans enough checkpoints for a compaction of the files that it
+        // replaces.
+        for (int file = 0; file < 30; file++) {
+          if (file == 10) {
+            connection.setAutoCommit(false);
+            updatedCount +=
+                executeSql(connection, "UPDATE scanned SET visits = coalesce(visits, 0) + 1");
+          }
+          producer.send(new ProducerRecord<>("scans", "{\"id\": %d}".formatted(++sentCount))).get();
+          List<String> expected = List.of("" + sentCount);
+          TestCluster.waitUntil(
+              "the sink has event " + sentCount,
+              () -> queryRows(connection, "SELECT count(*) FROM scanned").equals(expected));
+        }
+        connection.setAutoCommit(true);
+      }
+      assertThat(
+              queryRows(
+                  connection, "SELECT count(*), count(DISTINCT id), sum(visits) FROM scanned"))
+          .containsExactly(sentCount + "|" + sentCount + "|" + updatedCount);
+    }
+  }
+}

@@ -1,0 +1,29 @@
+# UPDATE, DELETE and MERGE
+
+## Problem
+
+Corrections to stored rows must work on a table to which a sink appends every two seconds, and whose small files the
+sink's job compacts. The first commit rule, "fail if the table changed since planning", could never succeed there.
+
+## Options
+
+None was timed; the choice was by the amount of new execution code and by the conflict behaviour.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Deletion vectors | Writes only the changed rows | A new write operator and task result. Compaction skips files with vectors, so they would accumulate |
+| Copy-on-write in one query, files chosen by statistics | One scan | A join or subquery gives no bounds, so every MERGE rewrites the table. No row count for the command tag |
+| Copy-on-write in two queries | Rewrites only files with a changed row. Exact counts and the 21000 check come from the first query. No new operator | Conditions are evaluated more than once, so volatile ones are refused |
+
+The third was chosen. Both queries are generated SQL, so name resolution, coercions and decorrelation are the planner's.
+
+## Conflicts
+
+Checking only that the replaced files still exist lets appends pass, but it is wrong for two upserts of one new key, or
+two `REPLACE WHERE` of one empty day: neither replaces a file, and both would insert. The log therefore keeps the id of
+each table's last rewrite, and rewrites of a table are serializable. The cost is that rewrites of different partitions
+conflict too.
+
+A retry alone does not get past compaction: a rewrite that takes longer than the compaction interval would lose every
+time. The write's intent names its table, and a checkpoint drops a finished compaction of that table. A compaction that
+commits between planning and the intent still conflicts, and the statement then starts again.

@@ -1,0 +1,93 @@
+package io.crossdock.master.catalog;
+
+import io.crossdock.master.metadata.MetadataView;
+import io.crossdock.sql.Statement.Privilege;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What one role may do, in one view of the metadata. Every failed check throws 42501. */
+public final class AccessControl {
+  private final MetadataView view;
+  private final boolean isSuperuser;
+  private final Set<String> roleNames = new HashSet<>();
+
+  /** A role that was dropped during its session may do nothing. */
+  public AccessControl(MetadataView view, String userName) {
+    this.view = view;
+    isSuperuser = view.get(Role.KEYSPACE, userName).map(Role::isSuperuser).orElse(false);
+    Deque<String> pending = new ArrayDeque<>(List.of(userName));
+    while (!pending.isEmpty()) {
+      view.get(Role.KEYSPACE, pending.remove())
+          .filter(role -> roleNames.add(role.name()))
+          .ifPresent(role -> pending.addAll(role.groupNames()));
+    }
+    if (!roleNames.isEmpty()) {
+      roleNames.add(Role.PUBLIC);
+    }
+  }
+
+  /** Returns whether the user is {@code roleName}, or a direct or indirect member of it. */
+  public boolean isMemberOf(String roleName) {
+    return roleNames.contains(roleName);
+  }
+
+  /** Returns whether the user has the rights of the owner {@code ownerName}. */
+  public boolean canActAs(@Nullable String ownerName) {
+    return isSuperuser || roleNames.contains(ownerName);
+  }
+
+  /** {@code action} completes the sentence "only a superuser may". */
+  public void checkSuperuser(String action) {
+    if (!isSuperuser) {
+      throw createDenied("only a superuser may " + action);
+    }
+  }
+
+  public void checkOwner(String ownerName, String kindName, String objectName) {
+    if (!canActAs(ownerName)) {
+      throw createDenied("must be owner of %s \"%s\"".formatted(kindName, objectName));
+    }
+  }
+
+  public void checkOwner(Relation relation) {
+    checkOwner(relation.ownerName(), "relation", relation.name());
+  }
+
+  /** Also requires USAGE on the relation's schema. */
+  public void checkRelation(Relation relation, Privilege privilege) {
+    checkSchema(relation.schemaName(), Privilege.USAGE);
+    if (!hasPrivilege(relation.ownerName(), relation.id(), privilege)) {
+      throw createDenied(
+          "permission denied for relation \"%s\": %s is required"
+              .formatted(relation.name(), privilege));
+    }
+  }
+
+  /** Accepts a missing schema, which the statement itself reports. */
+  public void checkSchema(String schemaName, Privilege privilege) {
+    if (!isSuperuser
+        && view.get(Relations.SCHEMAS, schemaName)
+            .filter(schema ->
+                !hasPrivilege(schema.ownerName(), Grants.buildSchemaKey(schemaName), privilege))
+            .isPresent()) {
+      throw createDenied(
+          "permission denied for schema \"%s\": %s is required".formatted(schemaName, privilege));
+    }
+  }
+
+  private boolean hasPrivilege(String ownerName, String key, Privilege privilege) {
+    return canActAs(ownerName)
+        || Grants.getGrants(view, key).entries().stream()
+            .anyMatch(grant -> grant.privilege() == privilege && isMemberOf(grant.roleName()));
+  }
+
+  private static QueryException createDenied(String message) {
+    return new QueryException(SqlState.INSUFFICIENT_PRIVILEGE, message);
+  }
+}

@@ -1,0 +1,144 @@
+package io.crossdock.master.statement;
+
+import io.crossdock.master.catalog.AccessControl;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.Statement.ObjectKind;
+import io.crossdock.sql.Statement.Privilege;
+import java.util.Optional;
+
+/**
+ * Checks that the user may run a statement. {@link CatalogResolver} checks what its queries read,
+ * and {@link JobStatements} the owner of a batch job. A missing object passes, and the statement
+ * reports it.
+ */
+final class StatementAuthorizer {
+  private final StatementScope scope;
+  private final AccessControl access;
+
+  private StatementAuthorizer(StatementScope scope) {
+    this.scope = scope;
+    access = scope.getAccessControl();
+  }
+
+  static void authorizeStatement(Statement statement, StatementScope scope) {
+    new StatementAuthorizer(scope).checkStatement(statement);
+  }
+
+  private void checkStatement(Statement statement) {
+    switch (statement) {
+      case Statement.Explain explain -> checkStatement(explain.statement());
+      case Statement.CreateJob create -> checkStatement(create.statement());
+      case Statement.CreateTable create -> checkCreate(create.name(), false);
+      case Statement.CreateTableAs create -> checkCreate(create.name(), create.orReplace());
+      case Statement.CreateView create -> checkCreate(create.name(), create.orReplace());
+      case Statement.Insert insert -> {
+        checkRelation(insert.table(), Privilege.INSERT);
+        if (insert.isOverwrite() || insert.replaceCondition() != null) {
+          checkRelation(insert.table(), Privilege.DELETE);
+        }
+      }
+      case Statement.ChangeRows change ->
+          change
+              .clauses()
+              .forEach(clause ->
+                  checkRelation(
+                      change.table(),
+                      switch (clause.action()) {
+                        case INSERT -> Privilege.INSERT;
+                        case UPDATE -> Privilege.UPDATE;
+                        case DELETE -> Privilege.DELETE;
+                        case NOTHING -> Privilege.SELECT;
+                      }));
+      case Statement.Truncate truncate -> checkRelation(truncate.table(), Privilege.TRUNCATE);
+      case Statement.CreateSchema _ -> access.checkSuperuser("create a schema");
+      case Statement.CreateSource _ -> access.checkSuperuser("create a source");
+      case Statement.CreateSecret _ -> access.checkSuperuser("create a secret");
+      case Statement.Call call -> access.checkSuperuser("call " + call.name());
+      case Statement.GrantRoles _ -> access.checkSuperuser("change the members of a role");
+      case Statement.DefineRole role -> {
+        if (role.isCreate()
+            || !role.name().equals(scope.userName())
+            || role.isSuperuser() != null
+            || role.canLogin() != null) {
+          access.checkSuperuser("create or alter a role, except for the user's own password");
+        }
+      }
+      case Statement.CreateMaterializedView create ->
+          access.checkSchema(scope.resolveSchema(create.name()), Privilege.CREATE);
+      case Statement.CreateSink create -> {
+        access.checkSchema(scope.resolveSchema(create.name()), Privilege.CREATE);
+        checkRelation(create.table(), Privilege.INSERT);
+      }
+      case Statement.Drop drop -> drop.names().forEach(name -> checkOwner(drop.kind(), name));
+      case Statement.AddColumn add -> checkOwner(add.kind(), add.name());
+      case Statement.Rename rename -> {
+        checkOwner(rename.kind(), rename.name());
+        access.checkSchema(scope.resolveSchema(rename.name()), Privilege.CREATE);
+      }
+      case Statement.SwapViews swap -> {
+        checkStreamOwner(swap.name());
+        checkStreamOwner(swap.otherName());
+      }
+      case Statement.PauseJob pause -> checkStreamOwner(new QualifiedName(null, pause.name()));
+      case Statement.ResumeJob resume -> checkStreamOwner(new QualifiedName(null, resume.name()));
+      case Statement.GrantPrivileges grant -> {
+        if (grant.target() == Statement.GrantTarget.SCHEMA) {
+          grant.names().forEach(name -> checkOwner(ObjectKind.SCHEMA, name));
+        } else {
+          RoleStatements.listRelations(grant, scope).forEach(access::checkOwner);
+        }
+      }
+      case Statement.Query _,
+          Statement.ExecuteJob _,
+          Statement.WaitForJob _,
+          Statement.CancelJob _,
+          Statement.SetVariable _,
+          Statement.ShowVariable _,
+          Statement.Begin _,
+          Statement.Commit _,
+          Statement.Rollback _,
+          Statement.Deallocate _ -> {}
+    }
+  }
+
+  private void checkCreate(QualifiedName name, boolean orReplace) {
+    String schemaName = scope.resolveCreationSchema(name);
+    access.checkSchema(schemaName, Privilege.CREATE);
+    if (orReplace) {
+      findRelation(new QualifiedName(schemaName, name.name())).ifPresent(access::checkOwner);
+    }
+  }
+
+  private void checkRelation(QualifiedName name, Privilege privilege) {
+    findRelation(name).ifPresent(relation -> access.checkRelation(relation, privilege));
+  }
+
+  private void checkOwner(ObjectKind kind, QualifiedName name) {
+    switch (kind) {
+      case TABLE, VIEW, SOURCE -> findRelation(name).ifPresent(access::checkOwner);
+      case MATERIALIZED_VIEW, SINK -> checkStreamOwner(name);
+      case SCHEMA ->
+          scope
+              .transaction()
+              .get(Relations.SCHEMAS, name.name())
+              .ifPresent(schema -> access.checkOwner(schema.ownerName(), "schema", schema.name()));
+      case ROLE, SECRET -> access.checkSuperuser("drop a role or a secret");
+      case JOB -> {}
+    }
+  }
+
+  /** A sink is no relation, but every view and sink has an error table of the same owner. */
+  private void checkStreamOwner(QualifiedName name) {
+    findRelation(
+            new QualifiedName(
+                scope.resolveSchema(name), name.name() + StreamService.ERROR_TABLE_SUFFIX))
+        .ifPresent(errorTable -> access.checkOwner(errorTable.ownerName(), "stream", name.name()));
+  }
+
+  private Optional<Relation> findRelation(QualifiedName name) {
+    return Relations.findRelation(scope.transaction(), scope.resolveSchema(name), name.name());
+  }
+}

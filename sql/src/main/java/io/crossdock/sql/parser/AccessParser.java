@@ -1,0 +1,163 @@
+package io.crossdock.sql.parser;
+
+import com.google.common.base.Ascii;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.Statement.Credential;
+import io.crossdock.sql.Statement.GrantTarget;
+import io.crossdock.sql.Statement.Privilege;
+import io.crossdock.vector.QueryException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Parses roles, grants and secrets. An error near a credential quotes no token. */
+final class AccessParser {
+  /** Attributes that describe every role. */
+  private static final Set<String> DEFAULT_ATTRIBUTES =
+      Set.of("inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls", "encrypted");
+
+  private static final Set<String> UNSUPPORTED_ATTRIBUTES =
+      Set.of(
+          "noinherit",
+          "createdb",
+          "createrole",
+          "replication",
+          "bypassrls",
+          "connection",
+          "valid",
+          "admin",
+          "role",
+          "rename",
+          "set",
+          "reset");
+  private static final Set<Privilege> SCHEMA_PRIVILEGES = Set.of(Privilege.USAGE, Privilege.CREATE);
+
+  private final QueryGrammar cursor;
+
+  AccessParser(QueryGrammar cursor) {
+    this.cursor = cursor;
+  }
+
+  /** Parses the attributes that follow a role's name. */
+  Statement parseRole(String name, boolean isCreate, @Nullable Boolean loginDefault)
+      throws ParseException {
+    Boolean isSuperuser = null;
+    Boolean canLogin = loginDefault;
+    Credential password = null;
+    List<String> groupNames = List.of();
+    cursor.acceptTokens("with");
+    while (!cursor.isAtEnd()) {
+      if (isCreate && cursor.acceptTokens("in", "role")) {
+        groupNames = cursor.parseList(cursor::parseIdentifier);
+        continue;
+      }
+      String keyword = cursor.readToken().getKeyword();
+      switch (keyword) {
+        case "superuser", "nosuperuser" -> isSuperuser = keyword.equals("superuser");
+        case "login", "nologin" -> canLogin = keyword.equals("login");
+        case "password" ->
+            password =
+                cursor.acceptTokens("null") ? new Credential("") : parseCredential("PASSWORD");
+        default -> {
+          if (UNSUPPORTED_ATTRIBUTES.contains(keyword)) {
+            throw QueryException.createUnsupported("the role option " + Ascii.toUpperCase(keyword));
+          } else if (!DEFAULT_ATTRIBUTES.contains(keyword)) {
+            throw TokenCursor.createSyntaxError(
+                "invalid role option; expected [NO]SUPERUSER, [NO]LOGIN, PASSWORD 'text' or IN ROLE");
+          }
+        }
+      }
+    }
+    return new Statement.DefineRole(name, isCreate, isSuperuser, canLogin, password, groupNames);
+  }
+
+  Statement parseSecret(String name, boolean ifNotExists) throws ParseException {
+    Credential value = cursor.acceptTokens("as") ? parseCredential("AS") : null;
+    if (value == null || !cursor.isAtEnd()) {
+      throw TokenCursor.createSyntaxError("expected CREATE SECRET name AS 'text'");
+    }
+    return new Statement.CreateSecret(name, ifNotExists, value);
+  }
+
+  private Credential parseCredential(String precedingKeyword) throws ParseException {
+    if (cursor.peekToken().category != SqlToken.Category.STRING) {
+      throw TokenCursor.createSyntaxError(
+          "expected a string in single quotes after " + precedingKeyword);
+    }
+    return new Credential(cursor.parseString());
+  }
+
+  /** Parses GRANT or REVOKE, from its first word. */
+  Statement parseGrant() throws ParseException {
+    boolean isRevoke = cursor.readToken().matches("revoke");
+    cursor.refuseTokens("grant", "option");
+    cursor.refuseTokens("admin", "option");
+    List<String> words = cursor.parseList(cursor::parseLabel);
+    cursor.acceptTokens("privileges");
+    if (cursor.isAt("(")) {
+      throw QueryException.createUnsupported("column privileges");
+    } else if (!cursor.acceptTokens("on")) {
+      return new Statement.GrantRoles(isRevoke, words, parseGrantees(isRevoke));
+    }
+    GrantTarget target = parseTarget();
+    List<QualifiedName> names =
+        cursor.parseList(() ->
+            target == GrantTarget.TABLE
+                ? cursor.parseQualifiedName()
+                : new QualifiedName(null, cursor.parseIdentifier()));
+    return new Statement.GrantPrivileges(
+        isRevoke, convertPrivileges(words, target), target, names, parseGrantees(isRevoke));
+  }
+
+  private GrantTarget parseTarget() {
+    if (cursor.acceptTokens("schema")) {
+      return GrantTarget.SCHEMA;
+    } else if (cursor.acceptTokens("all", "tables", "in", "schema")) {
+      return GrantTarget.ALL_TABLES_IN_SCHEMA;
+    }
+    for (String keyword : List.of("all", "database", "sequence", "function")) {
+      if (cursor.isAt(keyword)) {
+        throw QueryException.createUnsupported(
+            "privileges on objects other than relations and schemas");
+      }
+    }
+    cursor.acceptTokens("table");
+    return GrantTarget.TABLE;
+  }
+
+  private static Set<Privilege> convertPrivileges(List<String> words, GrantTarget target) {
+    Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
+    for (String word : words) {
+      List<Privilege> matches =
+          Stream.of(Privilege.values())
+              .filter(privilege ->
+                  SCHEMA_PRIVILEGES.contains(privilege) == (target == GrantTarget.SCHEMA))
+              .filter(
+                  privilege -> word.equals("all") || Ascii.equalsIgnoreCase(privilege.name(), word))
+              .toList();
+      if (matches.isEmpty()) {
+        throw QueryException.createUnsupported(
+            "the privilege %s on a %s"
+                .formatted(
+                    Ascii.toUpperCase(word), target == GrantTarget.SCHEMA ? "schema" : "relation"));
+      }
+      privileges.addAll(matches);
+    }
+    return privileges;
+  }
+
+  private List<String> parseGrantees(boolean isRevoke) throws ParseException {
+    cursor.expectTokens(isRevoke ? "from" : "to");
+    List<String> names = cursor.parseList(cursor::parseIdentifier);
+    cursor.refuseTokens("with", "grant", "option");
+    cursor.refuseTokens("with", "admin", "option");
+    // No grant depends on another, so CASCADE and RESTRICT have the same effect.
+    if (isRevoke && !cursor.acceptTokens("cascade")) {
+      cursor.acceptTokens("restrict");
+    }
+    return names;
+  }
+}
