@@ -1,5 +1,8 @@
 package io.crossdock.storage;
 
+import java.util.Collections;
+import java.util.Comparator;
+
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
@@ -22,8 +25,9 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
- * Sends idempotent S3 requests to one of several equivalent servers. A connection error, a timeout
- * or a 5xx reply moves this and all later requests to the next server.
+ * Sends each idempotent S3 request to the least busy of several equivalent servers, so a stalled server
+ * receives few. After a connection error, a timeout or a 5xx reply, the request moves to another server,
+ * and the failed one is avoided for a while.
  */
 final class S3Endpoints implements AutoCloseable {
   /** One request, including the reading of its response body. */
@@ -32,6 +36,16 @@ final class S3Endpoints implements AutoCloseable {
   }
 
   private static final Duration RETRY_PERIOD = Duration.ofSeconds(30);
+private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(30);
+
+/** One server. The mutable fields are guarded by the enclosing object. */
+private static final class Endpoint {
+  final S3Client client;
+  int requestCount;
+  long avoidedUntilNanos = System.nanoTime();
+
+  Endpoint(S3Client client) { this.client = client; }
+}
 
   private final SdkHttpClient httpClient =
       Apache5HttpClient.builder()
@@ -40,21 +54,29 @@ final class S3Endpoints implements AutoCloseable {
           .socketTimeout(Duration.ofSeconds(10))
           .expectContinueEnabled(false)
           .build();
-  private final List<S3Client> clients = new ArrayList<>();
-  private final AtomicInteger currentIndex = new AtomicInteger();
+  private final List<Endpoint> endpoints = new ArrayList<>();
 
   S3Endpoints(S3Config config) {
-    for (String endpoint : config.endpoints()) {
-      clients.add(
-          createBuilder(config)
-              .endpointOverride(URI.create(endpoint))
-              .forcePathStyle(true)
-              .build());
+    for (String url : config.endpoints()) {
+      endpoints.add(new Endpoint(createBuilder(config).endpointOverride(URI.create(url)).forcePathStyle(true).build()));
     }
-    if (clients.isEmpty()) {
-      clients.add(createBuilder(config).build());
+    if (endpoints.isEmpty()) {
+      endpoints.add(new Endpoint(createBuilder(config).build()));
     }
-    currentIndex.set(ThreadLocalRandom.current().nextInt(clients.size()));
+  }
+
+  /** If every server has failed recently, returns the one that failed first. */
+  private synchronized Endpoint acquireEndpoint() {
+    long nowNanos = System.nanoTime();
+    Collections.rotate(endpoints, 1);
+    Endpoint endpoint = Collections.min(endpoints, Comparator.comparingLong((Endpoint candidate) -> Math.max(0, candidate.avoidedUntilNanos - nowNanos)).thenComparingInt(candidate -> candidate.requestCount));
+    endpoint.requestCount++;
+    return endpoint;
+  }
+
+  private synchronized void releaseEndpoint(Endpoint endpoint, boolean hasFailed) {
+    endpoint.requestCount--;
+    endpoint.avoidedUntilNanos = System.nanoTime() + (hasFailed ? FAILURE_BACKOFF.toNanos() : 0);
   }
 
   private S3ClientBuilder createBuilder(S3Config config) {
@@ -74,22 +96,25 @@ final class S3Endpoints implements AutoCloseable {
   <T> T send(String location, Request<T> request) throws IOException {
     long deadlineNanos = System.nanoTime() + RETRY_PERIOD.toNanos();
     for (int attempt = 1; ; attempt++) {
-      int index = currentIndex.get();
+      Endpoint endpoint = acquireEndpoint();
+boolean hasFailed = false;
       try {
-        return request.send(clients.get(index));
+        return request.send(endpoint.client);
       } catch (SdkException | IOException failure) {
-        if (failure instanceof S3Exception reply && reply.statusCode() == 404) {
+        hasFailed = isRetryable(failure);
+if (failure instanceof S3Exception reply && reply.statusCode() == 404) {
           throw new NoSuchFileException(location, null, reply.getMessage());
         }
-        if (!isRetryable(failure) || System.nanoTime() - deadlineNanos > 0) {
+        if (!hasFailed || System.nanoTime() - deadlineNanos > 0) {
           throw new IOException(
               "S3 request for %s failed after %d attempts: %s"
                   .formatted(location, attempt, failure.getMessage()),
               failure);
         }
-      }
-      currentIndex.compareAndSet(index, (index + 1) % clients.size());
-      if (attempt % clients.size() == 0) {
+      } finally {
+ releaseEndpoint(endpoint, hasFailed);
+}
+      if (attempt % endpoints.size() == 0) {
         sleepMillis(Math.min(1_000, 50L * attempt));
       }
     }
@@ -111,8 +136,8 @@ final class S3Endpoints implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    clients.forEach(S3Client::close);
+  public synchronized void close() {
+endpoints.forEach(endpoint -> endpoint.client.close());
     httpClient.close();
   }
 }

@@ -1,5 +1,7 @@
 package io.crossdock.worker;
 
+import io.crossdock.protocol.WorkerInfo;
+
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * may exceed the class's slots, so a short query never waits for a task of a long one to end.
  */
 final class TaskQueue<T> {
-  private static final long MEMORY_BYTES_PER_TASK = 64 << 20;
+  
 
   private static final class Job<T> {
     final WorkloadClass workloadClass;
@@ -37,7 +39,7 @@ final class TaskQueue<T> {
   private final Map<String, Job<T>> jobs = new LinkedHashMap<>();
 
   TaskQueue(int coreCount, long memoryBytes) {
-    int memorySlots = (int) Math.max(2, memoryBytes / MEMORY_BYTES_PER_TASK);
+    int memorySlots = WorkerInfo.countMemorySlots(memoryBytes);
     // The extra task keeps the cores busy while another waits for I/O.
     slotsPerJob = coreCount + 1;
     Arrays.fill(slotsByClass, Math.min(memorySlots, 8 * coreCount));

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TaskQueueTest {
-  private final TaskQueue<String> queue = new TaskQueue<>(2, 256 << 20);
+  private final TaskQueue<String> queue = new TaskQueue<>(2, 96 << 20);
 
   private void addTasks(String jobId, WorkloadClass workloadClass, int taskCount) {
     IntStream.range(0, taskCount)

@@ -3,6 +3,7 @@ package io.crossdock.master.query;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.TaskAssignment;
+import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.rpc.Lane;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
@@ -14,9 +15,6 @@ import java.util.Map;
 final class WorkerSlots {
   /** Several queries share each core, and the worker favors the one with the least CPU time. */
   private static final int INTERACTIVE_TASKS_PER_CORE = 3;
-
-  /** A task holds buffers that cannot be spilled. The worker applies this bound across masters. */
-  private static final long MEMORY_BYTES_PER_TASK = 64 << 20;
 
   private final LiveWorker worker;
   private final int[] countsByClass = new int[WorkloadClass.values().length];
@@ -47,7 +45,7 @@ final class WorkerSlots {
    */
   boolean hasFreeSlot(JobSpec job) {
     int jobCount = countsByJob.getOrDefault(job.jobId(), 0);
-    long memorySlots = Math.max(2, worker.memoryBytes() / MEMORY_BYTES_PER_TASK);
+    long memorySlots = WorkerInfo.countMemorySlots(worker.memoryBytes());
     long classLimit =
         job.workloadClass() == WorkloadClass.BATCH
             ? Math.min(worker.coreCount(), memorySlots / 2)
