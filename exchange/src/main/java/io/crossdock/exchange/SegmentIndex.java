@@ -80,6 +80,10 @@ record SegmentIndex(long[] positions, int[] lengths, int[] partitions) {
       index.positions[frame] = entries.getLong();
       index.lengths[frame] = entries.getInt();
       index.partitions[frame] = entries.getInt();
+      if (index.positions[frame] + index.lengths[frame] > sizeBytes - trailerBytes) {
+        throw new IOException(
+            "frame %d ends beyond the segment's %d bytes".formatted(frame, sizeBytes));
+      }
     }
     return index;
   }

@@ -18,7 +18,10 @@ public record WorkerInfo(
   /** The buffers that a running task cannot spill, and its share of the memory that it can. */
   private static final long MEMORY_BYTES_PER_TASK = 24 << 20;
 
-  /** Returns how many interactive tasks fit a pool of {@code memoryBytes}; half as many batch tasks run beside them. */
+  /**
+   * Returns how many interactive tasks fit a pool of {@code memoryBytes}; half as many batch tasks
+   * run beside them.
+   */
   public static int countMemorySlots(long memoryBytes) {
     return (int) Math.max(2, memoryBytes / MEMORY_BYTES_PER_TASK);
   }

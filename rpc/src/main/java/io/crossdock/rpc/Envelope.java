@@ -1,5 +1,6 @@
 package io.crossdock.rpc;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -18,11 +19,12 @@ record Envelope(Kind kind, long requestId, String typeName, byte[] body) {
     FAILURE
   }
 
+  private static final int HEADER_BYTES = 11;
   private static final Kind[] KINDS = Kind.values();
 
   byte[] encode() {
     byte[] name = typeName.getBytes(StandardCharsets.UTF_8);
-    return ByteBuffer.allocate(11 + name.length + body.length)
+    return ByteBuffer.allocate(HEADER_BYTES + name.length + body.length)
         .put((byte) kind.ordinal())
         .putLong(requestId)
         .putShort((short) name.length)
@@ -31,11 +33,16 @@ record Envelope(Kind kind, long requestId, String typeName, byte[] body) {
         .array();
   }
 
-  static Envelope decode(byte[] bytes) {
+  static Envelope decode(byte[] bytes) throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    if (bytes.length < HEADER_BYTES
+        || Byte.toUnsignedInt(bytes[0]) >= KINDS.length
+        || buffer.getChar(HEADER_BYTES - 2) > bytes.length - HEADER_BYTES) {
+      throw new IOException("invalid envelope of %d bytes".formatted(bytes.length));
+    }
     Kind kind = KINDS[buffer.get()];
     long requestId = buffer.getLong();
-    int nameLength = buffer.getShort();
+    int nameLength = buffer.getChar();
     String typeName = new String(bytes, buffer.position(), nameLength, StandardCharsets.UTF_8);
     return new Envelope(
         kind,

@@ -38,6 +38,9 @@ final class FrameReader {
     ByteBuf frame = input.skipBytes(FrameWriter.FRAME_HEADER_BYTES).readSlice(length);
     PartialMessage message = partialMessages[laneIndex];
     if (message == null) {
+      if (length < 2 * Integer.BYTES) {
+        throw new IOException("the first frame of a message has only %d bytes".formatted(length));
+      }
       int envelopeLength = frame.readInt();
       int payloadLength = frame.readInt();
       if (envelopeLength < 0
@@ -53,6 +56,10 @@ final class FrameReader {
     }
     copyAvailable(frame, message.envelope());
     copyAvailable(frame, message.payload());
+    if (frame.isReadable()) {
+      throw new IOException(
+          "a frame has %d bytes beyond its message".formatted(frame.readableBytes()));
+    }
     if (message.envelope().hasRemaining() || message.payload().hasRemaining()) {
       partialMessages[laneIndex] = message;
     } else {

@@ -20,6 +20,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -54,7 +55,7 @@ public final class NettyTransport implements Transport {
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             config.eventLoopCount(),
-            new DefaultThreadFactory("rpc", true),
+            new EventLoopThreadFactory(),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     ChannelFuture binding =
         new ServerBootstrap()
@@ -194,5 +195,19 @@ public final class NettyTransport implements Transport {
   public void close() {
     connections.values().forEach(NettyConnection::close);
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+
+  /** Event loops decode plans recursively, so they need more than the default stack. */
+  private static final class EventLoopThreadFactory extends DefaultThreadFactory {
+    private static final long STACK_BYTES = 8 << 20;
+
+    EventLoopThreadFactory() {
+      super("rpc", true);
+    }
+
+    @Override
+    protected Thread newThread(Runnable task, String name) {
+      return new FastThreadLocalThread(threadGroup, task, name, STACK_BYTES);
+    }
   }
 }

@@ -8,6 +8,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.SerializationFeature;
@@ -18,6 +20,7 @@ import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.introspect.VisibilityChecker;
 import tools.jackson.databind.jsontype.NamedType;
+import tools.jackson.dataformat.smile.SmileFactory;
 import tools.jackson.dataformat.smile.SmileMapper;
 import tools.jackson.dataformat.smile.SmileWriteFeature;
 
@@ -28,8 +31,23 @@ import tools.jackson.dataformat.smile.SmileWriteFeature;
  * added to a stored record. A component of type {@code Object} does not keep its class.
  */
 public final class RecordCodec {
+  /**
+   * A level of an expression takes up to three: the record, a list and a wrapper such as a CASE
+   * branch.
+   */
+  private static final int MAX_NESTING_DEPTH = 2_000;
+
   private static final SmileMapper MAPPER =
-      SmileMapper.builder()
+      SmileMapper.builder(
+              SmileFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNestingDepth(MAX_NESTING_DEPTH)
+                          .maxStringLength(Integer.MAX_VALUE)
+                          .build())
+                  .streamWriteConstraints(
+                      StreamWriteConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+                  .build())
           .annotationIntrospector(new RecordIntrospector())
           .disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT)
           .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)

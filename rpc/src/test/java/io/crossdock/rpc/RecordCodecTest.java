@@ -65,6 +65,16 @@ class RecordCodecTest {
   }
 
   @Test
+  void roundTripsDepthOfLongestExpression() {
+    Node node = new Empty();
+    for (int level = 0; level < 300; level++) {
+      node = new Branch(List.of(node), Map.of(), new Text("a"), null);
+    }
+    byte[] bytes = RecordCodec.encode(node);
+    assertThat(RecordCodec.encode(RecordCodec.decode(bytes, Node.class))).isEqualTo(bytes);
+  }
+
+  @Test
   void roundTripsArraysAndInfinity() {
     Primitives value =
         new Primitives(new byte[] {-1, 0}, new long[] {Long.MIN_VALUE}, Double.NEGATIVE_INFINITY);

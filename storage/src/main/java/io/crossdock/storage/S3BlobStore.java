@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -32,37 +31,15 @@ final class S3BlobStore implements BlobStore {
   /** A part is buffered in pages, because G1 needs contiguous free regions for one large array. */
   private static final int PAGE_BYTES = 64 << 10;
 
-  private static final int MAX_SMALL_READ_BYTES = 128 << 10;
-
   private final S3Endpoints endpoints;
-  private final boolean isPlainHttp;
 
   S3BlobStore(S3Config config) {
     endpoints = new S3Endpoints(config);
-    isPlainHttp = config.endpoints().stream().anyMatch(endpoint -> endpoint.startsWith("http:"));
-  }
-
-  /**
-   * Garage leaves Nagle's algorithm on, so on a reused connection a small body waits 40 ms for the
-   * delayed acknowledgement of its header. Closing the connection sends it at once, and without TLS
-   * the next connection is cheap.
-   */
-  private void configureRead(AwsRequestOverrideConfiguration.Builder override, int expectedBytes) {
-    if (isPlainHttp && expectedBytes <= MAX_SMALL_READ_BYTES) {
-      override.putHeader("Connection", "close");
-    }
-  }
-
-  private record ObjectName(String bucket, String key) {
-    static ObjectName parse(String location) {
-      String[] parts = location.substring(SCHEME.length()).split("/", 2);
-      return new ObjectName(parts[0], parts.length == 2 ? parts[1] : "");
-    }
   }
 
   @Override
   public BlobReader openReader(String location) {
-    ObjectName name = ObjectName.parse(location);
+    S3ObjectName name = S3ObjectName.parse(location);
     return new BlobReader() {
       @Override
       public long getSizeBytes() throws IOException {
@@ -75,22 +52,7 @@ final class S3BlobStore implements BlobStore {
         if (length == 0) {
           return;
         }
-        String range = "bytes=%d-%d".formatted(position, position + length - 1);
-        int readLength =
-            endpoints.send(
-                location,
-                client -> {
-                  try (InputStream body =
-                      client.getObject(request ->
-                          request
-                              .bucket(name.bucket())
-                              .key(name.key())
-                              .range(range)
-                              .overrideConfiguration(
-                                  override -> configureRead(override, length)))) {
-                    return body.readNBytes(destination, offset, length);
-                  }
-                });
+        int readLength = endpoints.readRange(name, position, destination, offset, length);
         if (readLength != length) {
           throw new EOFException(
               "%s has only %d of the %d bytes at position %d"
@@ -105,16 +67,12 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public byte[] readAll(String location) throws IOException {
-    ObjectName name = ObjectName.parse(location);
+    S3ObjectName name = S3ObjectName.parse(location);
     return endpoints.send(
         location,
         client ->
             client
-                .getObjectAsBytes(request ->
-                    request
-                        .bucket(name.bucket())
-                        .key(name.key())
-                        .overrideConfiguration(override -> configureRead(override, 0)))
+                .getObjectAsBytes(request -> request.bucket(name.bucket()).key(name.key()))
                 .asByteArrayUnsafe());
   }
 
@@ -125,7 +83,7 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public List<BlobInfo> list(String directory) throws IOException {
-    ObjectName name = ObjectName.parse(directory.endsWith("/") ? directory : directory + "/");
+    S3ObjectName name = S3ObjectName.parse(directory.endsWith("/") ? directory : directory + "/");
     List<BlobInfo> blobs = new ArrayList<>();
     String nextToken = null;
     do {
@@ -151,7 +109,7 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public Optional<BlobInfo> findInfo(String location) throws IOException {
-    ObjectName name = ObjectName.parse(location);
+    S3ObjectName name = S3ObjectName.parse(location);
     if (name.key().isEmpty()) {
       return Optional.empty();
     }
@@ -170,7 +128,7 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public void delete(String location) throws IOException {
-    ObjectName name = ObjectName.parse(location);
+    S3ObjectName name = S3ObjectName.parse(location);
     endpoints.send(
         location,
         client -> client.deleteObject(request -> request.bucket(name.bucket()).key(name.key())));
@@ -183,7 +141,7 @@ final class S3BlobStore implements BlobStore {
 
   private final class Upload extends BlobWriter {
     private final String location;
-    private final ObjectName name;
+    private final S3ObjectName name;
     private final List<CompletedPart> parts = new ArrayList<>();
     private final List<byte[]> pages = new ArrayList<>();
     private int bufferedLength;
@@ -192,7 +150,7 @@ final class S3BlobStore implements BlobStore {
 
     Upload(String location) {
       this.location = location;
-      this.name = ObjectName.parse(location);
+      this.name = S3ObjectName.parse(location);
     }
 
     @Override

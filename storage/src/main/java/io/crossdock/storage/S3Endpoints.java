@@ -1,17 +1,16 @@
 package io.crossdock.storage;
 
-import java.util.Collections;
-import java.util.Comparator;
-
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -22,12 +21,14 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.S3Configuration;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /**
- * Sends each idempotent S3 request to the least busy of several equivalent servers, so a stalled server
- * receives few. After a connection error, a timeout or a 5xx reply, the request moves to another server,
- * and the failed one is avoided for a while.
+ * Sends each idempotent S3 request to the least busy of several equivalent servers, so a stalled
+ * server receives few. After a connection error, a timeout or a 5xx reply, the request moves to
+ * another server, and the failed one is avoided for a while.
  */
 final class S3Endpoints implements AutoCloseable {
   /** One request, including the reading of its response body. */
@@ -35,17 +36,25 @@ final class S3Endpoints implements AutoCloseable {
     T send(S3Client client) throws IOException;
   }
 
+  private interface Attempt<T> {
+    T send(Endpoint endpoint) throws IOException;
+  }
+
   private static final Duration RETRY_PERIOD = Duration.ofSeconds(30);
-private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(30);
+  private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(30);
 
-/** One server. The mutable fields are guarded by the enclosing object. */
-private static final class Endpoint {
-  final S3Client client;
-  int requestCount;
-  long avoidedUntilNanos = System.nanoTime();
+  /** One server. The mutable fields are guarded by the enclosing object. */
+  private static final class Endpoint {
+    final S3Client client;
+    final PresignedReader reader;
+    int requestCount;
+    long avoidedUntilNanos = System.nanoTime();
 
-  Endpoint(S3Client client) { this.client = client; }
-}
+    Endpoint(S3Client client, PresignedReader reader) {
+      this.client = client;
+      this.reader = reader;
+    }
+  }
 
   private final SdkHttpClient httpClient =
       Apache5HttpClient.builder()
@@ -57,11 +66,9 @@ private static final class Endpoint {
   private final List<Endpoint> endpoints = new ArrayList<>();
 
   S3Endpoints(S3Config config) {
-    for (String url : config.endpoints()) {
-      endpoints.add(new Endpoint(createBuilder(config).endpointOverride(URI.create(url)).forcePathStyle(true).build()));
-    }
+    config.endpoints().forEach(url -> endpoints.add(createEndpoint(config, URI.create(url))));
     if (endpoints.isEmpty()) {
-      endpoints.add(new Endpoint(createBuilder(config).build()));
+      endpoints.add(createEndpoint(config, null));
     }
   }
 
@@ -69,7 +76,12 @@ private static final class Endpoint {
   private synchronized Endpoint acquireEndpoint() {
     long nowNanos = System.nanoTime();
     Collections.rotate(endpoints, 1);
-    Endpoint endpoint = Collections.min(endpoints, Comparator.comparingLong((Endpoint candidate) -> Math.max(0, candidate.avoidedUntilNanos - nowNanos)).thenComparingInt(candidate -> candidate.requestCount));
+    Endpoint endpoint =
+        Collections.min(
+            endpoints,
+            Comparator.comparingLong(
+                    (Endpoint candidate) -> Math.max(0, candidate.avoidedUntilNanos - nowNanos))
+                .thenComparingInt(candidate -> candidate.requestCount));
     endpoint.requestCount++;
     return endpoint;
   }
@@ -79,30 +91,62 @@ private static final class Endpoint {
     endpoint.avoidedUntilNanos = System.nanoTime() + (hasFailed ? FAILURE_BACKOFF.toNanos() : 0);
   }
 
-  private S3ClientBuilder createBuilder(S3Config config) {
+  private Endpoint createEndpoint(S3Config config, @Nullable URI url) {
+    AwsCredentialsProvider credentials =
+        StaticCredentialsProvider.create(
+            AwsBasicCredentials.create(config.accessKeyId(), config.secretAccessKey()));
     // Garage rejects the SDK's default trailing checksums and chunked payload signatures.
-    return S3Client.builder()
-        .httpClient(httpClient)
-        .region(Region.of(config.region()))
-        .credentialsProvider(
-            StaticCredentialsProvider.create(
-                AwsBasicCredentials.create(config.accessKeyId(), config.secretAccessKey())))
-        .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-        .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-        .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
-        .overrideConfiguration(override -> override.retryStrategy(AwsRetryStrategy.doNotRetry()));
+    S3Configuration service =
+        S3Configuration.builder()
+            .chunkedEncodingEnabled(false)
+            .pathStyleAccessEnabled(url != null)
+            .build();
+    S3ClientBuilder client =
+        S3Client.builder()
+            .httpClient(httpClient)
+            .region(Region.of(config.region()))
+            .credentialsProvider(credentials)
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(service)
+            .overrideConfiguration(
+                override -> override.retryStrategy(AwsRetryStrategy.doNotRetry()));
+    S3Presigner.Builder presigner =
+        S3Presigner.builder()
+            .region(Region.of(config.region()))
+            .credentialsProvider(credentials)
+            .serviceConfiguration(service);
+    if (url != null) {
+      client.endpointOverride(url);
+      presigner.endpointOverride(url);
+    }
+    return new Endpoint(client.build(), new PresignedReader(presigner.build(), httpClient));
+  }
+
+  /**
+   * Reads a range of an object and returns the byte count, which is short only at the object's end.
+   */
+  int readRange(S3ObjectName name, long position, byte[] destination, int offset, int length)
+      throws IOException {
+    return sendWithRetries(
+        name.toString(),
+        endpoint -> endpoint.reader.readRange(name, position, destination, offset, length));
   }
 
   <T> T send(String location, Request<T> request) throws IOException {
+    return sendWithRetries(location, endpoint -> request.send(endpoint.client));
+  }
+
+  private <T> T sendWithRetries(String location, Attempt<T> request) throws IOException {
     long deadlineNanos = System.nanoTime() + RETRY_PERIOD.toNanos();
     for (int attempt = 1; ; attempt++) {
       Endpoint endpoint = acquireEndpoint();
-boolean hasFailed = false;
+      boolean hasFailed = false;
       try {
-        return request.send(endpoint.client);
+        return request.send(endpoint);
       } catch (SdkException | IOException failure) {
         hasFailed = isRetryable(failure);
-if (failure instanceof S3Exception reply && reply.statusCode() == 404) {
+        if (failure instanceof S3Exception reply && reply.statusCode() == 404) {
           throw new NoSuchFileException(location, null, reply.getMessage());
         }
         if (!hasFailed || System.nanoTime() - deadlineNanos > 0) {
@@ -112,8 +156,8 @@ if (failure instanceof S3Exception reply && reply.statusCode() == 404) {
               failure);
         }
       } finally {
- releaseEndpoint(endpoint, hasFailed);
-}
+        releaseEndpoint(endpoint, hasFailed);
+      }
       if (attempt % endpoints.size() == 0) {
         sleepMillis(Math.min(1_000, 50L * attempt));
       }
@@ -137,7 +181,10 @@ if (failure instanceof S3Exception reply && reply.statusCode() == 404) {
 
   @Override
   public synchronized void close() {
-endpoints.forEach(endpoint -> endpoint.client.close());
+    endpoints.forEach(endpoint -> {
+      endpoint.client.close();
+      endpoint.reader.close();
+    });
     httpClient.close();
   }
 }

@@ -1,7 +1,6 @@
 package io.crossdock.worker;
 
 import io.crossdock.protocol.WorkerInfo;
-
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * may exceed the class's slots, so a short query never waits for a task of a long one to end.
  */
 final class TaskQueue<T> {
-  
 
   private static final class Job<T> {
     final WorkloadClass workloadClass;
