@@ -1,5 +1,6 @@
 package io.crossdock.exchange;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
@@ -9,6 +10,7 @@ import io.crossdock.storage.LocalFiles;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +26,16 @@ final class SegmentDisk {
   /** The unsynced bytes that may be in the page cache. Further writes use direct I/O. */
   private static final long MAX_UNSYNCED_BYTES = 32 << 20;
 
+  /**
+   * The same for interactive queries. Their segments are usually deleted before the kernel writes
+   * them back, and then cost no disk I/O at all.
+   */
+  private static final long MAX_UNSYNCED_QUERY_BYTES =
+      Math.min(
+          1L << 30,
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+              / 64);
+
   /** The free space of the file system that each I/O class leaves to the one before it. */
   private static final long RESERVED_FREE_BYTES = 128 << 20;
 
@@ -34,7 +46,8 @@ final class SegmentDisk {
   private final BlobStore localFiles = BlobStores.create(null);
   private final AtomicLong nextFileNumber = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
-  private final AtomicLong unsyncedBytes = new AtomicLong();
+  private final AtomicLong unsyncedQueryBytes = new AtomicLong();
+  private final AtomicLong unsyncedOtherBytes = new AtomicLong();
 
   /** The value of {@code usedBytes} at which the file system would be full, as last measured. */
   private volatile long fileSystemLimitBytes;
@@ -73,20 +86,25 @@ final class SegmentDisk {
     return usedBytes.get();
   }
 
-  SegmentFile createFile(SegmentId id) {
+  SegmentFile createFile(SegmentId id, IoClass ioClass) {
     return new SegmentFile(
-        directory.resolve(id.jobId() + "~" + id.name() + "~" + nextFileNumber.incrementAndGet()));
+        directory.resolve(id.jobId() + "~" + id.name() + "~" + nextFileNumber.incrementAndGet()),
+        ioClass);
   }
 
   /** One file. It exists from its first write. Writes and the deletion exclude each other. */
   final class SegmentFile {
     private final Path path;
+    private final AtomicLong unsyncedBytes;
+    private final long maxUnsyncedBytes;
     private long sizeBytes;
     private long ownUnsyncedBytes;
     private boolean isDeleted;
 
-    private SegmentFile(Path path) {
+    private SegmentFile(Path path, IoClass ioClass) {
       this.path = path;
+      unsyncedBytes = ioClass == IoClass.QUERY ? unsyncedQueryBytes : unsyncedOtherBytes;
+      maxUnsyncedBytes = ioClass == IoClass.QUERY ? MAX_UNSYNCED_QUERY_BYTES : MAX_UNSYNCED_BYTES;
     }
 
     synchronized void append(List<byte[]> chunks, boolean needsSync) throws IOException {
@@ -100,7 +118,7 @@ final class SegmentDisk {
       sizeBytes += length;
       if (needsSync) {
         DirectWriter.writeBuffered(path, position, chunks, true);
-      } else if (unsyncedBytes.get() + length <= MAX_UNSYNCED_BYTES) {
+      } else if (unsyncedBytes.get() + length <= maxUnsyncedBytes) {
         unsyncedBytes.addAndGet(length);
         ownUnsyncedBytes += length;
         DirectWriter.writeBuffered(path, position, chunks, false);

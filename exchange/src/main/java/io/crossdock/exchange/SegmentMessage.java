@@ -39,8 +39,8 @@ sealed interface SegmentMessage {
   record AppendReplica(SegmentId id, long position, boolean isLast, IoClass ioClass)
       implements SegmentMessage {}
 
-  /** A reply without contents. */
-  record Acknowledgement() {}
+  /** A piece is on the peer's disk, which took {@code writeNanos} for it. */
+  record Acknowledgement(long writeNanos) {}
 
   /** Deletes the replicas of segments that their writer has deleted. */
   record DeleteReplicas(List<SegmentId> segments) implements SegmentMessage {}

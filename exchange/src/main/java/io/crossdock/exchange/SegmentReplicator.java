@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,9 @@ final class SegmentReplicator {
 
   private static final int MAX_BACKGROUND_TRANSFERS = 4;
   private static final int MAX_ATTEMPTS = 3;
+  private static final Duration UNCONGESTED_WRITE = Duration.ofMillis(2);
+  private static final int PAUSE_FACTOR = 32;
+  private static final Duration MAX_PAUSE = Duration.ofMillis(500);
   private static final Duration PIECE_TIMEOUT = Duration.ofSeconds(10);
 
   private final Transport transport;
@@ -44,6 +49,7 @@ final class SegmentReplicator {
   private final Map<StoredSegment, CompletableFuture<Void>> unfinished = new HashMap<>();
   private final Deque<StoredSegment> backgroundQueue = new ArrayDeque<>();
   private int backgroundTransferCount;
+  private volatile boolean isPaced = true;
 
   SegmentReplicator(
       Transport transport,
@@ -150,7 +156,9 @@ final class SegmentReplicator {
                   Acknowledgement.class,
                   PIECE_TIMEOUT,
                   payload)
-              .thenApply(_ -> end);
+              .thenCompose(reply ->
+                  CompletableFuture.supplyAsync(
+                      () -> end, getPacingExecutor(ioClass, reply.message().writeNanos())));
         })
         .whenComplete((end, failure) -> {
           if (failure != null) {
@@ -161,6 +169,24 @@ final class SegmentReplicator {
             sendPiece(segment, connection, ioClass, end, transfer);
           }
         });
+  }
+
+  /**
+   * Delays a background transfer while the peer's disk is congested. Priority among I/O threads
+   * does not reach the device queue, and replicas would otherwise double the writes of a saturated
+   * disk.
+   */
+  private Executor getPacingExecutor(IoClass ioClass, long writeNanos) {
+    long pauseNanos =
+        Math.min(MAX_PAUSE.toNanos(), (writeNanos - UNCONGESTED_WRITE.toNanos()) * PAUSE_FACTOR);
+    return ioClass == IoClass.REPLICATION && isPaced && pauseNanos > 0
+        ? CompletableFuture.delayedExecutor(pauseNanos, TimeUnit.NANOSECONDS, Runnable::run)
+        : Runnable::run;
+  }
+
+  /** Makes all later transfers run at full speed, because the worker is about to stop. */
+  void disablePacing() {
+    isPaced = false;
   }
 
   private void finishTransfer(StoredSegment segment, IoClass ioClass) {

@@ -109,6 +109,7 @@ public final class SegmentStore implements AutoCloseable {
    * not.
    */
   public CompletableFuture<Void> flushReplicas() {
+    replicator.disablePacing();
     List<CompletableFuture<?>> copies = new ArrayList<>();
     for (StoredSegment segment : listReplicatedSegments()) {
       segment.startWriting();
@@ -281,7 +282,7 @@ public final class SegmentStore implements AutoCloseable {
               .exceptionally(failure -> replyFailure(context, failure));
       case AppendReplica append ->
           appendReplica(append, context.getPayload())
-              .thenRun(() -> context.reply(new Acknowledgement()))
+              .thenAccept(context::reply)
               .exceptionally(failure -> replyFailure(context, failure));
       case DeleteReplicas(List<SegmentId> ids) -> ids.forEach(this::deleteReplica);
     }
@@ -299,7 +300,7 @@ public final class SegmentStore implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<Void> appendReplica(AppendReplica append, byte[] bytes) {
+  private CompletableFuture<Acknowledgement> appendReplica(AppendReplica append, byte[] bytes) {
     if (append.position() == 0) {
       deleteReplica(append.id());
       addSegment(append.id(), SegmentOptions.forReplica(append.ioClass()), true);
@@ -310,9 +311,14 @@ public final class SegmentStore implements AutoCloseable {
           "replica %s does not end at position %d".formatted(append.id(), append.position()));
     }
     replica.appendChunk(bytes);
-    return append.isLast()
-        ? replica.awaitNextWrite().thenRun(() -> replica.seal(null))
-        : replica.awaitNextWrite();
+    return replica
+        .awaitNextWrite()
+        .thenApply(_ -> {
+          if (append.isLast()) {
+            replica.seal(null);
+          }
+          return new Acknowledgement(replica.getLastWriteNanos());
+        });
   }
 
   /**

@@ -62,13 +62,14 @@ final class StoredSegment extends SegmentContents {
   private volatile @Nullable NodeAddress replicaHolder;
 
   private volatile boolean isReplicaComplete;
+  private volatile long lastWriteNanos;
 
   StoredSegment(SegmentId id, SegmentOptions options, boolean isReplica, Resources resources) {
     this.id = id;
     this.options = options;
     this.isReplica = isReplica;
     this.resources = resources;
-    file = resources.disk().createFile(id);
+    file = resources.disk().createFile(id, options.ioClass());
   }
 
   SegmentId getId() {
@@ -90,6 +91,11 @@ final class StoredSegment extends SegmentContents {
   synchronized void setReplicaHolder(@Nullable NodeAddress holder) {
     isReplicaComplete = false;
     replicaHolder = holder;
+  }
+
+  /** Returns how long the disk took for the latest write. */
+  long getLastWriteNanos() {
+    return lastWriteNanos;
   }
 
   boolean isReplicaComplete() {
@@ -223,7 +229,9 @@ final class StoredSegment extends SegmentContents {
     if (batch.isEmpty()) {
       return; // The segment was discarded.
     }
+    long startNanos = System.nanoTime();
     file.append(batchBytes, options.blobLocation() != null);
+    lastWriteNanos = System.nanoTime() - startNanos;
 
     CompletableFuture<Void> finishedWrite;
     boolean isComplete;

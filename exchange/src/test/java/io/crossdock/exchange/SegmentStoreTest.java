@@ -138,7 +138,9 @@ class SegmentStoreTest {
     TestNode writer = startNode();
     TestNode reader = startNode();
     // 48 MB: more than the memory pool, and than the store writes through the page cache.
-    SegmentRef segment = writeSegment(writer, "a", 2_000, AWAITED);
+    SegmentRef segment =
+        writeSegment(
+            writer, "a", 2_000, SegmentOptions.forShuffle(IoClass.BATCH, Replication.AWAITED, 0));
     assertThat(writer.memoryPool.getUsedBytes())
         .isLessThan(writer.memoryPool.getCapacityBytes() / 2);
     long[] expected = getExpectedValues(2_000, 1, 3);
