@@ -1,6 +1,7 @@
 package io.crossdock.connectors.kafka;
 
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.nio.ByteBuffer;

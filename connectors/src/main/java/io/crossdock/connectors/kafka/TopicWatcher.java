@@ -3,6 +3,7 @@ package io.crossdock.connectors.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;

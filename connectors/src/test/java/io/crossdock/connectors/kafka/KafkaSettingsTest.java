@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.KafkaSettings;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.types.Password;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.faulttests.TestCluster;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -15,7 +16,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -302,6 +305,71 @@ class StreamSemanticsTest {
     fixture.waitUntilCommitted("committed_view");
     assertRows("SELECT * FROM committed_view", "1", "3", "5");
     assertRows("SELECT v FROM committed", "1", "3", "5");
+  }
+
+  @Test
+  void startsViewsAndQueriesAtStartupOffsets() throws Exception {
+    fixture.createTopic("started", 2);
+    Instant startTime = Instant.ofEpochSecond(Instant.now().getEpochSecond() - 60);
+    try (KafkaProducer<byte[], byte[]> producer = fixture.createProducer(Map.of())) {
+      for (int v = 1; v <= 3; v++) {
+        byte[] event = "{\"v\": %d}".formatted(v).getBytes(StandardCharsets.UTF_8);
+        producer
+            .send(
+                new ProducerRecord<>(
+                    "started", 0, startTime.plusSeconds(v).toEpochMilli(), null, event))
+            .get();
+      }
+    }
+    fixture
+        .getAdmin()
+        .alterConsumerGroupOffsets(
+            "legacy", Map.of(new TopicPartition("started", 0), new OffsetAndMetadata(2)))
+        .all()
+        .get();
+    String create =
+        "CREATE SOURCE %s (v INTEGER) WITH (connector = 'kafka', bootstrap_servers = '"
+            + fixture.getCluster().getBootstrapServers()
+            + "', topic = 'started', %s)";
+    fixture.executeSql(
+        create.formatted(
+            "from_latest", "startup_mode = 'latest', \"properties.client.id\" = 'test'"),
+        create.formatted(
+            "from_time",
+            "startup_mode = 'timestamp', startup_timestamp = '%s'"
+                .formatted(startTime.plusSeconds(2))),
+        create.formatted("from_group", "startup_mode = 'group_offsets', group_id = 'legacy'"));
+    fixture.sendEvents("started", 1, "{'v': 4}");
+    for (Map.Entry<String, String> source :
+        Map.of("from_latest", "4", "from_time", "9", "from_group", "7").entrySet()) {
+      fixture.executeSql(
+          "CREATE MATERIALIZED VIEW %1$s_view AS SELECT sum(v) AS total FROM %1$s"
+              .formatted(source.getKey()));
+      fixture.waitUntilCommitted(source.getKey() + "_view");
+      assertRows(
+          "SELECT total FROM %1$s_view UNION SELECT sum(v) FROM %1$s".formatted(source.getKey()),
+          source.getValue());
+    }
+    Map<TopicPartition, OffsetAndMetadata> expectedOffsets =
+        Map.of(
+            new TopicPartition("started", 0),
+            new OffsetAndMetadata(3),
+            new TopicPartition("started", 1),
+            new OffsetAndMetadata(1));
+    TestCluster.waitUntil(
+        "the group has the committed offsets",
+        () ->
+            fixture
+                .getAdmin()
+                .listConsumerGroupOffsets("legacy")
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .equals(expectedOffsets));
+    assertSqlState(create.formatted("unstarted", "startup_mode = 'timestamp'"), "22023");
+    assertSqlState(
+        create.formatted("unstarted", "startup_mode = 'group_offsets', group_id = 'absent'"),
+        "42704");
+    assertSqlState(create.formatted("unstarted", "\"properties.sasl.jaas.config\" = 'x'"), "0A000");
   }
 
   @Test

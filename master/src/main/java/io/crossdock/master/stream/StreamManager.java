@@ -4,6 +4,7 @@ import io.crossdock.master.MasterContext;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.cluster.Membership;
+import io.crossdock.master.cluster.PeriodicTask;
 import io.crossdock.master.job.JobKind;
 import io.crossdock.master.job.JobLease;
 import io.crossdock.master.job.JobOwnership;
@@ -37,6 +38,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class StreamManager implements StreamService {
   private static final Duration SPLIT_PLANNING_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration GROUP_OFFSET_INTERVAL = Duration.ofSeconds(2);
   private static final long SPLIT_OFFSET_COUNT = 1_000_000;
 
   private final MasterContext context;
@@ -49,6 +51,7 @@ public final class StreamManager implements StreamService {
   private final Executor executor =
       command -> Thread.ofVirtual().name("stream-table-commit").start(command);
   private final long originNanos = System.nanoTime();
+  private final PeriodicTask groupOffsetTask = new PeriodicTask();
   private volatile boolean closed;
 
   private StreamManager(MasterContext context) {
@@ -66,6 +69,13 @@ public final class StreamManager implements StreamService {
                 manager.postEvent(report.job(), new CheckpointCoordinator.ReportReceived(report)));
     context.membership().addListener(manager.new WorkerListener());
     context.ownership().addListener(JobKind.STREAM, manager.new LeaseListener());
+    GroupOffsetPublisher publisher = new GroupOffsetPublisher(manager.topics);
+    manager.groupOffsetTask.start(
+        "group-offsets",
+        GROUP_OFFSET_INTERVAL,
+        () ->
+            publisher.publishOffsets(
+                context.log().getLocalSnapshot(), manager.getOwnedJobs().keySet()));
     return manager;
   }
 
@@ -82,7 +92,9 @@ public final class StreamManager implements StreamService {
   @Override
   public List<Split> planSourceSplits(SourceDefinition source) {
     List<Split> splits = new ArrayList<>();
-    for (Split.Kafka partition : topics.inspectTopic(source, SPLIT_PLANNING_TIMEOUT).partitions()) {
+    for (Split.Kafka partition :
+        StartupOffsets.findReadableRanges(
+            source, topics.inspectTopic(source, SPLIT_PLANNING_TIMEOUT))) {
       for (long offset = partition.startOffset();
           offset < partition.endOffset();
           offset += SPLIT_OFFSET_COUNT) {
@@ -105,6 +117,7 @@ public final class StreamManager implements StreamService {
   public void close() {
     closed = true;
     eventQueues.values().forEach(queue -> queue.add(new CheckpointCoordinator.LeaseLost()));
+    groupOffsetTask.close();
     topics.close();
   }
 

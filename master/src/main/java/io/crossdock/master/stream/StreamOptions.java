@@ -3,6 +3,7 @@ package io.crossdock.master.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Intervals;
 import io.crossdock.vector.QueryException;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Validates and reads the {@code WITH} options of sources, views and sinks. */
@@ -35,7 +37,8 @@ final class StreamOptions {
   private StreamOptions() {}
 
   static void checkSourceOptions(SourceDefinition source) {
-    Map<String, String> options = source.options();
+    Map<String, String> options = new TreeMap<>(source.options());
+    options.keySet().removeIf(name -> name.startsWith(KafkaSettings.PROPERTY_PREFIX));
     checkOptionNames(
         options,
         Set.of(
@@ -43,7 +46,11 @@ final class StreamOptions {
             BOOTSTRAP_SERVERS,
             TOPIC,
             "format",
-            "startup_mode",
+            "sasl_username",
+            "sasl_password",
+            StartupOffsets.MODE,
+            StartupOffsets.TIMESTAMP,
+            StartupOffsets.GROUP_ID,
             PARALLELISM,
             CHECKPOINT_INTERVAL));
     for (String name : List.of("connector", BOOTSTRAP_SERVERS, TOPIC)) {
@@ -51,20 +58,22 @@ final class StreamOptions {
         throw createInvalid("a source requires the option " + name);
       }
     }
-    Map.of("connector", "kafka", "format", "json", "startup_mode", "earliest")
+    Map.of("connector", "kafka", "format", "json")
         .forEach((name, supportedValue) -> {
           if (!options.getOrDefault(name, supportedValue).equalsIgnoreCase(supportedValue)) {
             throw QueryException.createUnsupported("%s '%s'".formatted(name, options.get(name)));
           }
         });
-    if (!getTopic(source).matches("[A-Za-z0-9._-]{1,249}")) {
-      throw createInvalid("topic '%s' is not a Kafka topic name".formatted(getTopic(source)));
+    if (!KafkaSettings.getTopic(source).matches("[A-Za-z0-9._-]{1,249}")) {
+      throw createInvalid(
+          "topic '%s' is not a Kafka topic name".formatted(KafkaSettings.getTopic(source)));
     }
     for (String server : getBootstrapServers(source).split(",", -1)) {
       if (!server.strip().matches("\\S+:[0-9]{1,5}")) {
         throw createInvalid("%s entry '%s' is not host:port".formatted(BOOTSTRAP_SERVERS, server));
       }
     }
+    KafkaSettings.createClientProperties(source);
     getParallelism(source);
     if (getCheckpointInterval(source).compareTo(MIN_CHECKPOINT_INTERVAL) < 0) {
       throw createInvalid(
@@ -84,10 +93,6 @@ final class StreamOptions {
                 .formatted(name, new TreeSet<>(supportedNames)));
       }
     }
-  }
-
-  static String getTopic(SourceDefinition source) {
-    return requireNonNull(source.options().get(TOPIC));
   }
 
   static String getBootstrapServers(SourceDefinition source) {

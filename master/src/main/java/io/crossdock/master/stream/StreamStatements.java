@@ -16,6 +16,7 @@ import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ObjectKind;
+import io.crossdock.sql.stream.StreamPlanner;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -59,14 +60,14 @@ final class StreamStatements {
       case Statement.CreateMaterializedView create -> {
         QualifiedName name = resolveName(create.name());
         if (claimName(name, create.ifNotExists())) {
-          putOutput(new OutputCreator(master, context, parsed.sql()).createView(name, create));
+          addOutput(new OutputCreator(master, context, parsed.sql()).createView(name, create));
         }
         yield "CREATE MATERIALIZED VIEW";
       }
       case Statement.CreateSink create -> {
         QualifiedName name = resolveName(create.name());
         if (claimName(name, create.ifNotExists())) {
-          putOutput(new OutputCreator(master, context, parsed.sql()).createSink(name, create));
+          addOutput(new OutputCreator(master, context, parsed.sql()).createSink(name, create));
         }
         yield "CREATE SINK";
       }
@@ -150,7 +151,7 @@ final class StreamStatements {
             null,
             sql,
             jobId));
-    transaction.put(StreamCatalog.SOURCES, jobId, source);
+    transaction.put(StreamCatalog.SOURCES, jobId, StartupOffsets.resolveOffsets(source, topics));
     transaction.put(StreamCatalog.PROGRESS, jobId, JobProgress.INITIAL);
     master.ownership().createLease(transaction, jobId, JobKind.STREAM);
   }
@@ -300,6 +301,14 @@ final class StreamStatements {
     }
     transaction.put(
         StreamCatalog.OFFSETS, output.getId(), new SourceOffsets(topic.topicId(), positions));
+  }
+
+  private void addOutput(StreamOutput output) {
+    transaction.put(
+        StreamCatalog.OFFSETS,
+        output.getId(),
+        StartupOffsets.getOffsets(StreamPlanner.getSource(output.spec().plan())));
+    putOutput(output);
   }
 
   private void putOutput(StreamOutput output) {

@@ -8,6 +8,7 @@ import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.system.SystemTable;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.vector.QueryException;
 import java.time.Duration;
@@ -151,7 +152,7 @@ final class StreamSystemTables {
           List<StreamOutput> outputs = StreamCatalog.listOutputs(snapshot, jobId);
           Map<Integer, Long> endOffsets = outputs.isEmpty() ? Map.of() : readEndOffsets(source);
           outputs.forEach(output ->
-              addOffsetRows(snapshot, output, StreamOptions.getTopic(source), endOffsets, rows));
+              addOffsetRows(snapshot, output, KafkaSettings.getTopic(source), endOffsets, rows));
         });
     return rows;
   }

@@ -4,80 +4,170 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.rpc.Failures;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.admin.AlterConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
- * Reads the offset ranges of topics, with one cached admin client per Kafka cluster. Thread-safe.
+ * Reads the offsets of topics and accesses those of consumer groups, with one cached admin client
+ * per Kafka cluster and login. Thread-safe. Every method blocks, and its timeout applies to each
+ * request.
  */
 final class TopicInspector implements AutoCloseable {
   /** The committed records of each partition. */
   record TopicState(String topicId, List<Split.Kafka> partitions) {}
 
-  private final Map<String, Admin> clients = new ConcurrentHashMap<>();
+  private interface AdminCall<T> {
+    T call(Admin admin, String topic) throws ExecutionException, InterruptedException;
+  }
 
-  /** Blocks for up to three times {@code timeout}. */
+  private final Map<Map<String, Object>, Admin> clients = new ConcurrentHashMap<>();
+
   TopicState inspectTopic(SourceDefinition source, Duration timeout) {
-    String topic = StreamOptions.getTopic(source);
+    TopicDescription description =
+        callAdmin(
+            source,
+            (admin, topic) ->
+                requireNonNull(
+                    admin
+                        .describeTopics(
+                            List.of(topic),
+                            new DescribeTopicsOptions().timeoutMs((int) timeout.toMillis()))
+                        .allTopicNames()
+                        .get()
+                        .get(topic)));
+    List<Integer> partitionIds =
+        description.partitions().stream().map(TopicPartitionInfo::partition).toList();
+    Map<Integer, Long> starts = listOffsets(source, partitionIds, OffsetSpec.earliest(), timeout);
+    Map<Integer, Long> ends = listOffsets(source, partitionIds, OffsetSpec.latest(), timeout);
+    return new TopicState(
+        description.topicId().toString(),
+        partitionIds.stream()
+            .map(id ->
+                new Split.Kafka(id, requireNonNull(starts.get(id)), requireNonNull(ends.get(id))))
+            .toList());
+  }
+
+  /**
+   * Returns the first offset whose record has at least the timestamp, for each partition that has
+   * one.
+   */
+  Map<Integer, Long> findOffsetsAtTime(
+      SourceDefinition source,
+      Collection<Integer> partitionIds,
+      long epochMillis,
+      Duration timeout) {
+    Map<Integer, Long> offsets =
+        listOffsets(source, partitionIds, OffsetSpec.forTimestamp(epochMillis), timeout);
+    offsets.values().removeIf(offset -> offset < 0);
+    return offsets;
+  }
+
+  /**
+   * Returns the offsets that a consumer group has committed in the topic. Fails if there are none.
+   */
+  Map<Integer, Long> readGroupOffsets(SourceDefinition source, String groupId, Duration timeout) {
+    return callAdmin(
+        source,
+        (admin, topic) -> {
+          Map<Integer, Long> offsets = new TreeMap<>();
+          admin
+              .listConsumerGroupOffsets(
+                  groupId,
+                  new ListConsumerGroupOffsetsOptions().timeoutMs((int) timeout.toMillis()))
+              .partitionsToOffsetAndMetadata()
+              .get()
+              .forEach((partition, offset) -> {
+                if (partition.topic().equals(topic) && offset != null) {
+                  offsets.put(partition.partition(), offset.offset());
+                }
+              });
+          if (offsets.isEmpty()) {
+            throw new QueryException(
+                SqlState.UNDEFINED_OBJECT,
+                "consumer group \"%s\" has no offsets in topic \"%s\"".formatted(groupId, topic));
+          }
+          return offsets;
+        });
+  }
+
+  /** Fails while the group has members. */
+  void writeGroupOffsets(
+      SourceDefinition source, String groupId, Map<Integer, Long> offsets, Duration timeout) {
+    callAdmin(
+        source,
+        (admin, topic) -> {
+          Map<TopicPartition, OffsetAndMetadata> request = new HashMap<>();
+          offsets.forEach((partitionId, offset) ->
+              request.put(new TopicPartition(topic, partitionId), new OffsetAndMetadata(offset)));
+          admin
+              .alterConsumerGroupOffsets(
+                  groupId,
+                  request,
+                  new AlterConsumerGroupOffsetsOptions().timeoutMs((int) timeout.toMillis()))
+              .all()
+              .get();
+          return request;
+        });
+  }
+
+  @Override
+  public void close() {
+    clients.values().forEach(admin -> admin.close(Duration.ZERO));
+  }
+
+  private Map<Integer, Long> listOffsets(
+      SourceDefinition source,
+      Collection<Integer> partitionIds,
+      OffsetSpec spec,
+      Duration timeout) {
+    return callAdmin(
+        source,
+        (admin, topic) -> {
+          Map<Integer, Long> offsets = new TreeMap<>();
+          admin
+              .listOffsets(
+                  partitionIds.stream()
+                      .collect(Collectors.toMap(id -> new TopicPartition(topic, id), _ -> spec)),
+                  new ListOffsetsOptions(IsolationLevel.READ_COMMITTED)
+                      .timeoutMs((int) timeout.toMillis()))
+              .all()
+              .get()
+              .forEach((partition, info) -> offsets.put(partition.partition(), info.offset()));
+          return offsets;
+        });
+  }
+
+  private <T> T callAdmin(SourceDefinition source, AdminCall<T> call) {
+    String topic = KafkaSettings.getTopic(source);
     String servers = StreamOptions.getBootstrapServers(source);
-    int timeoutMillis = (int) timeout.toMillis();
     try {
-      Admin admin =
-          clients.computeIfAbsent(
-              servers,
-              _ -> Admin.create(Map.of(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, servers)));
-      TopicDescription description =
-          requireNonNull(
-              admin
-                  .describeTopics(
-                      List.of(topic), new DescribeTopicsOptions().timeoutMs(timeoutMillis))
-                  .allTopicNames()
-                  .get()
-                  .get(topic));
-      List<TopicPartition> partitions =
-          description.partitions().stream()
-              .map(info -> new TopicPartition(topic, info.partition()))
-              .toList();
-      ListOffsetsOptions options =
-          new ListOffsetsOptions(IsolationLevel.READ_COMMITTED).timeoutMs(timeoutMillis);
-      ListOffsetsResult starts =
-          admin.listOffsets(
-              partitions.stream()
-                  .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.earliest())),
-              options);
-      ListOffsetsResult ends =
-          admin.listOffsets(
-              partitions.stream()
-                  .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())),
-              options);
-      List<Split.Kafka> ranges = new ArrayList<>();
-      for (TopicPartition partition : partitions) {
-        ranges.add(
-            new Split.Kafka(
-                partition.partition(),
-                starts.partitionResult(partition).get().offset(),
-                ends.partitionResult(partition).get().offset()));
-      }
-      return new TopicState(description.topicId().toString(), ranges);
+      return call.call(
+          clients.computeIfAbsent(KafkaSettings.createClientProperties(source), Admin::create),
+          topic);
     } catch (ExecutionException | KafkaException e) {
       Throwable cause = Failures.unwrap(e);
       if (cause instanceof UnknownTopicOrPartitionException) {
@@ -88,7 +178,7 @@ final class TopicInspector implements AutoCloseable {
       }
       throw new QueryException(
           SqlState.IO_ERROR,
-          "cannot read the offsets of topic \"%s\" at %s: %s"
+          "cannot access the offsets of topic \"%s\" at %s: %s"
               .formatted(topic, servers, cause.getMessage()),
           cause);
     } catch (InterruptedException e) {
@@ -98,10 +188,5 @@ final class TopicInspector implements AutoCloseable {
           "interrupted while reading the offsets of topic \"%s\"".formatted(topic),
           e);
     }
-  }
-
-  @Override
-  public void close() {
-    clients.values().forEach(admin -> admin.close(Duration.ZERO));
   }
 }

@@ -1,9 +1,8 @@
 package io.crossdock.worker.stream;
 
-import static java.util.Objects.requireNonNull;
-
 import io.crossdock.connectors.kafka.RecordChunk;
 import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenFile;
@@ -27,7 +26,7 @@ final class ErrorAppender implements AutoCloseable {
   private long bufferedBytes;
 
   ErrorAppender(DeployedJob job, WriteTarget target) {
-    topic = ScalarValue.ofText(requireNonNull(job.getDeploy().source().options().get("topic")));
+    topic = ScalarValue.ofText(KafkaSettings.getTopic(job.getDeploy().source()));
     files = new FileAppender(job.getWorker(), target);
   }
 

@@ -1,4 +1,4 @@
-package io.crossdock.connectors.kafka;
+package io.crossdock.plan.stream;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,7 +12,7 @@ import java.util.TreeSet;
 
 /** Derives Kafka client settings from the options of a source. */
 public final class KafkaSettings {
-  private static final String PROPERTY_PREFIX = "properties.";
+  public static final String PROPERTY_PREFIX = "properties.";
 
   // Other client properties can load classes, read files or weaken the read guarantees.
   private static final Set<String> ALLOWED_PROPERTIES =
@@ -75,7 +75,7 @@ public final class KafkaSettings {
     return properties;
   }
 
-  static Map<String, Object> createConsumerProperties(SourceDefinition source) {
+  public static Map<String, Object> createConsumerProperties(SourceDefinition source) {
     Map<String, Object> properties = createClientProperties(source);
     properties.put("isolation.level", "read_committed");
     // Without a reset policy, a deleted offset or a truncated log is an error and never skipped.
