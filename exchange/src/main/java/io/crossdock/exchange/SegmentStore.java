@@ -87,6 +87,12 @@ public final class SegmentStore implements AutoCloseable {
     return resources.disk().getUsedBytes();
   }
 
+  /** Returns the bytes of a segment that were written to disk plus those read for a copy. */
+  public long getTransferredBytes(SegmentId id) {
+    StoredSegment segment = findSegment(id);
+    return segment == null ? 0 : segment.getTransferredBytes();
+  }
+
   /** Sets the callback for each completed replica, rebuilt ones included. It must not block. */
   public void setReplicaListener(BiConsumer<SegmentId, NodeAddress> listener) {
     replicaListener = listener;

@@ -55,6 +55,7 @@ final class StoredSegment extends SegmentContents {
   private @Nullable Throwable failure;
   private long sizeBytes;
   private long writtenBytes;
+  private long copiedBytes;
   private boolean isWriting;
   private boolean isSealed;
 
@@ -109,6 +110,10 @@ final class StoredSegment extends SegmentContents {
 
   synchronized long getSizeBytes() {
     return sizeBytes;
+  }
+
+  synchronized long getTransferredBytes() {
+    return writtenBytes + copiedBytes;
   }
 
   synchronized boolean isReadable() {
@@ -303,6 +308,7 @@ final class StoredSegment extends SegmentContents {
     synchronized (this) {
       throwIfDiscarded();
       selected.addAll(chunks.subMap(position, position + targetBytes).values());
+      copiedBytes += selected.stream().mapToLong(chunk -> chunk.length).sum();
     }
     List<byte[]> contents = new ArrayList<>();
     for (Chunk chunk : selected) {

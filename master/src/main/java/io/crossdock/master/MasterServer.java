@@ -209,15 +209,20 @@ public final class MasterServer implements AutoCloseable {
     switch (message) {
       case WorkerMessage.Register register ->
           workers.handleRegister(register, context.getConnection());
-      case WorkerMessage.Heartbeat heartbeat ->
-          workers.handleHeartbeat(heartbeat, context.getConnection());
+      case WorkerMessage.Heartbeat heartbeat -> {
+        workers.handleHeartbeat(heartbeat, context.getConnection());
+        forwardToScheduler(heartbeat, context);
+      }
       case FindLiveJobs request ->
           Thread.startVirtualThread(() -> replyWithLiveJobs(request, context));
-      default ->
-          workers
-              .findWorker(context.getConnection())
-              .ifPresent(worker -> scheduler.handleReport(worker, message));
+      default -> forwardToScheduler(message, context);
     }
+  }
+
+  private void forwardToScheduler(WorkerMessage message, MessageContext context) {
+    workers
+        .findWorker(context.getConnection())
+        .ifPresent(worker -> scheduler.handleReport(worker, message));
   }
 
   private void replyWithLiveJobs(FindLiveJobs request, MessageContext context) {

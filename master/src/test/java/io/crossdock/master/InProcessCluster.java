@@ -8,6 +8,8 @@ import io.crossdock.master.session.Session;
 import io.crossdock.master.session.StatementResult;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.sql.ParsedStatement;
+import io.crossdock.storage.IoClass;
+import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -85,6 +88,21 @@ public final class InProcessCluster implements AutoCloseable {
 
   public void stopWorker(String name) {
     workers.remove(name).close();
+  }
+
+  /**
+   * Occupies every I/O thread of a worker, as a hung disk does, until the returned future
+   * completes.
+   */
+  public CompletableFuture<Boolean> blockWorkerIo(String name) {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    IoScheduler scheduler = workers.get(name).getContext().ioScheduler();
+    for (IoClass ioClass : IoClass.values()) {
+      while (!scheduler.hasQueuedOperations(ioClass)) {
+        scheduler.run(ioClass, release::join);
+      }
+    }
+    return release;
   }
 
   public Session openSession(String masterName) {

@@ -26,6 +26,7 @@ public sealed interface WorkerMessage {
    *
    * @param cpuNanos by class, since the process started
    * @param isDraining true after SIGTERM: the worker should get no new tasks
+   * @param stalledAttempts the stalled attempts of all masters
    */
   record Heartbeat(
       long memoryUsedBytes,
@@ -34,8 +35,12 @@ public sealed interface WorkerMessage {
       long diskLimitBytes,
       Map<WorkloadClass, Long> cpuNanos,
       int taskCount,
-      boolean isDraining)
+      boolean isDraining,
+      List<StalledAttempt> stalledAttempts)
       implements WorkerMessage {}
+
+  /** An attempt that has waited for {@code stalledMillis}, during which nothing advanced it. */
+  record StalledAttempt(AttemptId attempt, long stalledMillis) {}
 
   /**
    * An attempt succeeded.

@@ -28,6 +28,7 @@ public final class IoScheduler implements AutoCloseable {
 
   private final Map<IoClass, Queue<Operation<?>>> queues = new EnumMap<>(IoClass.class);
   private final int[] runningCounts = new int[CLASSES.length];
+  private final long[] finishedCounts = new long[CLASSES.length];
   private final int[] concurrencyLimits;
   private final int threadCount;
   private final ExecutorService threads =
@@ -74,6 +75,14 @@ public final class IoScheduler implements AutoCloseable {
         });
   }
 
+  public synchronized boolean hasQueuedOperations(IoClass ioClass) {
+    return !getQueue(ioClass).isEmpty();
+  }
+
+  public synchronized long getFinishedCount(IoClass ioClass) {
+    return finishedCounts[ioClass.ordinal()];
+  }
+
   private Queue<Operation<?>> getQueue(IoClass ioClass) {
     return Objects.requireNonNull(queues.get(ioClass));
   }
@@ -88,6 +97,7 @@ public final class IoScheduler implements AutoCloseable {
 
   private synchronized @Nullable Operation<?> finishOperation(Operation<?> operation) {
     runningCounts[operation.ioClass().ordinal()]--;
+    finishedCounts[operation.ioClass().ordinal()]++;
     activeThreadCount--;
     return takeOperation();
   }

@@ -12,6 +12,8 @@ import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
+import io.crossdock.storage.IoClass;
+import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.WorkloadClass;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -100,6 +102,23 @@ final class TaskAttempt implements CooperativeTask {
         output.partitionRowCounts(),
         operators.getWrittenFiles(),
         createMetrics(output.getRowCount(), output.getSizeBytes()));
+  }
+
+  /**
+   * Requires a started attempt. A wait behind other operations in an I/O queue that advances is
+   * backpressure and counts as progress, as does the write or replication of the output.
+   */
+  StallDetector.Sample sampleProgress() {
+    TaskHandle started = Objects.requireNonNull(handle);
+    IoScheduler io = worker.ioScheduler();
+    IoClass ioClass = context.getIoClass();
+    return new StallDetector.Sample(
+        getId(),
+        getWorkloadClass(),
+        started.isBlocked() && !worker.memoryPool().hasWaiters(),
+        started.getCpuNanos()
+            + worker.segmentStore().getTransferredBytes(getId().getOutputSegmentId())
+            + (io.hasQueuedOperations(ioClass) ? io.getFinishedCount(ioClass) : 0));
   }
 
   private boolean isInputSegment(SegmentId id) {

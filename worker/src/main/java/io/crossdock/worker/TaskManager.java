@@ -305,6 +305,13 @@ final class TaskManager {
         .toList();
   }
 
+  synchronized List<TaskAttempt> listStartedAttempts() {
+    return jobs.values().stream()
+        .flatMap(job -> job.liveAttempts.values().stream())
+        .filter(attempt -> attempt.getHandle() != null)
+        .toList();
+  }
+
   synchronized int getTaskCount() {
     return jobs.values().stream().mapToInt(job -> job.liveAttempts.size()).sum();
   }

@@ -68,6 +68,7 @@ public final class WorkerServer implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("worker-timer").factory());
   private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final StallDetector stallDetector = new StallDetector(HEARTBEAT_INTERVAL_MILLIS);
   private volatile boolean isDraining;
 
   private WorkerServer(WorkerConfig config, DataDirectory dataDirectory, Transport transport)
@@ -222,7 +223,7 @@ public final class WorkerServer implements AutoCloseable {
     return EndedJobCollector.collectEndedJobs(tasks, listMasters());
   }
 
-  private void sendHeartbeats() {
+  private synchronized void sendHeartbeats() {
     Map<WorkloadClass, Long> cpuNanos = new EnumMap<>(WorkloadClass.class);
     for (WorkloadClass workloadClass : WorkloadClass.values()) {
       cpuNanos.put(workloadClass, context.cpuScheduler().getClassCpuNanos(workloadClass));
@@ -236,7 +237,9 @@ public final class WorkerServer implements AutoCloseable {
             context.config().diskLimitBytes(),
             cpuNanos,
             tasks.getTaskCount(),
-            isDraining);
+            isDraining,
+            stallDetector.checkAttempts(
+                tasks.listStartedAttempts().stream().map(TaskAttempt::sampleProgress).toList()));
     listMasters().forEach(master -> master.send(Lane.CONTROL, heartbeat));
   }
 

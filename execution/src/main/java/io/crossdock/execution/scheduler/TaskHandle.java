@@ -21,7 +21,7 @@ public final class TaskHandle {
   final AtomicLong cpuNanos = new AtomicLong();
   final AtomicLong blockedNanos = new AtomicLong();
   // Written under the scheduler's lock.
-  State state = State.QUEUED;
+  volatile State state = State.QUEUED;
   volatile @Nullable Throwable failure;
   long blockedSinceNanos;
 
@@ -45,6 +45,11 @@ public final class TaskHandle {
   /** Closes the task after its current quantum, unless it has finished. */
   public void cancel() {
     scheduler.failTask(this, new QueryException(SqlState.QUERY_CANCELED, "the task was cancelled"));
+  }
+
+  /** Returns whether the task waits for a future, as opposed to a CPU thread. */
+  public boolean isBlocked() {
+    return state == State.BLOCKED;
   }
 
   public long getCpuNanos() {

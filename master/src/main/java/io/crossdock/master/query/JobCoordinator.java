@@ -14,12 +14,15 @@ import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.JobInventory;
 import io.crossdock.protocol.TaskMetrics;
+import io.crossdock.protocol.WorkerMessage.FailureKind;
 import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
+import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 final class JobCoordinator {
   private static final int MAX_WORKER_ERRORS_PER_TASK = 5;
   private static final int MAX_LOST_INPUTS_PER_TASK = 50;
+
+  /** Longer than the timeouts of reads and writes, whose errors name the cause. */
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
 
   /** Bounds the result segments that wait for a slow client. */
   private static final int RESULT_TASKS_AHEAD_PER_CORE = 4;
@@ -214,11 +220,53 @@ final class JobCoordinator {
 
   void handleTaskFinished(TaskFinished report, WorkerSlots sender) {
     Task task = findRunningTask(report.attempt(), sender);
-    if (task != null) {
-      recordMetrics(report.attempt(), report.metrics());
-      stages
-          .get(report.attempt().stageId())
-          .commitTask(task, report, List.of(sender.getWorker().address()));
+    if (task == null) {
+      return;
+    }
+    Task.Attempt oldest = task.attempts.getFirst();
+    if (oldest.worker() != sender && oldest.isStalled()) {
+      excludeWorker(oldest.worker());
+    }
+    recordMetrics(report.attempt(), report.metrics());
+    stages
+        .get(report.attempt().stageId())
+        .commitAttempt(task, requireNonNull(task.findAttemptOn(sender)), report);
+  }
+
+  /** Requests a speculative attempt, or fails the attempt once it has stalled for too long. */
+  void handleAttemptStalled(StalledAttempt report, WorkerSlots sender) {
+    Task task = findRunningTask(report.attempt(), sender);
+    if (task == null) {
+      return;
+    }
+    StageRun stage = stages.get(report.attempt().stageId());
+    if (report.stalledMillis() >= STALL_TIMEOUT.toMillis()) {
+      stage.sendCancellation(requireNonNull(task.findAttemptOn(sender)));
+      handleTaskFailed(
+          new TaskFailed(
+              report.attempt(),
+              FailureKind.WORKER_ERROR,
+              SqlState.IO_ERROR,
+              "task %d of stage %d made no progress on worker %s for %d ms"
+                  .formatted(
+                      task.index,
+                      stage.stage.id(),
+                      sender.getWorker().name(),
+                      report.stalledMillis()),
+              null,
+              new TaskMetrics(0, 0, 0, 0, 0, 0, 0)),
+          sender);
+    } else if (task.attempts.size() == 1) {
+      stage.markStalled(task);
+      needsDispatch = true;
+    }
+  }
+
+  /** At least half of the workers stay available, in case the stalls have another cause. */
+  private void excludeWorker(WorkerSlots worker) {
+    long availableCount = workers.values().stream().filter(WorkerSlots::isAvailable).count();
+    if (worker.isAvailable() && 2 * (availableCount - 1) >= workers.size()) {
+      worker.startExclusion();
     }
   }
 
@@ -229,8 +277,8 @@ final class JobCoordinator {
     }
     StageRun stage = stages.get(report.attempt().stageId());
     cpuNanos += report.metrics().cpuNanos();
-    boolean hadCurrentInputs =
-        requireNonNull(task.running).inputVersion() == stage.getInputVersion();
+    Task.Attempt attempt = requireNonNull(task.findAttemptOn(sender));
+    boolean hadCurrentInputs = attempt.inputVersion() == stage.getInputVersion();
     boolean isFinal =
         switch (report.kind()) {
           case USER_ERROR -> true;
@@ -244,7 +292,7 @@ final class JobCoordinator {
           }
         };
     task.avoidedWorkers.add(sender.getWorker().name());
-    stage.requeueTask(task);
+    stage.failAttempt(task, attempt);
     needsDispatch = true;
     if (isFinal) {
       endJob(new QueryException(report.sqlState(), report.message()), true);
@@ -439,14 +487,16 @@ final class JobCoordinator {
     for (StageRun stage : runnableStages) {
       int endIndex =
           stage.isRoot() && !isWrite ? deliveredTaskCount + resultWindow : Integer.MAX_VALUE;
-      Task task =
-          preferredOnly
-              ? stage.getPendingTasks().pollPreferred(workerName, endIndex)
-              : stage
-                  .getPendingTasks()
-                  .pollAny(endIndex, candidate -> isEligible(candidate, workerName));
+      Task task = stage.pollStalledTask(worker);
+      if (task == null) {
+        task =
+            preferredOnly
+                ? stage.getPendingTasks().pollPreferred(workerName, endIndex)
+                : stage
+                    .getPendingTasks()
+                    .pollAny(endIndex, candidate -> isEligible(candidate, workerName));
+      }
       if (task != null) {
-
         usedWorkers.add(worker);
         stage.startAttempt(task, worker);
         return true;
@@ -460,7 +510,7 @@ final class JobCoordinator {
     return !task.avoidedWorkers.contains(workerName)
         || workers.values().stream()
             .allMatch(worker ->
-                worker.isDraining() || task.avoidedWorkers.contains(worker.getWorker().name()));
+                !worker.isAvailable() || task.avoidedWorkers.contains(worker.getWorker().name()));
   }
 
   /**
@@ -500,11 +550,7 @@ final class JobCoordinator {
   /** Fences the reports of cancelled attempts, older epochs and lost workers. */
   private @Nullable Task findRunningTask(AttemptId attempt, WorkerSlots sender) {
     Task task = findTask(attempt);
-    return task != null
-            && task.running != null
-            && task.running.id().equals(attempt)
-            && task.running.worker() == sender
-        ? task
-        : null;
+    Task.Attempt running = task == null ? null : task.findAttemptOn(sender);
+    return running != null && running.id().equals(attempt) ? task : null;
   }
 }

@@ -10,7 +10,9 @@ import io.crossdock.master.job.JobCounters;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.WorkerMessage;
+import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
+import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.NodeAddress;
@@ -85,19 +87,25 @@ public final class QueryScheduler implements Membership.Listener {
   @Override
   public synchronized void onWorkerDraining(LiveWorker worker) {
     requireNonNull(workers.get(worker.address())).startDraining();
+    workers.values().forEach(WorkerSlots::endExclusion);
     List.copyOf(jobs.values()).forEach(this::spreadJob);
   }
 
   @Override
   public synchronized void onWorkerLost(LiveWorker worker) {
     WorkerSlots slots = requireNonNull(workers.remove(worker.address()));
+    // The lost worker may have been the last available one.
+    workers.values().forEach(WorkerSlots::endExclusion);
     // All jobs forget the worker before any of them starts a task.
     jobs.values().forEach(job -> job.handleWorkerLost(slots));
 
     List.copyOf(jobs.values()).forEach(job -> handleJobEvent(job, null, () -> {}));
   }
 
-  /** Handles a task report that arrived on {@code sender}'s connection; ignores other messages. */
+  /**
+   * Handles a report or heartbeat that arrived on {@code sender}'s connection; ignores other
+   * messages.
+   */
   public synchronized void handleReport(LiveWorker sender, WorkerMessage message) {
     WorkerSlots worker = workers.get(sender.address());
     if (worker == null || worker.getWorker() != sender) {
@@ -111,7 +119,18 @@ public final class QueryScheduler implements Membership.Listener {
           handleAttemptEvent(report.attempt(), worker, job -> job.handleTaskFailed(report, worker));
       case SegmentReplicated report ->
           handleAttemptEvent(report.attempt(), null, job -> job.handleSegmentReplicated(report));
+      case Heartbeat heartbeat -> handleHeartbeat(heartbeat, worker);
       default -> {}
+    }
+  }
+
+  private void handleHeartbeat(Heartbeat heartbeat, WorkerSlots worker) {
+    boolean acceptsMoreTasks = worker.recordHeartbeat(heartbeat.stalledAttempts());
+    for (StalledAttempt stalled : heartbeat.stalledAttempts()) {
+      handleAttemptEvent(stalled.attempt(), null, job -> job.handleAttemptStalled(stalled, worker));
+    }
+    if (acceptsMoreTasks) {
+      fillWorker(worker);
     }
   }
 

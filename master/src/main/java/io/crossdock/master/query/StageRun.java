@@ -19,6 +19,7 @@ import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -61,6 +62,9 @@ final class StageRun {
   private final Set<WorkerSlots> usedWorkers = new LinkedHashSet<>();
   private final Map<WorkerSlots, Long> sentInputVersions = new LinkedHashMap<>();
 
+  /** The tasks with an attempt that was reported as stalled. It may have resumed or ended since. */
+  private final Set<Task> stalledTasks = new LinkedHashSet<>();
+
   /** Summed over the tasks, so that memory does not grow with tasks times partitions. */
   private final long[] partitionBytes;
 
@@ -97,7 +101,27 @@ final class StageRun {
   }
 
   boolean hasRunnableTasks() {
-    return isNeeded && !pending.isEmpty() && hasCompleteInputs();
+    return isNeeded && !(pending.isEmpty() && stalledTasks.isEmpty()) && hasCompleteInputs();
+  }
+
+  void markStalled(Task task) {
+    stalledTasks.add(task);
+  }
+
+  /**
+   * Removes a task that should get a speculative attempt on {@code worker}. A worker with stalled
+   * attempts gets none, so a cause that all workers share, such as a slow blob store, adds no load.
+   */
+  @Nullable Task pollStalledTask(WorkerSlots worker) {
+    if (stalledTasks.isEmpty() || worker.hasStalledAttempts()) {
+      return null;
+    }
+    stalledTasks.removeIf(
+        task -> task.attempts.size() != 1 || !task.attempts.getFirst().isStalled());
+    Iterator<Task> iterator = stalledTasks.iterator();
+    Task task = iterator.hasNext() ? iterator.next() : null;
+    stalledTasks.remove(task);
+    return task;
   }
 
   PendingTasks getPendingTasks() {
@@ -161,22 +185,22 @@ final class StageRun {
   void rebuildPendingTasks() {
     pending = new PendingTasks();
     tasks.stream()
-        .filter(task -> task.running == null && task.committed == null)
+        .filter(task -> task.attempts.isEmpty() && task.committed == null)
         .forEach(pending::addTask);
   }
 
-  /** Starts an attempt of a task that the caller has removed from the pending tasks. */
+  /** Starts an attempt of a task that the caller has removed from the pending or stalled tasks. */
   void startAttempt(Task task, WorkerSlots worker) {
     long inputVersion = getInputVersion();
     if (!Objects.equals(sentInputVersions.put(worker, inputVersion), inputVersion)) {
       worker.getWorker().connection().send(Lane.CONTROL, getStartMessage(inputVersion));
     }
     usedWorkers.add(worker);
-    task.lastWorkerName = worker.getWorker().name();
+
     retriedTaskCount += task.attemptCount > 0 ? 1 : 0;
     AttemptId id =
         new AttemptId(job.jobId(), job.getEpoch(), stage.id(), task.index, task.attemptCount++);
-    task.running = new Task.Attempt(id, worker, inputVersion);
+    task.attempts.add(new Task.Attempt(id, worker, inputVersion));
     Map<Integer, List<Split>> splits = new HashMap<>();
     for (StageLayout.SplitReference reference : task.input.splits()) {
       splits
@@ -189,10 +213,20 @@ final class StageRun {
             id, splits, task.input.startPartition(), task.input.endPartition(), Map.of()));
   }
 
-  /** Ends the running attempt without a result, and makes the task pending. */
-  void requeueTask(Task task) {
-    endAttempt(task);
-    pending.addTask(task);
+  /** Ends an attempt without a result. The task is pending unless it has another attempt. */
+  void failAttempt(Task task, Task.Attempt attempt) {
+    endAttempt(task, attempt);
+    if (task.attempts.isEmpty()) {
+      pending.addTask(task);
+    }
+  }
+
+  /** Commits the result of {@code attempt}, and cancels the task's other attempt. */
+  void commitAttempt(Task task, Task.Attempt attempt, TaskFinished report) {
+    endAttempt(task, attempt);
+    cancelAttempts(task);
+    task.producerName = attempt.worker().getWorker().name();
+    commitTask(task, report, List.of(attempt.worker().getWorker().address()));
   }
 
   /** Commits {@code report} as the task's only result. */
@@ -212,7 +246,6 @@ final class StageRun {
 
   private void recordCommit(Task task, Task.Commit commit) {
     checkState(task.committed == null, "task of %s is already committed", commit.attempt());
-    endAttempt(task);
     task.committed = commit;
     committedCount++;
   }
@@ -242,7 +275,7 @@ final class StageRun {
         publishHolders(task);
       } else {
         // The producer may have a bad disk, or be cut off from its peers but not from this master.
-        Optional.ofNullable(task.lastWorkerName).ifPresent(task.avoidedWorkers::add);
+        Optional.ofNullable(task.producerName).ifPresent(task.avoidedWorkers::add);
         discardOutput(task);
       }
     }
@@ -254,8 +287,9 @@ final class StageRun {
     sentInputVersions.remove(worker);
     NodeAddress address = worker.getWorker().address();
     for (Task task : tasks) {
-      if (task.running != null && task.running.worker() == worker) {
-        requeueTask(task);
+      Task.Attempt attempt = task.findAttemptOn(worker);
+      if (attempt != null) {
+        failAttempt(task, attempt);
       } else if (task.hasStoredOutput() && task.holders.equals(List.of(address))) {
         discardOutput(task);
       } else if (task.hasStoredOutput() && task.holders.contains(address)) {
@@ -279,7 +313,7 @@ final class StageRun {
   void markDelivered(Task task, Task.Commit commit) {
     if (task.committed == null) {
       // The output was declared lost while the client read it.
-      cancelAttempt(task);
+      cancelAttempts(task);
       recordCommit(task, commit);
       rebuildPendingTasks();
     }
@@ -298,7 +332,12 @@ final class StageRun {
     if (sentInputVersions.isEmpty()) {
       return;
     }
-    tasks.forEach(this::cancelAttempt);
+    for (Task task : tasks) {
+      if (!task.attempts.isEmpty()) {
+        cancelAttempts(task);
+        pending.addTask(task);
+      }
+    }
     sentInputVersions
         .keySet()
         .forEach(worker ->
@@ -327,23 +366,30 @@ final class StageRun {
 
   /** Frees the slots of the running attempts, at the end of the job. */
   void endAttempts() {
-    hasCancelledAttempts = tasks.stream().anyMatch(task -> task.running != null);
-    tasks.forEach(this::endAttempt);
-  }
-
-  private void cancelAttempt(Task task) {
-    if (task.running != null) {
-      task.running.worker().sendMessage(new MasterMessage.CancelTask(task.running.id()));
-      requeueTask(task);
-      hasCancelledAttempts = true;
+    for (Task task : tasks) {
+      while (!task.attempts.isEmpty()) {
+        endAttempt(task, task.attempts.getFirst());
+        hasCancelledAttempts = true;
+      }
     }
   }
 
-  private void endAttempt(Task task) {
-    if (task.running != null) {
-      task.running.worker().releaseSlot(job);
-      task.running = null;
+  /** Stops an attempt on its worker. The caller ends it. */
+  void sendCancellation(Task.Attempt attempt) {
+    attempt.worker().sendMessage(new MasterMessage.CancelTask(attempt.id()));
+    hasCancelledAttempts = true;
+  }
+
+  private void cancelAttempts(Task task) {
+    while (!task.attempts.isEmpty()) {
+      sendCancellation(task.attempts.getFirst());
+      endAttempt(task, task.attempts.getFirst());
     }
+  }
+
+  private void endAttempt(Task task, Task.Attempt attempt) {
+    task.attempts.remove(attempt);
+    attempt.worker().releaseSlot(job);
   }
 
   private void publishHolders(Task task) {

@@ -10,10 +10,17 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One task of a stage. It is running, committed, or else pending. */
+/**
+ * One task of a stage. It is running, committed, or else pending. It has a second, speculative
+ * attempt only after the first has stalled.
+ */
 final class Task {
   /** A running attempt. {@code inputVersion} identifies the commit lists that it was given. */
-  record Attempt(AttemptId id, WorkerSlots worker, long inputVersion) {}
+  record Attempt(AttemptId id, WorkerSlots worker, long inputVersion) {
+    boolean isStalled() {
+      return worker.isStalled(id);
+    }
+  }
 
   /** What the coordinator keeps of a successful attempt's report. */
   record Commit(AttemptId attempt, long outputBytes, List<WrittenFile> writtenFiles) {}
@@ -27,12 +34,17 @@ final class Task {
   /** The workers on which an attempt failed, or from which its output could not be read. */
   final Set<String> avoidedWorkers = new HashSet<>(0);
 
-  @Nullable String lastWorkerName;
+  /** The running attempts, oldest first, each on a different worker. */
+  final List<Attempt> attempts = new ArrayList<>(1);
+
+  /** The worker that produced the committed output. */
+  @Nullable String producerName;
+
   int workerErrorCount;
 
   int attemptCount;
   int lostInputCount;
-  @Nullable Attempt running;
+
   @Nullable Commit committed;
   boolean hasReportedSizes;
 
@@ -42,6 +54,10 @@ final class Task {
   Task(int index, StageLayout.TaskInput input) {
     this.index = index;
     this.input = input;
+  }
+
+  @Nullable Attempt findAttemptOn(WorkerSlots worker) {
+    return attempts.stream().filter(attempt -> attempt.worker() == worker).findAny().orElse(null);
   }
 
   /** Returns whether the committed output exists only on workers. */

@@ -1,25 +1,34 @@
 package io.crossdock.master.query;
 
 import io.crossdock.master.cluster.LiveWorker;
+import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.WorkerInfo;
+import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.rpc.Lane;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A worker and the attempts that this master has running on it. */
 final class WorkerSlots {
   /** Several queries share each core, and the worker favors the one with the least CPU time. */
   private static final int INTERACTIVE_TASKS_PER_CORE = 3;
 
+  /** 30 s. Afterwards the worker gets tasks again, which shows whether it has recovered. */
+  private static final int EXCLUSION_HEARTBEAT_COUNT = 60;
+
   private final LiveWorker worker;
   private final int[] countsByClass = new int[WorkloadClass.values().length];
   private final Map<String, Integer> countsByJob = new HashMap<>();
   private final List<TaskAssignment> unsentTasks = new ArrayList<>();
+  private Set<AttemptId> stalledAttempts = Set.of();
+  private int remainingExclusionHeartbeats;
   private boolean isDraining;
   private long startedTaskCount;
 
@@ -39,6 +48,36 @@ final class WorkerSlots {
     return isDraining;
   }
 
+  /** Returns whether the worker gets new tasks. */
+  boolean isAvailable() {
+    return !isDraining && remainingExclusionHeartbeats == 0;
+  }
+
+  /** Gives the worker no new tasks for a period. */
+  void startExclusion() {
+    remainingExclusionHeartbeats = EXCLUSION_HEARTBEAT_COUNT;
+  }
+
+  void endExclusion() {
+    remainingExclusionHeartbeats = 0;
+  }
+
+  /** Returns whether the heartbeat lets the worker take tasks that it could not take before. */
+  boolean recordHeartbeat(List<StalledAttempt> stalled) {
+    boolean hasRecovered = hasStalledAttempts() && stalled.isEmpty();
+    stalledAttempts = stalled.stream().map(StalledAttempt::attempt).collect(Collectors.toSet());
+    boolean endsExclusion = remainingExclusionHeartbeats > 0 && --remainingExclusionHeartbeats == 0;
+    return hasRecovered || endsExclusion;
+  }
+
+  boolean hasStalledAttempts() {
+    return !stalledAttempts.isEmpty();
+  }
+
+  boolean isStalled(AttemptId attempt) {
+    return stalledAttempts.contains(attempt);
+  }
+
   /**
    * Each class has its own slots, so batch tasks never delay a query. A job's first task on a
    * worker needs no slot, so long jobs cannot keep a short one waiting.
@@ -50,7 +89,7 @@ final class WorkerSlots {
         job.workloadClass() == WorkloadClass.BATCH
             ? Math.min(worker.coreCount(), memorySlots / 2)
             : Math.min((long) worker.coreCount() * INTERACTIVE_TASKS_PER_CORE, memorySlots);
-    return !isDraining
+    return isAvailable()
         && jobCount < worker.coreCount()
         && (jobCount == 0 || countsByClass[job.workloadClass().ordinal()] < classLimit);
   }

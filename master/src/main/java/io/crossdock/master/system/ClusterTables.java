@@ -119,7 +119,7 @@ public record ClusterTables(
       WorkerInfo worker = status.worker();
       Heartbeat heartbeat =
           Objects.requireNonNullElse(
-              status.heartbeat(), new Heartbeat(0, 0, 0, 0, Map.of(), 0, false));
+              status.heartbeat(), new Heartbeat(0, 0, 0, 0, Map.of(), 0, false, List.of()));
       NodeState liveState = heartbeat.isDraining() ? NodeState.DRAINING : NodeState.RUNNING;
       ToLongFunction<WorkloadClass> cpuMs =
           workloadClass ->

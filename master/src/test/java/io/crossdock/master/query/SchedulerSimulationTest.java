@@ -19,6 +19,11 @@ class SchedulerSimulationTest {
   }
 
   @Test
+  void onlyStalledTasksGetASpeculativeAttempt() {
+    runSeeds(Faults.ONE_HANG);
+  }
+
+  @Test
   void adoptionRepeatsNoReportedTask() {
     runSeeds(Faults.FAILOVERS);
   }

@@ -18,6 +18,7 @@ import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FailureKind;
+import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.EncodedMessage;
@@ -72,6 +73,12 @@ final class SimulatedWorker implements Connection {
   final LiveWorker identity;
   boolean isAlive = true;
 
+  /** Whether no attempt finishes here, although messages are handled and heartbeats sent. */
+  boolean isHung;
+
+  private static final long MILLIS_PER_HEARTBEAT = 5000;
+
+  private final Map<AttemptId, Long> stalledMillis = new HashMap<>();
   private final Simulation simulation;
   private final Map<String, StartStage> stages = new HashMap<>();
   private final Map<AttemptId, RunningAttempt> running = new LinkedHashMap<>();
@@ -96,10 +103,26 @@ final class SimulatedWorker implements Connection {
     if (!inbox.isEmpty()) {
       steps.add(() -> handleMessage(inbox.remove()));
     }
-    running.keySet().forEach(attempt -> steps.add(() -> finishAttempt(attempt)));
+    if (!isHung) {
+      running.keySet().forEach(attempt -> steps.add(() -> finishAttempt(attempt)));
+    }
     if (!unreplicated.isEmpty()) {
       steps.add(() -> replicateOutput(unreplicated.remove()));
     }
+  }
+
+  /** Queues a heartbeat. Stalls age only if {@code advancesTime}. */
+  void sendHeartbeat(boolean advancesTime) {
+    List<StalledAttempt> stalled = new ArrayList<>();
+    if (isHung) {
+      for (AttemptId attempt : running.keySet()) {
+        stalled.add(
+            new StalledAttempt(
+                attempt,
+                stalledMillis.merge(attempt, advancesTime ? MILLIS_PER_HEARTBEAT : 0, Long::sum)));
+      }
+    }
+    outbox.add(new WorkerMessage.Heartbeat(0, 0, 0, 0, Map.of(), running.size(), false, stalled));
   }
 
   long countRunningAttempts(String jobId) {
@@ -125,8 +148,8 @@ final class SimulatedWorker implements Connection {
       case MasterMessage.StartTasks start -> start.tasks().forEach(this::startAttempt);
       case MasterMessage.CancelTask cancel -> {
         running.remove(cancel.attempt());
-        finished.remove(cancel.attempt());
         deleteSegments(cancel.attempt().getOutputSegmentId()::equals);
+        finished.remove(cancel.attempt());
       }
       case MasterMessage.FinishStage finish ->
           stages.remove(finish.jobId() + "/" + finish.stageId());

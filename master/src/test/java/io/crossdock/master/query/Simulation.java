@@ -31,11 +31,16 @@ import java.util.stream.IntStream;
 
 /**
  * Runs the real scheduler against simulated workers. One seed determines the plans, the order of
- * all messages and the faults: crashes with late detection, task errors, corrupt segments,
- * cancellations and master failovers.
+ * all messages and the faults: crashes with late detection, task errors, corrupt segments, hung
+ * workers, cancellations and master failovers.
  */
 final class Simulation {
   private static final int MAX_STEPS = 200_000;
+
+  /** Fewer than a stall needs to time out, so that one hang must be resolved by speculation. */
+  private static final int MAX_IDLE_HEARTBEATS_AFTER_ONE_HANG = 3;
+
+  private static final int MAX_IDLE_HEARTBEATS = 200;
 
   /** Which faults a run injects. */
   enum Faults {
@@ -43,6 +48,8 @@ final class Simulation {
     ONE_CRASH,
     /** Master failovers only, in which no reported task of a deterministic plan may run again. */
     FAILOVERS,
+    /** One worker hangs, and may resume. No job fails, and only its attempts are repeated. */
+    ONE_HANG,
     /** Anything; a job may then fail, but only explicitly. */
     ALL
   }
@@ -59,6 +66,7 @@ final class Simulation {
   private final Queue<Runnable> layoutSaves = new ArrayDeque<>();
   private final Set<AttemptId> startedAttempts = new HashSet<>();
 
+  private final Set<String> tasksReportedStalled = new HashSet<>();
   private final Set<SegmentId> unreadableSegments = new HashSet<>();
 
   /** By task, an attempt whose output the master knows to survive this run's faults. */
@@ -67,6 +75,8 @@ final class Simulation {
   private QueryScheduler scheduler = new QueryScheduler();
   private int workerNumber;
   private int remainingFaults;
+  private int idleHeartbeatCount;
+  private SimulatedWorker hungWorker;
 
   Simulation(long seed, Faults faults) {
     this.faults = faults;
@@ -85,9 +95,19 @@ final class Simulation {
       assertThat(stepCount).as("step count").isLessThan(MAX_STEPS);
       List<Runnable> steps = collectSteps();
       if (steps.isEmpty()) {
-        break;
-      }
-      if (remainingFaults > 0 && random.nextInt(meanFaultGap) == 0) {
+        if (clients.stream().allMatch(client -> client.isDone)) {
+          break;
+        }
+        assertThat(++idleHeartbeatCount)
+            .as("heartbeats without a new attempt")
+            .isLessThan(
+                faults == Faults.ONE_HANG
+                    ? MAX_IDLE_HEARTBEATS_AFTER_ONE_HANG
+                    : MAX_IDLE_HEARTBEATS);
+        getAliveWorkers().forEach(worker -> worker.sendHeartbeat(true));
+      } else if (!registeredWorkers.isEmpty() && random.nextInt(20) == 0) {
+        registeredWorkers.get(random.nextInt(registeredWorkers.size())).sendHeartbeat(false);
+      } else if (remainingFaults > 0 && random.nextInt(meanFaultGap) == 0) {
         remainingFaults--;
         injectFault();
       } else {
@@ -95,7 +115,7 @@ final class Simulation {
       }
     }
     clients.forEach(client -> assertThat(client.isDone).as("%s has ended", client.jobId).isTrue());
-    if (faults == Faults.FAILOVERS) {
+    if (faults == Faults.FAILOVERS || faults == Faults.ONE_HANG) {
       registeredWorkers.forEach(worker ->
           assertThat(worker.isClean()).as("%s is clean", worker.identity.name()).isTrue());
     }
@@ -120,6 +140,11 @@ final class Simulation {
   void recordAttemptStart(AttemptId attempt) {
     assertThat(startedAttempts.add(attempt)).as("%s is new", attempt).isTrue();
     rerunCount += attempt.attemptNumber() > 0 ? 1 : 0;
+    idleHeartbeatCount = 0;
+    if (faults == Faults.ONE_HANG && attempt.attemptNumber() > 0) {
+      assertThat(tasksReportedStalled).as("stalled tasks").contains(getTaskKey(attempt));
+      assertThat(attempt.attemptNumber()).isOne();
+    }
     AttemptId safe = safeOutputs.get(getTaskKey(attempt));
     if (safe != null && findClient(attempt.jobId()).isDeterministic()) {
       throw new AssertionError("%s repeats %s, which was reported".formatted(attempt, safe));
@@ -168,7 +193,11 @@ final class Simulation {
 
   private void deliverReport(SimulatedWorker worker) {
     WorkerMessage report = worker.outbox.remove();
-    if (report instanceof WorkerMessage.TaskFailed failed) {
+    if (report instanceof WorkerMessage.Heartbeat heartbeat) {
+      heartbeat
+          .stalledAttempts()
+          .forEach(stalled -> tasksReportedStalled.add(getTaskKey(stalled.attempt())));
+    } else if (report instanceof WorkerMessage.TaskFailed failed) {
       unreadableSegments.add(failed.lostInput());
     } else if (report instanceof WorkerMessage.TaskFinished finished
         && faults == Faults.FAILOVERS) {
@@ -196,11 +225,17 @@ final class Simulation {
       return;
     }
     SimulatedWorker victim = alive.get(random.nextInt(alive.size()));
-    switch (faults == Faults.ONE_CRASH ? 0 : faults == Faults.FAILOVERS ? 2 : random.nextInt(6)) {
+    if (faults == Faults.ONE_HANG) {
+      hungWorker = hungWorker == null ? victim : hungWorker;
+      hungWorker.isHung = !hungWorker.isHung;
+      return;
+    }
+    switch (faults == Faults.ONE_CRASH ? 0 : faults == Faults.FAILOVERS ? 2 : random.nextInt(8)) {
       case 0, 1 -> victim.close();
       case 2 -> failOverMaster();
       case 3 -> victim.segments.removeIf(_ -> random.nextBoolean());
       case 4 -> addWorker();
+      case 5, 6 -> victim.isHung = !victim.isHung;
       default -> {
         Client client = clients.get(random.nextInt(clients.size()));
         client.job.cancel(new QueryException(SqlState.QUERY_CANCELED, "cancelled"));

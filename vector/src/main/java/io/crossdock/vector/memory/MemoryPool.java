@@ -64,6 +64,11 @@ public final class MemoryPool {
     return new MemoryReservation(this, memoryClass);
   }
 
+  /** Returns whether an asynchronous request waits for memory. */
+  public synchronized boolean hasWaiters() {
+    return !waiters.isEmpty();
+  }
+
   /** Adds a cache. Caches are evicted in the order of their registration. */
   public void addEvictor(Evictor evictor) {
     evictors.add(evictor);
