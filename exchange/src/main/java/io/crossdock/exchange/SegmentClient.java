@@ -126,7 +126,10 @@ public final class SegmentClient {
     if (segment.blobLocation() != null) {
       // The blob store always has the segment, so a worker that may be frozen is not worth waiting
       // for.
-      sources.removeIf(source -> source instanceof RemoteSource);
+      sources.clear();
+      if (localSegments != null) {
+        sources.add(new DirectSource(localSegments, ioScheduler));
+      }
       SegmentContents blob = new SegmentContents.Blob(blobStore, segment.blobLocation());
       sources.add(new DirectSource(_ -> blob, ioScheduler));
     }

@@ -35,10 +35,17 @@ abstract class SegmentContents {
     return loaded;
   }
 
-  /** A segment in the blob store. */
-  static final class Blob extends SegmentContents {
+  /**
+   * A segment in the blob store, for one reader. A request is slow, so the first one reads the end
+   * of the object, which holds the index and all of a small segment.
+   */
+  static final class Blob extends SegmentContents implements BlobReader {
+    private static final int TAIL_BYTES = 256 << 10;
+
     private final BlobStore blobStore;
     private final String location;
+    private byte[] tail = new byte[0];
+    private long tailPosition = -1;
 
     Blob(BlobStore blobStore, String location) {
       this.blobStore = blobStore;
@@ -47,13 +54,44 @@ abstract class SegmentContents {
 
     @Override
     @Nullable ByteBuffer readCached(long position, int length) {
-      return null;
+      return tailPosition >= 0 && position >= tailPosition
+          ? ByteBuffer.wrap(tail, (int) (position - tailPosition), length)
+          : null;
     }
 
     @Override
     BlobReader openReader() throws IOException {
-      return blobStore.openReader(location);
+      if (tailPosition < 0) {
+        try (BlobReader reader = blobStore.openReader(location)) {
+          long sizeBytes = reader.getSizeBytes();
+          tail = new byte[(int) Math.min(sizeBytes, TAIL_BYTES)];
+          reader.readFully(sizeBytes - tail.length, tail, 0, tail.length);
+          tailPosition = sizeBytes - tail.length;
+        }
+      }
+      return this;
     }
+
+    @Override
+    public long getSizeBytes() {
+      return tailPosition + tail.length;
+    }
+
+    @Override
+    public void readFully(long position, byte[] destination, int offset, int length)
+        throws IOException {
+      ByteBuffer cached = readCached(position, length);
+      if (cached != null) {
+        cached.get(destination, offset, length);
+        return;
+      }
+      try (BlobReader reader = blobStore.openReader(location)) {
+        reader.readFully(position, destination, offset, length);
+      }
+    }
+
+    @Override
+    public void close() {}
   }
 
   /** A segment that arrived in a message. */

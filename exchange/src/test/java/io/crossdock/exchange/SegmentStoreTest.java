@@ -312,6 +312,17 @@ class SegmentStoreTest {
   }
 
   @Test
+  void readsOwnSnapshotWithoutBlobStore() throws IOException {
+    TestNode writer = startNode();
+    SegmentRef snapshot =
+        writeSegment(
+            writer, "a", 5, SegmentOptions.forSnapshot(directory.resolve("blobs/a").toString()));
+    Files.delete(directory.resolve("blobs/a"));
+    assertThat(readAll(writer, snapshot.withHolders(List.of())))
+        .isEqualTo(getExpectedValues(5, 0, PARTITION_COUNT));
+  }
+
+  @Test
   void readsSnapshotFromBlobStoreAfterLossOfWriter() throws IOException {
     TestNode writer = startNode();
     SegmentRef snapshot =
