@@ -250,6 +250,17 @@ class ClientsTest {
   }
 
   @Test
+  void servesSqlAlchemyAndPandas() {
+    Prerequisites.requireProgram(
+        "/usr/bin/python3 -c 'import sqlalchemy, pandas, psycopg2'",
+        "python3-sqlalchemy, python3-pandas and python3-psycopg2");
+    CommandResult result =
+        cluster.runClient(
+            SqlResources.readText("clients/sqlalchemy_client.py"), "/usr/bin/python3", "-");
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+  }
+
+  @Test
   void runsAScriptUpToItsFirstError() {
     String script =
         "SELECT 'a;b' AS text, NULL AS missing, '' AS blank; -- comment;\nSELECT 1 / 0; SELECT 'unreached'";

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A master with TLS and a worker, started by the {@code master} and {@code worker} commands. */
+/** A master and a worker with TLS, started by the {@code master} and {@code worker} commands. */
 @Timeout(300)
 class ForegroundNodesTest {
   private static final String SECRET = "0123456789abcdef0123456789abcdef";
@@ -47,7 +47,13 @@ class ForegroundNodesTest {
   void servesClientsOnlyOverTls() throws Exception {
     Files.writeString(directory.resolve("secret"), SECRET + "\n");
     runKeytool(
-        "-genkeypair", "-keyalg", "EC", "-dname", "CN=localhost", "-ext", "san=dns:localhost");
+        "-genkeypair",
+        "-keyalg",
+        "EC",
+        "-dname",
+        "CN=localhost",
+        "-ext",
+        "san=dns:localhost,ip:127.0.0.1");
     runKeytool("-exportcert", "-rfc", "-file", directory.resolve("certificate.pem").toString());
     int[] ports = findFreePorts(4);
     String masters = "m1=127.0.0.1:" + ports[0];
@@ -60,9 +66,7 @@ class ForegroundNodesTest {
         "--http-port=" + ports[2],
         "--warehouse=tables",
         "--admin-password-file=secret",
-        "--startup-mode=create_cluster",
-        "--tls-keystore-file=keys.p12",
-        "--tls-password-file=secret");
+        "--startup-mode=create_cluster");
     Process worker =
         startNode(
             masters,
@@ -120,6 +124,12 @@ class ForegroundNodesTest {
                 masters,
                 "CROSSDOCK_NODE_SECRET_FILE",
                 directory.resolve("secret").toString(),
+                "CROSSDOCK_TLS_KEYSTORE_FILE",
+                directory.resolve("keys.p12").toString(),
+                "CROSSDOCK_TLS_PASSWORD_FILE",
+                directory.resolve("secret").toString(),
+                "CROSSDOCK_TLS_CA_FILE",
+                directory.resolve("certificate.pem").toString(),
                 "CROSSDOCK_JAVA_OPTS",
                 "-Xmx512m"));
     processes.add(

@@ -7,6 +7,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.S3Config;
 import java.nio.file.Path;
 import java.util.Map;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param masters the node address of every master, this one included; Raft uses the same port
  * @param warehouseLocation the directory or {@code s3://} URL below which tables are created
  * @param adminUser the superuser that is created with the cluster, with {@code adminPassword}
+ * @param tlsContext encrypts the connections between nodes; null for none
  */
 public record MasterConfig(
     String name,
@@ -27,7 +29,8 @@ public record MasterConfig(
     String adminUser,
     String adminPassword,
     StartupMode startupMode,
-    AdmissionLimits admissionLimits) {
+    AdmissionLimits admissionLimits,
+    @Nullable SSLContext tlsContext) {
 
   /** What a starting master may assume about its disk. */
   public enum StartupMode {
@@ -55,6 +58,32 @@ public record MasterConfig(
 
   public NodeAddress getLocalAddress() {
     return requireNonNull(masters.get(name));
+  }
+
+  /** Creates the settings of a node without TLS. */
+  public MasterConfig(
+      String name,
+      Map<String, NodeAddress> masters,
+      Path dataDirectory,
+      String warehouseLocation,
+      @Nullable S3Config s3,
+      String nodeSecret,
+      String adminUser,
+      String adminPassword,
+      StartupMode startupMode,
+      AdmissionLimits admissionLimits) {
+    this(
+        name,
+        masters,
+        dataDirectory,
+        warehouseLocation,
+        s3,
+        nodeSecret,
+        adminUser,
+        adminPassword,
+        startupMode,
+        admissionLimits,
+        null);
   }
 
   @Override

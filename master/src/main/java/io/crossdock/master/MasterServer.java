@@ -70,7 +70,11 @@ public final class MasterServer implements AutoCloseable {
   public static MasterServer start(MasterConfig config) throws IOException {
     NettyTransport transport =
         NettyTransport.bind(
-            new TransportConfig(config.getLocalAddress(), config.nodeSecret(), EVENT_LOOP_COUNT));
+            new TransportConfig(
+                config.getLocalAddress(),
+                config.nodeSecret(),
+                EVENT_LOOP_COUNT,
+                config.tlsContext()));
     try {
       return new MasterServer(config, transport);
     } catch (IOException | RuntimeException e) {

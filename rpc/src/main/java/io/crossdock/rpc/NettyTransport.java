@@ -19,6 +19,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
@@ -28,6 +29,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Transport} over TCP. An accepted connection also carries this node's messages to the
@@ -44,6 +49,7 @@ public final class NettyTransport implements Transport {
   private static final int MAX_UNSENT_BYTES = 256 * 1024;
 
   private final String nodeSecret;
+  private final @Nullable SSLContext tlsContext;
   private final EventLoopGroup eventLoops;
   private final HandlerRegistry handlers = new HandlerRegistry();
   private final Map<NodeAddress, NettyConnection> connections = new ConcurrentHashMap<>();
@@ -52,6 +58,7 @@ public final class NettyTransport implements Transport {
 
   private NettyTransport(TransportConfig config) throws IOException {
     nodeSecret = config.nodeSecret();
+    tlsContext = config.tlsContext();
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             config.eventLoopCount(),
@@ -65,13 +72,15 @@ public final class NettyTransport implements Transport {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.AUTO_READ, false)
             .childHandler(
-                createInitializer(channel ->
-                    new NettyConnection(
-                        channel.eventLoop(),
-                        createHandshake(false),
-                        handlers,
-                        null,
-                        this::addAcceptedConnection)))
+                createInitializer(
+                    null,
+                    channel ->
+                        new NettyConnection(
+                            channel.eventLoop(),
+                            createHandshake(false),
+                            handlers,
+                            null,
+                            this::addAcceptedConnection)))
             .bind(config.address().host(), config.address().port())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -131,7 +140,7 @@ public final class NettyTransport implements Transport {
         .group(eventLoop)
         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-        .handler(createInitializer(_ -> connection))
+        .handler(createInitializer(connection.getRemoteAddress(), _ -> connection))
         .connect(connection.getRemoteAddress().host(), connection.getRemoteAddress().port())
         .addListener(result -> {
           if (!result.isSuccess()) {
@@ -155,8 +164,26 @@ public final class NettyTransport implements Transport {
     return new Handshake(nodeSecret, localAddress, isInitiator);
   }
 
-  private static ChannelInitializer<Channel> createInitializer(
-      Function<Channel, NettyConnection> connectionFactory) {
+  private static SslHandler createTlsHandler(SSLContext context, @Nullable NodeAddress target) {
+    SSLEngine engine =
+        target == null
+            ? context.createSSLEngine()
+            : context.createSSLEngine(target.host(), target.port());
+    engine.setUseClientMode(target != null);
+    if (target != null) {
+      SSLParameters parameters = engine.getSSLParameters();
+      parameters.setEndpointIdentificationAlgorithm("HTTPS");
+      engine.setSSLParameters(parameters);
+    }
+    SslHandler handler = new SslHandler(engine);
+    // A frozen peer accepts no closing alert, and must not delay the close.
+    handler.setCloseNotifyFlushTimeoutMillis(1);
+    return handler;
+  }
+
+  /** {@code target} is the node to which this one connects, or null for an accepted connection. */
+  private ChannelInitializer<Channel> createInitializer(
+      @Nullable NodeAddress target, Function<Channel, NettyConnection> connectionFactory) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -177,6 +204,9 @@ public final class NettyTransport implements Transport {
           channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, 15_000);
           channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, 10);
           channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 2);
+        }
+        if (tlsContext != null) {
+          channel.pipeline().addLast(createTlsHandler(tlsContext, target));
         }
         channel.pipeline().addLast(connectionFactory.apply(channel));
       }

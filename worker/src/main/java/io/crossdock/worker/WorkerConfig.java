@@ -4,6 +4,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.S3Config;
 import java.nio.file.Path;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskLimitBytes the most that the exchange store may keep in {@code dataDirectory}
  * @param failureDomain workers with equal values do not hold each other's snapshot replicas: the
  *     host, or the worker's name in a local cluster
+ * @param tlsContext encrypts the connections between nodes; null for none
  */
 public record WorkerConfig(
     String name,
@@ -27,7 +29,8 @@ public record WorkerConfig(
     long diskLimitBytes,
     String failureDomain,
     @Nullable S3Config s3,
-    boolean isColumnCacheEnabled) {
+    boolean isColumnCacheEnabled,
+    @Nullable SSLContext tlsContext) {
   private static final long MIN_MEMORY_BYTES = 32 << 20;
 
   public WorkerConfig {
@@ -40,6 +43,34 @@ public record WorkerConfig(
           "a worker needs a master, a core, %d bytes of memory and disk space, but masters=%s, coreCount=%d, memoryBytes=%d, diskLimitBytes=%d"
               .formatted(MIN_MEMORY_BYTES, masters, coreCount, memoryBytes, diskLimitBytes));
     }
+  }
+
+  /** Creates the settings of a node without TLS. */
+  public WorkerConfig(
+      String name,
+      NodeAddress address,
+      List<NodeAddress> masters,
+      Path dataDirectory,
+      String nodeSecret,
+      int coreCount,
+      long memoryBytes,
+      long diskLimitBytes,
+      String failureDomain,
+      @Nullable S3Config s3,
+      boolean isColumnCacheEnabled) {
+    this(
+        name,
+        address,
+        masters,
+        dataDirectory,
+        nodeSecret,
+        coreCount,
+        memoryBytes,
+        diskLimitBytes,
+        failureDomain,
+        s3,
+        isColumnCacheEnabled,
+        null);
   }
 
   @Override

@@ -137,7 +137,10 @@ public final class WorkerServer implements AutoCloseable {
       transport =
           NettyTransport.bind(
               new TransportConfig(
-                  config.address(), config.nodeSecret(), Math.clamp(config.coreCount() / 2, 1, 8)));
+                  config.address(),
+                  config.nodeSecret(),
+                  Math.clamp(config.coreCount() / 2, 1, 8),
+                  config.tlsContext()));
       server = new WorkerServer(config, dataDirectory, transport);
     } catch (IOException | RuntimeException e) {
       if (transport != null) {

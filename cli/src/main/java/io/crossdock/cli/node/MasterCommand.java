@@ -28,7 +28,6 @@ import picocli.CommandLine.Option;
     defaultValueProvider = NodeSettingsProvider.class)
 public final class MasterCommand implements Callable<Integer> {
   @Mixin private NodeOptions node;
-  @Mixin private TlsOptions tls;
 
   @Option(
       names = "--warehouse",
@@ -113,10 +112,8 @@ public final class MasterCommand implements Callable<Integer> {
       throw new CommandException("--masters has no entry for --name " + node.name);
     }
     node.checkListenHost(localAddress.host());
-    SSLContext tlsContext = tls.createContext();
-    if (tlsContext == null) {
-      node.checkListenHost(listenHost);
-    }
+    SSLContext tlsContext = node.tls.createContext();
+    node.checkListenHost(listenHost);
     MasterServer master =
         MasterServer.start(
             new MasterConfig(
@@ -131,7 +128,8 @@ public final class MasterCommand implements Callable<Integer> {
                 adminUser,
                 NodeOptions.readSecret(adminPasswordFile),
                 startupMode,
-                new AdmissionLimits(maxRunningQueries, maxRunningBatchJobs, maxQueuedJobs)));
+                new AdmissionLimits(maxRunningQueries, maxRunningBatchJobs, maxQueuedJobs),
+                tlsContext));
     Supplier<MasterHealth> healthSupplier =
         () -> new MasterHealth(master.isReady(), master.getLiveWorkerCount());
     PostgresServer postgresServer =

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that masters and workers share. Secrets are read from files, never from flags. */
@@ -85,14 +86,17 @@ final class NodeOptions {
       description = "Permit an address beyond loopback, although traffic is not encrypted.")
   private boolean allowsPlaintext;
 
+  @Mixin TlsOptions tls;
+
   /** Returns {@code host}, unless listening on it would expose unencrypted traffic by default. */
   String checkListenHost(String host) throws IOException {
     if (!allowsPlaintext
+        && !tls.isEnabled()
         && !Arrays.stream(InetAddress.getAllByName(host))
             .allMatch(InetAddress::isLoopbackAddress)) {
       throw new CommandException(
           host
-              + " is not a loopback address and traffic is not encrypted; on a trusted network, pass --allow-plaintext");
+              + " is not a loopback address and traffic is not encrypted; pass --tls-keystore-file or, on a trusted network, --allow-plaintext");
     }
     return host;
   }

@@ -2,20 +2,27 @@ package io.crossdock.cli.node;
 
 import io.crossdock.cli.CommandException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The certificate of a master's SQL and HTTP ports. */
+/**
+ * The certificate of all of a node's ports, and the authorities that it accepts from other nodes.
+ */
 final class TlsOptions {
   @Option(
       names = "--tls-keystore-file",
       paramLabel = "FILE",
-      description = "A PKCS #12 key and certificate chain; clients must then use TLS.")
+      description = "A PKCS #12 key and certificate chain. Every port then requires TLS.")
   private @Nullable Path keyStoreFile;
 
   @Option(
@@ -24,9 +31,19 @@ final class TlsOptions {
       description = "The password of that file.")
   private @Nullable Path passwordFile;
 
-  /** Returns null if TLS is not configured. */
+  @Option(
+      names = "--tls-ca-file",
+      paramLabel = "FILE",
+      description = "PEM certificates that verify other nodes (default: the JDK's authorities).")
+  private @Nullable Path authorityFile;
+
+  boolean isEnabled() {
+    return keyStoreFile != null || passwordFile != null || authorityFile != null;
+  }
+
+  /** Returns null if TLS is not enabled. */
   @Nullable SSLContext createContext() throws IOException {
-    if (keyStoreFile == null && passwordFile == null) {
+    if (!isEnabled()) {
       return null;
     }
     if (keyStoreFile == null || passwordFile == null) {
@@ -37,12 +54,27 @@ final class TlsOptions {
       KeyManagerFactory keyManagers =
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keyManagers.init(KeyStore.getInstance(keyStoreFile.toFile(), password), password);
+      TrustManagerFactory trustManagers =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trustManagers.init(authorityFile == null ? null : readAuthorities(authorityFile));
       SSLContext context = SSLContext.getInstance("TLS");
-      context.init(keyManagers.getKeyManagers(), null, null);
+      context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
       return context;
     } catch (GeneralSecurityException | IOException | IllegalArgumentException exception) {
       throw new CommandException(
-          "cannot load " + keyStoreFile + ": " + exception.getMessage(), exception);
+          "cannot load --tls-keystore-file or --tls-ca-file: " + exception, exception);
     }
+  }
+
+  private static KeyStore readAuthorities(Path path) throws GeneralSecurityException, IOException {
+    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    authorities.load(null, null);
+    try (InputStream input = Files.newInputStream(path)) {
+      for (Certificate certificate :
+          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+        authorities.setCertificateEntry("authority-" + authorities.size(), certificate);
+      }
+    }
+    return authorities;
   }
 }

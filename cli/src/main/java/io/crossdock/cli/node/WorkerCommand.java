@@ -97,7 +97,8 @@ public final class WorkerCommand implements Callable<Integer> {
                 requireNonNullElse(diskLimitBytes, (long) (freeBytes * DEFAULT_DISK_FRACTION)),
                 requireNonNullElse(failureDomain, host),
                 node.readS3Config(),
-                isColumnCacheEnabled));
+                isColumnCacheEnabled,
+                node.tls.createContext()));
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> {

@@ -104,7 +104,8 @@ CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid integ
 CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel text);
 CREATE TABLE pg_catalog.pg_extension (oid oid, extname text, extnamespace oid, extversion text);
 CREATE TABLE pg_catalog.pg_index (indexrelid oid, indrelid oid, indisunique boolean, indisprimary boolean,
-    indisclustered boolean, indisvalid boolean, indkey smallint[], indoption smallint[], indpred text);
+    indisclustered boolean, indisvalid boolean, indkey smallint[], indoption smallint[], indpred text,
+    indexprs text, indnkeyatts smallint);
 CREATE TABLE pg_catalog.pg_inherits (inhrelid oid, inhparent oid, inhseqno integer, inhdetachpending boolean);
 CREATE TABLE pg_catalog.pg_policy (oid oid, polname text, polrelid oid, polcmd text, polpermissive boolean, polroles oid[],
     polqual text, polwithcheck text);
@@ -113,6 +114,8 @@ CREATE TABLE pg_catalog.pg_publication (oid oid, pubname text, puballtables bool
 CREATE TABLE pg_catalog.pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
 CREATE TABLE pg_catalog.pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs smallint[]);
 CREATE TABLE pg_catalog.pg_rewrite (oid oid, rulename text, ev_class oid);
+CREATE TABLE pg_catalog.pg_sequence (seqrelid oid, seqstart bigint, seqincrement bigint, seqmax bigint, seqmin bigint,
+    seqcache bigint, seqcycle boolean);
 CREATE TABLE pg_catalog.pg_statistic_ext (oid oid, stxrelid oid, stxname text, stxnamespace oid, stxstattarget integer,
     stxkind text[]);
 CREATE TABLE information_schema.key_column_usage (constraint_catalog text, constraint_schema text, constraint_name text,

@@ -48,6 +48,8 @@ final class CatalogMacros {
           case "pg_type_is_visible", "pg_function_is_visible" -> "$1::oid = $1::oid";
           case "pg_relation_is_publishable" -> "false";
           case "pg_encoding_to_char" -> "CASE $1 WHEN 6 THEN 'UTF8' END";
+          case "generate_subscripts" ->
+              "generate_series(1, CASE WHEN $2 = 1 THEN cardinality($1) ELSE 0 END)";
           case "_pg_expandarray" ->
               "ROW(unnest($1), generate_series(1, cardinality($1)))::row(x smallint, n integer)";
           // NULL is PostgreSQL's result for an object that does not exist, or whose size is
@@ -59,6 +61,7 @@ final class CatalogMacros {
               "pg_get_indexdef",
               "pg_get_constraintdef",
               "pg_get_ruledef",
+              "pg_get_serial_sequence",
               "pg_get_function_result",
               "pg_get_function_arguments",
               "pg_get_statisticsobjdef_columns" ->
@@ -80,6 +83,7 @@ final class CatalogMacros {
     Construct construct = SyntaxNodes.findConstruct(operand);
     boolean isName =
         construct instanceof Construct.Parameter
+            || new Construct.Named("pg_get_serial_sequence").equals(construct)
             || (construct instanceof Construct.Constant constant
                 && constant.kind() == Construct.ConstantKind.STRING);
     String definition =
