@@ -87,6 +87,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- Each test class runs a cluster, which needs about five cores. -->
+          <forkCount>0.2C</forkCount>
           <systemPropertyVariables>
             <crossdock.launcher>${project.basedir}/../bin/crossdock</crossdock.launcher>
           </systemPropertyVariables>

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
@@ -36,8 +35,7 @@ class MixedWorkloadTest {
                 "--idle-queries=3",
                 "--data-directory=target/data",
                 "--output-directory=" + outputDirectory));
-    Optional.ofNullable(System.getenv("CROSSDOCK_TEST_BASE_PORT"))
-        .ifPresent(port -> command.add("--base-port=" + port));
+    command.add("--base-port=" + TestPorts.takeBasePort());
     CommandResult result = CommandResult.runCommand(new ProcessBuilder(command), "");
 
     assertThat(result.exitCode()).as("%s%n%s", result.errorOutput(), result.output()).isZero();

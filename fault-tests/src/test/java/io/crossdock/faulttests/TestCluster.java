@@ -21,22 +21,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
  * A real local cluster for tests, started with {@code bin/crossdock}. Closing it stops it and
  * deletes its data; the logs stay in {@code target/clusters}.
- *
- * <p>The environment variable {@code CROSSDOCK_TEST_BASE_PORT} fixes the first port. By default
- * each cluster takes a free range.
  */
 public final class TestCluster implements AutoCloseable {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final int PORTS_PER_CLUSTER = 100;
-  private static final int PORT_RANGE_COUNT = 3;
-  private static final AtomicInteger STARTED_CLUSTER_COUNT = new AtomicInteger();
   private static final List<String> DEFAULT_OPTIONS =
       List.of(
           "--workers=2", "--worker-cores=2", "--worker-memory=768MB", "--masters=3", "--brokers=0");
@@ -57,12 +50,7 @@ public final class TestCluster implements AutoCloseable {
    */
   public static TestCluster start(String name, String... options) throws IOException {
     Map<String, String> optionsByName = new LinkedHashMap<>();
-    String basePort = System.getenv("CROSSDOCK_TEST_BASE_PORT");
-    if (basePort != null) {
-      int portOffset =
-          STARTED_CLUSTER_COUNT.getAndIncrement() % PORT_RANGE_COUNT * PORTS_PER_CLUSTER;
-      optionsByName.put("--base-port", "--base-port=" + (Integer.parseInt(basePort) + portOffset));
-    }
+    optionsByName.put("--base-port", "--base-port=" + TestPorts.takeBasePort());
     Stream.concat(DEFAULT_OPTIONS.stream(), Stream.of(options))
         .forEach(option -> optionsByName.put(option.split("=")[0], option));
     Path parent = Files.createDirectories(Path.of("target", "clusters"));
