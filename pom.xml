@@ -46,6 +46,12 @@
 
   <dependencyManagement>
     <dependencies>
+      <!-- commons-csv needs a newer version than other libraries declare. -->
+      <dependency>
+        <groupId>commons-io</groupId>
+        <artifactId>commons-io</artifactId>
+        <version>2.20.0</version>
+      </dependency>
       <dependency>
         <groupId>org.junit</groupId>
         <artifactId>junit-bom</artifactId>

@@ -11,6 +11,12 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-core</artifactId>
+      <version>1.12.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>io.crossdock</groupId>
       <artifactId>crossdock-bench</artifactId>
       <version>${project.version}</version>

@@ -38,9 +38,19 @@ final class ParquetFileFinder {
   }
 
   ParquetFileSet openFiles(String pattern) {
+    return new ParquetFileSet(
+        ConcurrentCalls.mapAll(
+            findFiles(pattern, "**.parquet"),
+            file -> new ParquetFileSet.File(file, loadFooter(file))));
+  }
+
+  /**
+   * Returns at least one file. If {@code pattern} is a directory, {@code directoryGlob} applies.
+   */
+  List<BlobInfo> findFiles(String pattern, String directoryGlob) {
     List<BlobInfo> files;
     try {
-      files = listFiles(pattern);
+      files = listFiles(pattern, directoryGlob);
     } catch (IOException failure) {
       throw new QueryException(
           SqlState.IO_ERROR,
@@ -55,8 +65,7 @@ final class ParquetFileFinder {
     if (files.isEmpty()) {
       throw new QueryException(SqlState.UNDEFINED_FILE, "no file matches '%s'".formatted(pattern));
     }
-    return new ParquetFileSet(
-        ConcurrentCalls.mapAll(files, file -> new ParquetFileSet.File(file, loadFooter(file))));
+    return files;
   }
 
   private ParquetFooter loadFooter(BlobInfo file) {
@@ -68,7 +77,7 @@ final class ParquetFileFinder {
     return footer;
   }
 
-  private List<BlobInfo> listFiles(String pattern) throws IOException {
+  private List<BlobInfo> listFiles(String pattern, String directoryGlob) throws IOException {
     // A file's own name can contain wildcard characters.
     Optional<BlobInfo> exactMatch =
         pattern.contains("*") ? Optional.empty() : blobStore.findInfo(pattern);
@@ -88,7 +97,7 @@ final class ParquetFileFinder {
     // As in a shell, "**/" also matches no directory.
     String glob =
         wildcardIndex < 0
-            ? "**.parquet"
+            ? directoryGlob
             : pattern.substring(directory.length()).replace("**/", "{**/,}");
     PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + glob);
     return blobStore.list(directory.substring(0, directory.length() - 1)).stream()

@@ -62,7 +62,7 @@ public final class ParquetFileSet {
     newFields.forEach(field -> columns.add(TableColumn.of(field.name(), field.type())));
   }
 
-  private static DataType findWiderType(TableColumn column, DataType other, File file) {
+  static DataType findWiderType(TableColumn column, DataType other, File file) {
     DataType type = column.type();
     if ((type.isInteger() && other.isInteger())
         || (type.isFloatingPoint() && other.isFloatingPoint())) {
@@ -75,8 +75,16 @@ public final class ParquetFileSet {
     }
     throw new QueryException(
         SqlState.DATATYPE_MISMATCH,
-        "column \"%s\" has type %s in file %s and type %s in earlier files"
+        "column \"%s\" has type %s in file %s and type %s in earlier files or the table"
             .formatted(column.name(), other, file.info().location(), type));
+  }
+
+  public List<String> listLocations() {
+    return files.stream().map(file -> file.info().location()).toList();
+  }
+
+  List<File> getFiles() {
+    return files;
   }
 
   public List<TableColumn> getColumns() {
@@ -170,7 +178,7 @@ public final class ParquetFileSet {
     return splits;
   }
 
-  private static ColumnBounds findBounds(
+  static ColumnBounds findBounds(
       ParquetFooter footer, RowGroupMetadata rowGroup, TableColumn column) {
     ParquetField field = ParquetFooter.findField(footer.fields(), column);
     if (field == null || field.type().isNested()) {

@@ -48,6 +48,10 @@ final class SnapshotWriter {
         change.isAppend() || metadata.currentSnapshot() == null
             ? createAppend(table, change)
             : createRowDelta(table, change);
+    commitUpdate(update);
+  }
+
+  static void commitUpdate(SnapshotUpdate<?> update) {
     update.scanManifestsWith(createExecutor());
     update.writeManifestsWith(createExecutor(), 1);
     update.commit();

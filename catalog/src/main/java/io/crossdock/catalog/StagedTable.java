@@ -36,6 +36,11 @@ final class StagedTable implements TableOperations {
     return name.find() ? Long.parseLong(name.group(1)) : -1;
   }
 
+  /** Returns false for a registered or added file, which must never be deleted. */
+  boolean ownsFile(String location) {
+    return location.startsWith(metadata.location().replaceFirst("/*$", "/"));
+  }
+
   Table getTable() {
     return new BaseTable(this, metadata.location(), _ -> {});
   }

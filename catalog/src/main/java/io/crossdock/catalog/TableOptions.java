@@ -62,9 +62,8 @@ final class TableOptions {
   /**
    * A row-level change rewrites the manifests of the files that it removes, so they are kept small.
    */
-  private static final Map<String, String> DEFAULT_PROPERTIES =
+  static final Map<String, String> MAINTENANCE_PROPERTIES =
       Map.of(
-          TableProperties.FORMAT_VERSION, "3",
           TableProperties.MANIFEST_TARGET_SIZE_BYTES, Integer.toString(128 << 10),
           TableProperties.MANIFEST_MIN_MERGE_COUNT, "16",
           TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "1");
@@ -73,7 +72,8 @@ final class TableOptions {
 
   static TableMetadata createMetadata(
       String rootDirectory, List<TableColumn> columns, Map<String, String> options) {
-    Map<String, String> properties = new HashMap<>(DEFAULT_PROPERTIES);
+    Map<String, String> properties = new HashMap<>(MAINTENANCE_PROPERTIES);
+    properties.put(TableProperties.FORMAT_VERSION, "3");
     Schema schema = IcebergTypes.createSchema(columns, properties);
     PartitionSpec spec = PartitionSpec.unpartitioned();
     SortOrder sortOrder = SortOrder.unsorted();

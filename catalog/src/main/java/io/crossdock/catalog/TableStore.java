@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -175,18 +176,27 @@ public final class TableStore implements ScanPlanner {
       return new Expiry(baseLocation, List.of());
     }
     IcebergTable base = loadTable(baseLocation);
-    StagedTable staged = stageChange(base, change);
+    return writeOnlyNewSnapshot(base, stageChange(base, change));
+  }
+
+  private Expiry writeOnlyNewSnapshot(IcebergTable base, StagedTable staged) {
     List<String> unreferencedFiles = new ArrayList<>(stageExpiry(staged, 1));
     // The metadata log of the new version holds only the base.
-    base.getMetadata().previousFiles().forEach(previous -> unreferencedFiles.add(previous.file()));
+    base.getMetadata().previousFiles().stream()
+        .map(TableMetadata.MetadataLogEntry::file)
+        .filter(staged::ownsFile)
+        .forEach(unreferencedFiles::add);
     return new Expiry(staged.writeMetadata(), unreferencedFiles);
   }
 
   private Set<String> stageExpiry(StagedTable staged, int retainedSnapshotCount) {
     return SnapshotExpiry.expireSnapshots(
-        staged,
-        retainedSnapshotCount,
-        files -> loadManifests(staged.current(), staged.io(), files));
+            staged,
+            retainedSnapshotCount,
+            files -> loadManifests(staged.current(), staged.io(), files))
+        .stream()
+        .filter(staged::ownsFile)
+        .collect(Collectors.toSet());
   }
 
   private StagedTable stageChange(IcebergTable base, TableChange change) {
@@ -248,6 +258,33 @@ public final class TableStore implements ScanPlanner {
       throw new QueryException(
           SqlState.IO_ERROR, "could not list %s: %s".formatted(directory, failure), failure);
     }
+  }
+
+  /**
+   * Lists the files that match a path or a glob, or those of a directory that match {@code
+   * directoryGlob}.
+   */
+  public List<BlobInfo> findFiles(String pattern, String directoryGlob) {
+    return parquetFileFinder.findFiles(pattern, directoryGlob);
+  }
+
+  /**
+   * Writes the first metadata of a table that starts as the current snapshot of another program's
+   * table, and returns its location. Later changes write only below {@code rootDirectory}.
+   *
+   * @param location the other table's directory or one of its metadata files
+   */
+  public String registerTable(String rootDirectory, String location) {
+    IcebergTable foreign = loadTable(TableImporter.findMetadataFile(location, parquetFileFinder));
+    return TableImporter.stageRegistration(foreign, rootDirectory, metadataFiles).writeMetadata();
+  }
+
+  /**
+   * Like {@link #prepareCommitAndExpire}, for an append of Parquet files that stay where they are.
+   */
+  public Expiry prepareAddFiles(String baseLocation, ParquetFileSet files) {
+    IcebergTable base = loadTable(baseLocation);
+    return writeOnlyNewSnapshot(base, TableImporter.stageAddFiles(base, files, metadataFiles));
   }
 
   /** Lists the files that match a path, a directory or a glob, and reads their footers. */

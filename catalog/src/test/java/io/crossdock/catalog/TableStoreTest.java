@@ -238,11 +238,14 @@ class TableStoreTest {
     for (int commit = 0; commit <= 40; commit++) {
       TableChange change =
           new TableChange(
-              List.of(createFile("data-" + commit, commit)), List.of(), List.of(), commit == 39);
+              List.of(createFile(directory + "/data-" + commit, commit)),
+              List.of(),
+              List.of(),
+              commit == 39);
       TableStore.Expiry expiry = store.prepareCommitAndExpire(location, change);
       location = expiry.metadataLocation();
       for (String path : expiry.unreferencedFiles()) {
-        if (path.startsWith("data-")) {
+        if (path.startsWith(directory + "/data-")) {
           deletedDataFiles.add(path);
         } else {
           blobStore.delete(path);
@@ -251,7 +254,9 @@ class TableStoreTest {
       assertThat(new TableStore(blobStore).loadTable(location).listDataFiles())
           .hasSize(commit % 39 + 1);
     }
-    assertThat(deletedDataFiles).hasSize(39).doesNotContain("data-39", "data-40");
+    assertThat(deletedDataFiles)
+        .hasSize(39)
+        .doesNotContain(directory + "/data-39", directory + "/data-40");
     // Two versions, one manifest list and two manifests.
     assertThat(blobStore.list(directory + "/metadata")).hasSize(5);
   }
@@ -284,14 +289,16 @@ class TableStoreTest {
           removedPaths.add(path);
           expectedFiles.remove(path);
         } else if (random.nextInt(15) == 0) {
-          vectors.add(createVector(path, "vectors-" + commit, 4 + 40 * vectors.size()));
+          vectors.add(
+              createVector(path, directory + "/vectors-" + commit, 4 + 40 * vectors.size()));
           expectedFiles.put(path, vectors.getLast().location());
-          undeletedFiles.add("vectors-" + commit);
+          undeletedFiles.add(directory + "/vectors-" + commit);
         }
       }
       List<WrittenFile> addedFiles = new ArrayList<>();
       for (int i = random.nextInt(3); i >= 0; i--) {
-        addedFiles.add(createFile("data-" + commit + "-" + i, commit, new LongValue(i)));
+        addedFiles.add(
+            createFile(directory + "/data-" + commit + "-" + i, commit, new LongValue(i)));
         expectedFiles.put(addedFiles.getLast().path(), null);
         undeletedFiles.add(addedFiles.getLast().path());
       }

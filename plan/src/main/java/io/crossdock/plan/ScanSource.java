@@ -1,5 +1,8 @@
 package io.crossdock.plan;
 
+import io.crossdock.plan.table.TableColumn;
+import java.util.List;
+
 /** What a scan reads. */
 public sealed interface ScanSource {
   /** One snapshot of a table or materialized view. */
@@ -7,6 +10,15 @@ public sealed interface ScanSource {
 
   /** The files of {@code read_parquet}. */
   record ParquetFiles(String pattern) implements ScanSource {}
+
+  /**
+   * CSV, text or JSON files. A split is one whole file.
+   *
+   * @param isClientData whether the one file holds the input of COPY FROM STDIN
+   */
+  record TextFiles(
+      String pattern, TextFormat format, List<TableColumn> columns, boolean isClientData)
+      implements ScanSource {}
 
   /** A Kafka topic: up to its current end in a query, unbounded in a stream. */
   record Kafka(SourceDefinition definition) implements ScanSource {}

@@ -6,6 +6,7 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Plans queries over an imaginary table, so that the first real query meets compiled code. */
@@ -40,11 +41,11 @@ final class PlannerWarmUp implements RelationResolver {
 
   @Override
   public Optional<Relation> findRelation(QualifiedName name) {
-    return Optional.of(resolveFiles("read_parquet", name.name()));
+    return Optional.of(resolveFiles("read_parquet", name.name(), Map.of()));
   }
 
   @Override
-  public Relation resolveFiles(String functionName, String pattern) {
+  public Relation resolveFiles(String functionName, String pattern, Map<String, String> options) {
     return new Relation.Scan(
         new ScanSource.ParquetFiles(pattern),
         List.of(

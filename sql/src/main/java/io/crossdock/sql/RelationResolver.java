@@ -1,5 +1,6 @@
 package io.crossdock.sql;
 
+import java.util.Map;
 import java.util.Optional;
 
 /** Resolves the names of one statement. Calls can block, and can throw {@code QueryException}. */
@@ -12,7 +13,7 @@ public interface RelationResolver {
    *
    * @param functionName {@code read_parquet}, {@code read_csv} or {@code read_json}
    */
-  Relation resolveFiles(String functionName, String pattern);
+  Relation resolveFiles(String functionName, String pattern, Map<String, String> options);
 
   /**
    * Returns a session variable, for {@code current_setting}. The planner also asks for {@code

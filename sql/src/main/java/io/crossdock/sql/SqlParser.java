@@ -16,4 +16,14 @@ public final class SqlParser {
     TextParser.parseQuery(text);
     return new ParsedQuery(text);
   }
+
+  /** Parses a relation's name that a string holds, such as {@code freight.events}. */
+  public static QualifiedName parseName(String text) {
+    return TextParser.parseName(text);
+  }
+
+  /** Parses a list of column names and types that a string holds. */
+  public static List<Statement.ColumnDefinition> parseColumns(String text) {
+    return TextParser.parseColumns(text);
+  }
 }

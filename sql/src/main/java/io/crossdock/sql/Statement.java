@@ -255,4 +255,22 @@ public sealed interface Statement {
   /** GRANT or REVOKE of membership. */
   record GrantRoles(boolean isRevoke, List<String> groupNames, List<String> memberNames)
       implements Statement {}
+
+  /**
+   * COPY table FROM. Option names are in lower case.
+   *
+   * @param columnNames empty for all
+   * @param path the server's files; for STDIN null, until the master has stored the input
+   */
+  record CopyFrom(
+      QualifiedName table,
+      List<String> columnNames,
+      boolean isStdin,
+      @Nullable String path,
+      Map<String, String> options)
+      implements Statement {}
+
+  /** COPY TO of a table or a query. {@code path} is null for STDOUT. */
+  record CopyTo(ParsedQuery query, @Nullable String path, Map<String, String> options)
+      implements Statement {}
 }

@@ -15,6 +15,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,7 +39,7 @@ class SqlPlannerTest implements RelationResolver {
   public Optional<Relation> findRelation(QualifiedName name) {
     return Optional.ofNullable(
         switch (name.toString()) {
-          case "t", "freight.t" -> resolveFiles("read_parquet", "t");
+          case "t", "freight.t" -> resolveFiles("read_parquet", "t", Map.of());
           case "v" -> new Relation.View(new ParsedQuery("SELECT id, id + 1 AS next FROM t"), this);
           case "cycle" -> new Relation.View(new ParsedQuery("TABLE cycle"), this);
           default -> null;
@@ -46,7 +47,7 @@ class SqlPlannerTest implements RelationResolver {
   }
 
   @Override
-  public Relation resolveFiles(String functionName, String pattern) {
+  public Relation resolveFiles(String functionName, String pattern, Map<String, String> options) {
     return new Relation.Scan(new ScanSource.ParquetFiles(pattern), COLUMNS);
   }
 

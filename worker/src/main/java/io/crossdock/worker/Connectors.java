@@ -2,6 +2,7 @@ package io.crossdock.worker;
 
 import io.crossdock.connectors.kafka.KafkaScanOperator;
 import io.crossdock.connectors.parquet.ParquetConnector;
+import io.crossdock.connectors.text.TextScanOperator;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.SeriesSource;
@@ -21,12 +22,14 @@ import java.util.function.Consumer;
  */
 public final class Connectors {
   private final ParquetConnector parquet;
+  private final BlobStore blobStore;
 
   Connectors(
       BlobStore blobStore,
       IoScheduler ioScheduler,
       MemoryPool memoryPool,
       boolean isColumnCacheEnabled) {
+    this.blobStore = blobStore;
     parquet = new ParquetConnector(blobStore, ioScheduler, memoryPool, isColumnCacheEnabled);
   }
 
@@ -46,6 +49,7 @@ public final class Connectors {
               splits.stream().map(split -> ((Split.File) split).file()).toList(),
               runtimeFilters,
               context);
+      case ScanSource.TextFiles _ -> new TextScanOperator(scan, splits, blobStore, context);
       case ScanSource.Kafka _ -> new KafkaScanOperator(scan, splits, context);
     };
   }

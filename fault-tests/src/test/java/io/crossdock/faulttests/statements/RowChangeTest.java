@@ -70,7 +70,11 @@ class RowChangeTest {
       }
       assertSqlState(connection, "UPDATE plain SET id = NULL", "23502");
       assertSqlState(connection, "UPDATE plain SET missing = 1", "42703");
-      assertSqlState(connection, "UPDATE plain SET id = max(id)", "42803");
+      assertSqlState(connection, "UPDATE plain SET id = max(id), hub = NULL, due = NULL", "42803");
+      assertSqlState(connection, "UPDATE plain SET id = 1 + row_number() OVER ()", "42P20");
+      assertSqlState(connection, "UPDATE plain SET id = generate_series(1, 2)", "0A000");
+      assertSqlState(connection, "UPDATE plain p SET hub = p::text", "0A000");
+      assertSqlState(connection, "DELETE FROM plain WHERE plain IS NULL", "0A000");
       assertSqlState(connection, "DELETE FROM plain WHERE random() < 0.5", "0A000");
       assertRows(connection, "plain", "10|c|2026-03-15", "4|null|2026-01-02");
       executeSql(connection, "UPDATE plain SET hub = gen_random_uuid()");

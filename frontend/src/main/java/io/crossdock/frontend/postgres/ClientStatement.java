@@ -51,6 +51,13 @@ final class ClientStatement {
     }
   }
 
+  /** Returns whether execution sends messages, which must follow the reply to Describe. */
+  boolean isCopy() {
+    return parsedStatement != null
+        && (parsedStatement.statement() instanceof Statement.CopyFrom
+            || parsedStatement.statement() instanceof Statement.CopyTo);
+  }
+
   boolean hasParameters() {
     return parsedStatement != null
         && (parsedStatement.parameterCount() > 0 || !declaredOids.isEmpty());

@@ -40,6 +40,7 @@ final class QueryProcessor {
     this.session = session;
     this.reader = reader;
     this.writer = writer;
+    session.setCopyChannel(new CopyProtocol(reader, writer));
   }
 
   /** Returns at Terminate. An exception from this method is fatal to the connection. */
@@ -226,6 +227,7 @@ final class QueryProcessor {
     boolean startsExecution =
         name.equals(UNNAMED)
             && !portal.getStatement().isEmpty()
+            && !portal.getStatement().isCopy()
             && reader.isUnnamedPortalMessageNext('E');
     RowEncoder.writeDescription(
         startsExecution

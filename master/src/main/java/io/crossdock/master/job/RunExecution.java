@@ -161,7 +161,7 @@ final class RunExecution {
         ticket.close();
         log.update(view -> recordStart(view, null));
         try (StatementResult result =
-            new StatementExecutor(services, transaction)
+            new StatementExecutor(services, transaction, null)
                 .execute(parsed, List.of(), scope, cancellation)) {
           result.skipRows();
         }

@@ -39,7 +39,7 @@ final class MasterSession implements Session {
   /** The open implicit or explicit transaction. */
   private final class OpenTransaction {
     final SqlTransaction changes = new SqlTransaction(services.context(), Instant.now());
-    final StatementExecutor executor = new StatementExecutor(services, changes);
+    final StatementExecutor executor = new StatementExecutor(services, changes, copyChannel);
     final SessionSettings settingsAfterRollback = settings;
     SessionSettings settingsAfterCommit = settings;
     boolean isReadOnly = settings.getValue("default_transaction_read_only").equals("on");
@@ -53,6 +53,7 @@ final class MasterSession implements Session {
   private SessionSettings settings;
   private @Nullable OpenTransaction transaction;
   private boolean isFailed;
+  private @Nullable CopyChannel copyChannel;
   private volatile @Nullable Cancellation currentCancellation;
 
   MasterSession(StatementServices services, String userName, SessionSettings settings) {
@@ -220,6 +221,11 @@ final class MasterSession implements Session {
           new QueryException(SqlState.QUERY_CANCELED, "the transaction was rolled back"));
     }
     return MaterializedResult.ofCommand(commits ? "COMMIT" : "ROLLBACK");
+  }
+
+  @Override
+  public void setCopyChannel(CopyChannel channel) {
+    copyChannel = channel;
   }
 
   @Override

@@ -37,6 +37,11 @@ public interface Session extends AutoCloseable {
   /** Plans and starts a statement without parameters, in one step. */
   StatementResult execute(ParsedStatement statement);
 
+  /**
+   * Enables COPY FROM STDIN and COPY TO STDOUT, which use {@code channel} within {@code execute}.
+   */
+  void setCopyChannel(CopyChannel channel);
+
   /** Commits the implicit transaction, if there is one. */
   void sync();
 

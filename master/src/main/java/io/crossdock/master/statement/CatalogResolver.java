@@ -11,6 +11,7 @@ import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Relation.Rows;
@@ -145,12 +146,21 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
   }
 
   @Override
-  public io.crossdock.sql.Relation resolveFiles(String functionName, String pattern) {
+  public io.crossdock.sql.Relation resolveFiles(
+      String functionName, String pattern, Map<String, String> options) {
     scope.getAccessControl().checkSuperuser("call " + functionName);
-    if (!functionName.equals("read_parquet")) {
-      throw QueryException.createUnsupported(functionName);
-    }
     hasUnversionedInput = true;
+    if (!functionName.equals("read_parquet")) {
+      ScanSource.TextFiles files =
+          TextFilePlanner.resolveFiles(
+              functionName.equals("read_csv") ? TextFormat.Kind.CSV : TextFormat.Kind.JSON,
+              pattern,
+              options,
+              scope.services().context());
+      return new Scan(files, files.columns());
+    } else if (!options.isEmpty()) {
+      throw QueryException.createUnsupported("options of read_parquet");
+    }
     return new Scan(
         new ScanSource.ParquetFiles(pattern),
         scope.services().context().tableStore().openParquetFiles(pattern).getColumns());

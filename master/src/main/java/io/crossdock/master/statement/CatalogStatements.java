@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 
 /** Stages the statements that create, drop and rename schemas, tables and views. */
 final class CatalogStatements {
@@ -40,7 +41,16 @@ final class CatalogStatements {
         create.columns().stream()
             .map(column -> TableColumn.of(column.name(), column.type(), !column.isNotNull()))
             .toList();
-    Relation table = createEmptyTable(create.name(), columns, create.options(), scope);
+    stageTable(
+        createEmptyTable(create.name(), columns, create.options(), scope),
+        create.ifNotExists(),
+        scope,
+        transaction);
+  }
+
+  /** Stages the entry of a new table, whose directory is deleted unless the transaction commits. */
+  static void stageTable(
+      Relation table, boolean ifNotExists, StatementScope scope, SqlTransaction transaction) {
     transaction.beginWrite(
         table.id(), scope.services().createIntent(requireNonNull(table.directory()), null));
     transaction.refreshView();
@@ -51,7 +61,10 @@ final class CatalogStatements {
             "could not create table \"%s\": its master lost contact with the others"
                 .formatted(table.name()));
       }
-      if (checkCreatable(create.name(), create.ifNotExists(), scope.withTransaction(view))) {
+      if (checkCreatable(
+          new QualifiedName(table.schemaName(), table.name()),
+          ifNotExists,
+          scope.withTransaction(view))) {
         Relations.createRelation(view, table);
         view.remove(WriteIntent.KEYSPACE, table.id());
       } else {
@@ -79,6 +92,16 @@ final class CatalogStatements {
       Map<String, String> options,
       StatementScope scope) {
     checkDistinctNames(columns.stream().map(TableColumn::name).toList());
+    return createTableEntry(
+        name,
+        scope,
+        directory ->
+            scope.services().context().tableStore().createTable(directory, columns, options));
+  }
+
+  /** {@code metadataWriter} maps the new table's directory to its first metadata file. */
+  static Relation createTableEntry(
+      QualifiedName name, StatementScope scope, UnaryOperator<String> metadataWriter) {
     String schemaName = scope.resolveCreationSchema(name);
     MasterContext context = scope.services().context();
     String id = UUID.randomUUID().toString();
@@ -90,12 +113,12 @@ final class CatalogStatements {
         Relation.Kind.TABLE,
         scope.userName(),
         directory,
-        context.tableStore().createTable(directory, columns, options),
+        metadataWriter.apply(directory),
         null,
         null);
   }
 
-  private static void checkDistinctNames(List<String> columnNames) {
+  static void checkDistinctNames(List<String> columnNames) {
     Set<String> seen = new HashSet<>();
     for (String name : columnNames) {
       if (!seen.add(name)) {

@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.job.Cancellation;
+import io.crossdock.plan.Column;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
 import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.TableColumn;
@@ -30,6 +33,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Plans UPDATE, DELETE and MERGE as two ordinary queries on one snapshot. The first finds the files
@@ -164,7 +168,30 @@ final class RowChangePlanner {
                   buildClauseCondition(index));
       plans.add(planner.planInsert(createQuery(sql), columns, names, parameters));
     }
+    plans.forEach(plan -> checkNoWholeRow(plan.root()));
     return PlannedQuery.combinePlans(plans, ids);
+  }
+
+  /** A whole-row value of the target would include the two columns of the row's identity. */
+  private void checkNoWholeRow(PlanNode root) {
+    boolean hasWholeRow =
+        root.findNodes(PlanNode.class).stream()
+            .<Expression>flatMap(node ->
+                switch (node) {
+                  case PlanNode.Project project ->
+                      project.assignments().stream().map(PlanNode.Assignment::expression);
+                  case PlanNode.Filter filter -> Stream.of(filter.predicate());
+                  case PlanNode.Join join -> Expressions.splitConjuncts(join.filter()).stream();
+                  default -> Stream.empty();
+                })
+            .anyMatch(expression ->
+                !(expression instanceof Column)
+                    && Expressions.findColumns(expression).stream()
+                        .anyMatch(column -> column.name().equals(POSITION_COLUMN)));
+    if (hasWholeRow) {
+      throw QueryException.createUnsupported(
+          "a whole-row reference to the target of " + change.command());
+    }
   }
 
   /** Returns a query of (file or NULL for inserts, changed row count, most matches of one row). */

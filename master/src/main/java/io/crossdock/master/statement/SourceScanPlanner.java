@@ -1,11 +1,13 @@
 package io.crossdock.master.statement;
 
 import com.google.common.math.LongMath;
+import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
+import io.crossdock.plan.table.FileSplit;
 import io.crossdock.vector.ScalarValue;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +19,7 @@ import java.util.stream.LongStream;
  *
  * @param sizeFactor multiplies the estimates, so that tests get distributed plans for small tables
  */
-record SourceScanPlanner(ScanPlanner files, StreamService streams, int sizeFactor)
+record SourceScanPlanner(TableStore files, StreamService streams, int sizeFactor)
     implements ScanPlanner {
   /** The optimizer's guess, because a topic's size is known only when its splits are listed. */
   private static final long ASSUMED_TOPIC_ROWS = 100_000_000;
@@ -52,6 +54,10 @@ record SourceScanPlanner(ScanPlanner files, StreamService streams, int sizeFacto
   private TableStatistics readStatistics(ScanSource source) {
     return switch (source) {
       case ScanSource.IcebergTable _, ScanSource.ParquetFiles _ -> files.getStatistics(source);
+      case ScanSource.TextFiles text ->
+          new TableStatistics(
+              TextFilePlanner.planSplits(text, files).stream().mapToLong(FileSplit::rowCount).sum(),
+              Map.of());
       case ScanSource.Kafka _ -> new TableStatistics(ASSUMED_TOPIC_ROWS, Map.of());
       case ScanSource.Series series -> new TableStatistics(series.count(), Map.of());
     };
@@ -61,6 +67,8 @@ record SourceScanPlanner(ScanPlanner files, StreamService streams, int sizeFacto
   public List<Split> planSplits(PlanNode.TableScan scan) {
     return switch (scan.source()) {
       case ScanSource.IcebergTable _, ScanSource.ParquetFiles _ -> files.planSplits(scan);
+      case ScanSource.TextFiles text ->
+          TextFilePlanner.planSplits(text, files).stream().<Split>map(Split.File::new).toList();
       case ScanSource.Kafka kafka -> streams.planSourceSplits(kafka.definition());
       case ScanSource.Series series -> {
         long splitRows =

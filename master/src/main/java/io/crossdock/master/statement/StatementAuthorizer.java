@@ -52,6 +52,17 @@ final class StatementAuthorizer {
                         case DELETE -> Privilege.DELETE;
                         case NOTHING -> Privilege.SELECT;
                       }));
+      case Statement.CopyFrom copy -> {
+        if (!copy.isStdin()) {
+          access.checkSuperuser("COPY from a file; psql's \\copy reads the client's files");
+        }
+        checkRelation(copy.table(), Privilege.INSERT);
+      }
+      case Statement.CopyTo copy -> {
+        if (copy.path() != null) {
+          access.checkSuperuser("COPY to a file; psql's \\copy writes the client's files");
+        }
+      }
       case Statement.Truncate truncate -> checkRelation(truncate.table(), Privilege.TRUNCATE);
       case Statement.CreateSchema _ -> access.checkSuperuser("create a schema");
       case Statement.CreateSource _ -> access.checkSuperuser("create a source");

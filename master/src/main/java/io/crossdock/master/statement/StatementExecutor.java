@@ -10,6 +10,7 @@ import io.crossdock.master.job.Cancellation;
 import io.crossdock.master.job.JobRegistry.TrackedJob;
 import io.crossdock.master.query.RunningJob;
 import io.crossdock.master.query.StageMetrics;
+import io.crossdock.master.session.CopyChannel;
 import io.crossdock.master.session.PreparedStatement;
 import io.crossdock.master.session.ResultColumn;
 import io.crossdock.master.session.SessionSettings;
@@ -47,9 +48,13 @@ public final class StatementExecutor {
 
   private final StatementServices services;
   private final SqlTransaction transaction;
+  private final @Nullable CopyChannel copyChannel;
   private @Nullable DescribedQuery described;
 
-  public StatementExecutor(StatementServices services, SqlTransaction transaction) {
+  /** {@code copyChannel} is null without a client that speaks the COPY protocol. */
+  public StatementExecutor(
+      StatementServices services, SqlTransaction transaction, @Nullable CopyChannel copyChannel) {
+    this.copyChannel = copyChannel;
     this.services = services;
     this.transaction = transaction;
   }
@@ -57,6 +62,7 @@ public final class StatementExecutor {
   /** Returns whether a read-only transaction allows {@code statement}. */
   public static boolean isReadOnly(Statement statement) {
     return statement instanceof Statement.Query
+        || statement instanceof Statement.CopyTo
         || statement instanceof Statement.WaitForJob
         || (statement instanceof Statement.Explain explain
             && (!explain.isAnalyze() || isReadOnly(explain.statement())));
@@ -100,6 +106,29 @@ public final class StatementExecutor {
           executeExplain(parsed.sql(), explain, parameters, scope, cancellation);
       case Statement.CreateTableAs _, Statement.Insert _, Statement.ChangeRows _ ->
           MaterializedResult.ofCommand(executeWrite(parsed, parameters, scope, cancellation));
+      case Statement.CopyFrom copy -> {
+        Statement stored =
+            copy.isStdin()
+                ? CopyStatements.storeClientData(copy, getCopyChannel(), scope, transaction)
+                : copy;
+        yield MaterializedResult.ofCommand(
+            executeWrite(
+                new ParsedStatement(parsed.sql(), stored, 0), parameters, scope, cancellation));
+      }
+      case Statement.CopyTo copy ->
+          MaterializedResult.ofCommand(
+              "COPY "
+                  + CopyStatements.exportRows(
+                      copy,
+                      () ->
+                          executeQuery(
+                              parsed.sql(),
+                              new Statement.Query(copy.query()),
+                              parameters,
+                              scope,
+                              cancellation),
+                      this::getCopyChannel,
+                      scope));
       case Statement.WaitForJob wait -> {
         JobStatements.waitForJob(wait.name(), scope, cancellation);
         yield MaterializedResult.ofCommand("WAIT FOR JOB");
@@ -115,6 +144,13 @@ public final class StatementExecutor {
         yield MaterializedResult.ofCommand(stageCommand(parsed, scope));
       }
     };
+  }
+
+  private CopyChannel getCopyChannel() {
+    if (copyChannel == null) {
+      throw QueryException.createUnsupported("COPY with STDIN or STDOUT on this connection");
+    }
+    return copyChannel;
   }
 
   private StatementResult executeQuery(
@@ -235,9 +271,8 @@ public final class StatementExecutor {
     } else {
       PlannedQuery query =
           PlannedQuery.planStatement(explain.statement(), parameters, scope)
-              .orElseThrow(() ->
-                  QueryException.createUnsupported(
-                      "EXPLAIN of a statement other than a query or a table write"));
+              .orElseThrow(
+                  () -> QueryException.createUnsupported("EXPLAIN of this kind of statement"));
       plan = query.distribute(query.logical().root(), scope);
       execution =
           () -> {
@@ -353,8 +388,10 @@ public final class StatementExecutor {
                         scope.withTransaction(view))));
         yield requireNonNull(commandTag.get());
       }
-      case Statement.Call call ->
-          throw QueryException.createUnsupported("procedure " + call.name());
+      case Statement.Call call -> {
+        Procedures.stageCall(call, scope, transaction);
+        yield "CALL";
+      }
       default ->
           throw new IllegalArgumentException("the session must execute " + parsed.statement());
     };

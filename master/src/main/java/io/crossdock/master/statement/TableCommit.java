@@ -10,6 +10,7 @@ import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.metadata.MetadataTransaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +26,18 @@ final class TableCommit {
       List<String> unreferencedFiles) {}
 
   private final TableStore tableStore;
-  private final TableChange change;
+  private final Function<String, TableStore.Expiry> preparation;
   private final List<String> filesOfLostAttempts = new ArrayList<>();
   private @Nullable Prepared prepared;
 
   TableCommit(TableStore tableStore, TableChange change) {
+    this(tableStore, baseLocation -> tableStore.prepareCommitAndExpire(baseLocation, change));
+  }
+
+  /** {@code preparation} writes the version that follows a base location. */
+  TableCommit(TableStore tableStore, Function<String, TableStore.Expiry> preparation) {
     this.tableStore = tableStore;
-    this.change = change;
+    this.preparation = preparation;
   }
 
   /** Swaps the metadata location of {@code table}, which {@code transaction} has read. */
@@ -41,7 +47,7 @@ final class TableCommit {
       if (prepared != null) {
         filesOfLostAttempts.addAll(prepared.addedFiles());
       }
-      TableStore.Expiry expiry = tableStore.prepareCommitAndExpire(baseLocation, change);
+      TableStore.Expiry expiry = preparation.apply(baseLocation);
       String location = expiry.metadataLocation();
       prepared =
           new Prepared(

@@ -64,6 +64,8 @@ public record WritePlan(
     CREATE_IF_NOT_EXISTS,
     CREATE_OR_REPLACE,
     APPEND,
+    /** An append with the command tag of COPY. */
+    COPY,
     OVERWRITE,
     REPLACE
   }
@@ -82,7 +84,8 @@ public record WritePlan(
   public static boolean isTableWrite(Statement statement) {
     return statement instanceof Statement.CreateTableAs
         || statement instanceof Statement.Insert
-        || statement instanceof Statement.ChangeRows;
+        || statement instanceof Statement.ChangeRows
+        || (statement instanceof Statement.CopyFrom copy && !copy.isStdin());
   }
 
   /**
@@ -108,6 +111,16 @@ public record WritePlan(
               scope.getWritableTable(change.table()),
               replacement.rows(),
               replacement,
+              scope));
+    }
+    if (statement instanceof Statement.CopyFrom copy) {
+      return Optional.of(
+          buildPlan(
+              writeId,
+              Mode.COPY,
+              scope.getWritableTable(copy.table()),
+              CopyStatements.planRows(copy, scope),
+              null,
               scope));
     }
     if (statement instanceof Statement.Insert insert) {
@@ -211,7 +224,8 @@ public record WritePlan(
     if (commandTag != null) {
       return commandTag;
     }
-    return (createsTable() ? "SELECT " : "INSERT 0 ")
+    String appendTag = mode == Mode.COPY ? "COPY " : "INSERT 0 ";
+    return (createsTable() ? "SELECT " : appendTag)
         + files.stream().mapToLong(WrittenFile::rowCount).sum();
   }
 

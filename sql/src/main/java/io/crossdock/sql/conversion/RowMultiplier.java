@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Plans the items of one select list that return several rows per input row: set-returning
  * functions, which advance in lockstep, and the columns of TUMBLE and HOP.
  */
-final class RowMultiplier {
+public final class RowMultiplier {
   private static final int MAX_WINDOWS_PER_ROW = 100_000;
 
   /** The function that returns the rows of each set-returning function as an array. */
@@ -59,7 +59,7 @@ final class RowMultiplier {
     this.builder = builder;
   }
 
-  static boolean isSetReturning(String name) {
+  public static boolean isSetReturning(String name) {
     return name.equals("unnest") || ARRAY_FUNCTIONS.containsKey(name);
   }
 

@@ -145,6 +145,8 @@ public final class PlanPrinter {
     return switch (source) {
       case ScanSource.IcebergTable table -> table.name();
       case ScanSource.ParquetFiles files -> "read_parquet('" + files.pattern() + "')";
+      case ScanSource.TextFiles files ->
+          "%s files '%s'".formatted(files.format().kind(), files.pattern());
       case ScanSource.Kafka kafka -> kafka.definition().name();
       case ScanSource.Series series -> "generate_series of " + series.count();
     };

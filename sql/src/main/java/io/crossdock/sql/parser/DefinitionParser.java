@@ -214,6 +214,10 @@ final class DefinitionParser {
         name, schedule, timeZone, statementParser.getTextFrom(first), statement);
   }
 
+  List<ColumnDefinition> parseColumns() throws ParseException {
+    return validateColumns(cursor.parseList(this::parseColumn));
+  }
+
   private ColumnDefinition parseColumn() throws ParseException {
     CONSTRAINT_KEYWORDS.stream().filter(Keywords::isReserved).forEach(this::refuseConstraint);
     String name = cursor.parseIdentifier();
@@ -263,15 +267,10 @@ final class DefinitionParser {
         cursor.acceptTokens("with")
             ? cursor.parseParenthesizedList(() -> parseOption(allowsSecrets))
             : List.of();
-    Set<String> names = new HashSet<>();
-    for (Option option : options) {
-      if (!names.add(option.name())) {
-        throw new QueryException(
-            SqlState.INVALID_PARAMETER_VALUE,
-            "option \"" + option.name() + "\" specified more than once");
-      }
-    }
-    return options;
+    return List.copyOf(
+        TokenCursor.collectOptions(
+                options.stream().map(option -> Map.entry(option.name(), option)).toList())
+            .values());
   }
 
   private Option parseOption(boolean allowsSecrets) throws ParseException {

@@ -16,6 +16,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
@@ -205,13 +206,33 @@ final class FromParser {
     } else if (!FILE_FUNCTIONS.contains(name)) {
       return cursor.expressionParser.functionParser.parseCall(List.of(name));
     }
-    List<SqlNode> arguments = cursor.parseParenthesizedList(this::parseExpression);
-    if (arguments.size() == 1
-        && SyntaxNodes.findConstruct(arguments.getFirst()) instanceof Construct.Constant pattern
-        && pattern.kind() == Construct.ConstantKind.STRING) {
-      return new TableReference.Files(name, pattern.text()).toIdentifier();
+    cursor.expectTokens("(");
+    String pattern = parseFileArgument(name);
+    List<Map.Entry<String, String>> options = new ArrayList<>();
+    while (cursor.acceptTokens(",")) {
+      if (cursor.peekToken().category == SqlToken.Category.STRING) {
+        throw QueryException.createUnsupported(name + " with a second positional argument");
+      }
+      String optionName = cursor.parseLabel();
+      if (!cursor.acceptTokens("=")) {
+        cursor.expectTokens("=>");
+      }
+      options.add(Map.entry(optionName, parseFileArgument(name)));
     }
-    throw QueryException.createUnsupported(name + " with arguments other than one string literal");
+    cursor.expectTokens(")");
+    return new TableReference.Files(name, pattern, TokenCursor.collectOptions(options))
+        .toIdentifier();
+  }
+
+  private String parseFileArgument(String functionName) throws ParseException {
+    if (cursor.isAt("true") || cursor.isAt("false")) {
+      return cursor.readToken().image;
+    }
+    if (SyntaxNodes.findConstruct(parseExpression()) instanceof Construct.Constant constant
+        && constant.kind() == Construct.ConstantKind.STRING) {
+      return constant.text();
+    }
+    throw QueryException.createUnsupported(functionName + " with arguments other than literals");
   }
 
   private SqlNode parseTimeWindow(boolean hasSlide) throws ParseException {

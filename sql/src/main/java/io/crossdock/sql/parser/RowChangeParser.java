@@ -7,9 +7,14 @@ import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.MatchKind;
 import io.crossdock.sql.Statement.RowAction;
 import io.crossdock.sql.Statement.RowClause;
+import io.crossdock.sql.conversion.RowMultiplier;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.calcite.sql.SqlNode;
 
 /** Parses UPDATE, DELETE and MERGE. */
 final class RowChangeParser {
@@ -145,8 +150,26 @@ final class RowChangeParser {
 
   /** Every column's default is NULL. */
   private ParsedExpression parseValue() throws ParseException {
-    return cursor.acceptTokens("default")
-        ? new ParsedExpression("NULL")
-        : statementParser.parseExpression();
+    if (cursor.acceptTokens("default")) {
+      return new ParsedExpression("NULL");
+    }
+    SqlToken first = cursor.peekToken();
+    SqlNode value = cursor.expressionParser.parseExpression();
+    // The value becomes an item of a select list, where these would change the number of rows or
+    // depend on other rows.
+    if (SyntaxNodes.containsConstruct(value, Construct.WindowFunction.class::isInstance)) {
+      throw new QueryException(
+          SqlState.WINDOWING_ERROR, "window functions are not allowed in an assigned value");
+    } else if (SyntaxNodes.containsConstruct(value, Construct.Aggregate.class::isInstance)) {
+      throw new QueryException(
+          SqlState.GROUPING_ERROR, "aggregate functions are not allowed in an assigned value");
+    } else if (SyntaxNodes.containsConstruct(
+        value,
+        construct ->
+            construct instanceof Construct.Function(String name)
+                && RowMultiplier.isSetReturning(name))) {
+      throw QueryException.createUnsupported("set-returning functions in an assigned value");
+    }
+    return new ParsedExpression(statementParser.getTextFrom(first));
   }
 }

@@ -18,7 +18,6 @@ final class StatementParser {
   private static final Set<String> WRITE_COMMANDS = Set.of("insert", "update", "delete", "merge");
   private static final Set<String> UNSUPPORTED_COMMANDS =
       Set.of(
-          "copy",
           "prepare",
           "declare",
           "fetch",
@@ -111,6 +110,8 @@ final class StatementParser {
       return parseWrite(getTextFrom(first));
     } else if (cursor.isAt("grant") || cursor.isAt("revoke")) {
       return new AccessParser(cursor).parseGrant();
+    } else if (cursor.acceptTokens("copy")) {
+      return new CopyParser(cursor, this).parseCopy();
     } else if (cursor.acceptTokens("truncate")) {
       cursor.acceptTokens("table");
       return new Statement.Truncate(cursor.parseQualifiedName());

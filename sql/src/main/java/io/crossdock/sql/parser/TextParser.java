@@ -2,6 +2,8 @@ package io.crossdock.sql.parser;
 
 import com.google.common.base.Ascii;
 import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
 import io.crossdock.sql.parser.SqlToken.Category;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -17,6 +19,17 @@ public final class TextParser {
 
   public static List<ParsedStatement> parseStatements(String text) {
     return parseText(text, grammar -> new StatementParser(grammar, text).parseStatements());
+  }
+
+  public static QualifiedName parseName(String text) {
+    return parseText(text, QueryGrammar::parseQualifiedName);
+  }
+
+  public static List<Statement.ColumnDefinition> parseColumns(String text) {
+    return parseText(
+        text,
+        grammar ->
+            new DefinitionParser(grammar, new StatementParser(grammar, text)).parseColumns());
   }
 
   public static SqlNode parseQuery(String text) {

@@ -8,7 +8,9 @@ import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
 
@@ -181,5 +183,18 @@ abstract class TokenCursor {
 
   static QueryException createSyntaxError(String message) {
     return new QueryException(SqlState.SYNTAX_ERROR, message);
+  }
+
+  /** Returns the options in order, or throws if a name repeats. */
+  static <T> Map<String, T> collectOptions(List<Map.Entry<String, T>> entries) {
+    Map<String, T> options = new LinkedHashMap<>();
+    for (Map.Entry<String, T> entry : entries) {
+      if (options.put(entry.getKey(), entry.getValue()) != null) {
+        throw new QueryException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "option \"" + entry.getKey() + "\" specified more than once");
+      }
+    }
+    return options;
   }
 }

@@ -1,6 +1,9 @@
 package io.crossdock.sql.syntax;
 
 import io.crossdock.sql.QualifiedName;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.calcite.sql.SqlIdentifier;
 
 /**
@@ -11,14 +14,22 @@ public sealed interface TableReference {
   record Named(QualifiedName name) implements TableReference {}
 
   /** A call such as {@code read_parquet(pattern)}. */
-  record Files(String functionName, String pattern) implements TableReference {}
+  record Files(String functionName, String pattern, Map<String, String> options)
+      implements TableReference {}
 
   default SqlIdentifier toIdentifier() {
     return SyntaxNodes.createIdentifier(
         switch (this) {
           case Named(QualifiedName name) ->
               name.schema() == null ? name.name() : name.schema() + '\0' + name.name();
-          case Files(String functionName, String pattern) -> '\0' + functionName + '\0' + pattern;
+          case Files(String functionName, String pattern, Map<String, String> options) ->
+              '\0'
+                  + functionName
+                  + '\0'
+                  + pattern
+                  + options.entrySet().stream()
+                      .map(option -> '\0' + option.getKey() + '\0' + option.getValue())
+                      .collect(Collectors.joining());
         });
   }
 
@@ -27,7 +38,13 @@ public sealed interface TableReference {
     return switch (parts.length) {
       case 1 -> new Named(new QualifiedName(null, identifier));
       case 2 -> new Named(new QualifiedName(parts[0], parts[1]));
-      default -> new Files(parts[1], parts[2]);
+      default -> {
+        Map<String, String> options = new LinkedHashMap<>();
+        for (int i = 3; i < parts.length; i += 2) {
+          options.put(parts[i], parts[i + 1]);
+        }
+        yield new Files(parts[1], parts[2], options);
+      }
     };
   }
 }

@@ -70,8 +70,11 @@ public final class QueryAnalyzer {
                     .orElseThrow(() ->
                         new QueryException(
                             SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
-            case TableReference.Files(String functionName, String pattern) ->
-                resolver.resolveFiles(functionName, pattern);
+            case TableReference.Files(
+                    String functionName,
+                    String pattern,
+                    Map<String, String> options) ->
+                resolver.resolveFiles(functionName, pattern, options);
           };
       resolved =
           switch (relation) {

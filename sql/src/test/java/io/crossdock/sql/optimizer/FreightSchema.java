@@ -123,7 +123,7 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
   }
 
   @Override
-  public Relation resolveFiles(String functionName, String pattern) {
+  public Relation resolveFiles(String functionName, String pattern, Map<String, String> options) {
     throw new UnsupportedOperationException(functionName);
   }
 

@@ -1,0 +1,58 @@
+package io.crossdock.connectors.text;
+
+import io.crossdock.connectors.json.JsonDecoder;
+import io.crossdock.execution.text.BatchReader;
+import io.crossdock.execution.text.JsonRecords;
+import io.crossdock.execution.text.TextInput;
+import io.crossdock.plan.TextFormat;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.SqlState;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a JSON file with the conversions of a Kafka source, but fails at an invalid object. */
+final class JsonReader implements BatchReader {
+  private final TextInput input;
+  private final JsonRecords records;
+  private final JsonDecoder decoder;
+  private final BytesVector objects = new BytesVector(DataType.BYTEA);
+  private final long[] lines = new long[RowBatch.MAX_ROW_COUNT];
+
+  JsonReader(TextInput input, TextFormat format, List<TableColumn> columns, ZoneId zone) {
+    this.input = input;
+    records = new JsonRecords(input, columns, format.dateOrder());
+    decoder =
+        new JsonDecoder(
+            columns.stream()
+                .map(column -> new DataType.Field(column.name(), column.type()))
+                .toList(),
+            IntStream.range(0, columns.size()).toArray(),
+            -1,
+            zone);
+  }
+
+  @Override
+  public @Nullable RowBatch readBatch() {
+    objects.clear();
+    while (objects.getSize() < lines.length && objects.getDataSize() < MAX_BATCH_CHARS) {
+      byte[] object = records.readObject();
+      if (object == null) {
+        break;
+      }
+      lines[objects.getSize()] = records.getLine();
+      objects.appendBytes(object);
+    }
+    RowBatch batch = decoder.decodeRecords(objects);
+    if (!decoder.getErrors().isEmpty()) {
+      JsonDecoder.RecordError error = decoder.getErrors().getFirst();
+      throw input.createError(
+          SqlState.INVALID_TEXT_REPRESENTATION, lines[error.recordIndex()], error.reason());
+    }
+    return batch.rowCount() == 0 ? null : batch;
+  }
+}

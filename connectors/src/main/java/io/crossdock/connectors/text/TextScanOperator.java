@@ -1,0 +1,136 @@
+package io.crossdock.connectors.text;
+
+import io.crossdock.execution.operator.FilterProjectOperator;
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.execution.text.BatchReader;
+import io.crossdock.execution.text.DelimitedReader;
+import io.crossdock.execution.text.TextInput;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.TextFormat;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.TimeZones;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.ZoneId;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scans whole CSV, COPY text or JSON files. The parsers block on their input, so each batch is read
+ * on a virtual thread while the task waits.
+ */
+public final class TextScanOperator implements SourceOperator {
+  private final ScanSource.TextFiles source;
+  private final BlobStore blobStore;
+  private final ZoneId zone;
+  private final Iterator<String> paths;
+  private final List<Integer> columnIndexes;
+  private final Operator filter;
+  private @Nullable CompletableFuture<Optional<RowBatch>> pendingBatch;
+  private boolean isFinished;
+
+  // Only the thread of pendingBatch uses these.
+  private @Nullable TextInput input;
+  private @Nullable BatchReader reader;
+
+  public TextScanOperator(
+      PlanNode.TableScan scan, List<Split> splits, BlobStore blobStore, OperatorContext context) {
+    source = (ScanSource.TextFiles) scan.source();
+    this.blobStore = blobStore;
+    zone = TimeZones.parseZone(context.getEvaluationContext().timeZone());
+    paths = splits.stream().map(split -> ((Split.File) split).file().path()).iterator();
+    columnIndexes =
+        scan.columns().stream().map(column -> source.columns().indexOf(column.source())).toList();
+    filter =
+        new FilterProjectOperator(
+            scan.columns().stream().map(PlanNode.ScanColumn::column).toList(),
+            scan.filter(),
+            scan.outputs(),
+            context.getEvaluationContext());
+  }
+
+  @Override
+  public @Nullable RowBatch pollOutput() {
+    if (pendingBatch == null && !isFinished) {
+      pendingBatch = CompletableFuture.supplyAsync(this::readBatch, Thread::startVirtualThread);
+    }
+    if (pendingBatch == null || !isReady()) {
+      return null;
+    }
+    RowBatch batch = pendingBatch.join().orElse(null);
+    pendingBatch = null;
+    if (batch == null) {
+      isFinished = true;
+      return null;
+    }
+    filter.addInput(
+        new RowBatch(columnIndexes.stream().map(batch::getColumn).toList(), batch.rowCount()));
+    return filter.pollOutput();
+  }
+
+  private Optional<RowBatch> readBatch() {
+    try {
+      while (true) {
+        RowBatch batch = reader == null ? null : reader.readBatch();
+        if (batch != null || !paths.hasNext()) {
+          return Optional.ofNullable(batch);
+        }
+        closeInput();
+        openFile(paths.next());
+      }
+    } catch (IOException | UncheckedIOException failure) {
+      throw new QueryException(
+          SqlState.IO_ERROR,
+          "could not read '%s': %s".formatted(source.pattern(), failure),
+          failure);
+    }
+  }
+
+  private void openFile(String path) throws IOException {
+    TextFormat format = source.format();
+    input =
+        new TextInput(
+            blobStore, path, source.isClientData() ? "COPY data" : path, format.encoding());
+    reader =
+        format.kind() == TextFormat.Kind.JSON
+            ? new JsonReader(input, format, source.columns(), zone)
+            : new DelimitedReader(input, format, source.columns(), zone);
+  }
+
+  private void closeInput() {
+    try {
+      if (input != null) {
+        input.close();
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  @Override
+  public boolean isFinished() {
+    return isFinished;
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> getBlockingFuture() {
+    return pendingBatch;
+  }
+
+  @Override
+  public void close() {
+    CompletableFuture<?> lastRead =
+        pendingBatch == null ? CompletableFuture.completedFuture(null) : pendingBatch;
+    var _ = lastRead.whenCompleteAsync((_, _) -> closeInput(), Thread::startVirtualThread);
+  }
+}

@@ -1,0 +1,178 @@
+package io.crossdock.execution.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.crossdock.plan.TextFormat;
+import io.crossdock.plan.TextFormat.EmptyRows;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.ValueText;
+import java.io.IOException;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a CSV or COPY text file. Every error names its line. */
+public final class DelimitedReader implements BatchReader {
+  /** psql sends this line after the data of a script. */
+  static final String END_MARKER = "\\.";
+
+  private static final Pattern TIME_AFTER_MIDNIGHT =
+      Pattern.compile("[ T](?!0?0:00(?::00)?$)\\d{1,2}:");
+
+  private final TextInput input;
+  private final TextFormat format;
+  private final List<TableColumn> columns;
+  private final ZoneId zone;
+  private final FileLayout layout;
+  private final ValueSpelling spelling;
+  private final RecordParser parser;
+  private final EmptyRows emptyRows;
+  private final List<FlatVector> vectors;
+
+  public DelimitedReader(TextInput input, TextFormat format, List<TableColumn> columns, ZoneId zone)
+      throws IOException {
+    this.input = input;
+    this.format = format;
+    this.columns = columns;
+    this.zone = zone;
+    layout =
+        FileLayout.detectLayout(input, format, columns.stream().map(TableColumn::name).toList());
+    spelling = new ValueSpelling(format, layout, columns);
+    parser = RecordParser.createParser(input, format, layout.delimiter());
+    // With a NOT NULL column, an empty row cannot be a row of NULLs.
+    emptyRows =
+        format.emptyRows() == EmptyRows.ERROR && !columns.stream().allMatch(TableColumn::nullable)
+            ? EmptyRows.SKIP
+            : format.emptyRows();
+    vectors = columns.stream().map(column -> FlatVector.create(column.type())).toList();
+  }
+
+  @Override
+  public @Nullable RowBatch readBatch() throws IOException {
+    vectors.forEach(FlatVector::clear);
+    int rowCount = 0;
+    long charCount = 0;
+    while (rowCount < RowBatch.MAX_ROW_COUNT && charCount < MAX_BATCH_CHARS) {
+      TextRecord record = readRecord();
+      if (record == null) {
+        break;
+      } else if (isDataRecord(record)) {
+        charCount += appendRecord(record);
+        rowCount++;
+      }
+    }
+    return rowCount == 0 ? null : new RowBatch(vectors, rowCount);
+  }
+
+  private @Nullable TextRecord readRecord() throws IOException {
+    long line = parser.getNextLine();
+    input.beginRecord(line);
+    try {
+      TextRecord record = parser.readRecord();
+      if (record == null
+          || !format.isCopy()
+          || record.fields().size() > 1
+          || !END_MARKER.equals(record.findField(0))) {
+        return record;
+      } else if (parser.readRecord() == null) {
+        return null;
+      }
+    } catch (CSVException failure) {
+      throw input.createError(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          line,
+          "invalid quoting or escape: " + failure.getMessage());
+    }
+    throw input.createError(SqlState.BAD_COPY_FILE_FORMAT, line, "data follows the end marker");
+  }
+
+  private boolean isDataRecord(TextRecord record) {
+    TextRecord header = layout.header();
+    if (header != null && record.line() <= header.line()) {
+      return false;
+    } else if (record.getTrimmedSize() == 0) {
+      return isKeptEmptyRecord(record);
+    } else if (header != null && columns.size() > 1 && record.fields().equals(header.fields())) {
+      throw input.createError(
+          SqlState.BAD_COPY_FILE_FORMAT, record.line(), "the header is repeated");
+    }
+    return true;
+  }
+
+  private boolean isKeptEmptyRecord(TextRecord record) {
+    if (!record.hasColumnCount(columns.size())) {
+      return false;
+    } else if (format.isCopy()
+        && format.emptyRows() != EmptyRows.SKIP
+        && record.fields().stream().anyMatch(Objects::nonNull)) {
+      return true;
+    } else if (emptyRows == EmptyRows.ERROR) {
+      throw input.createError(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          record.line(),
+          "the row is empty; set the option empty_rows to 'skip', or to 'keep' for a row of NULLs");
+    }
+    return emptyRows == EmptyRows.KEEP;
+  }
+
+  /** Returns the number of characters. */
+  private long appendRecord(TextRecord record) {
+    long charCount = 0;
+    for (String field : record.fields()) {
+      if (field != null) {
+        input.checkCharacters(field, record.line());
+        charCount += field.length();
+      }
+    }
+    if (!record.hasColumnCount(columns.size())) {
+      throw input.createError(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          record.line(),
+          "expected %d fields separated by '%s', but found %d"
+              .formatted(columns.size(), layout.delimiter(), record.fields().size()));
+    }
+    for (int i = 0; i < columns.size(); i++) {
+      try {
+        appendValue(record.findField(i), columns.get(i), vectors.get(i));
+      } catch (QueryException failure) {
+        throw input.createError(
+            failure.getSqlState(),
+            record.line(),
+            "column \"%s\": %s".formatted(columns.get(i).name(), failure.getMessage()));
+      }
+    }
+    return charCount;
+  }
+
+  private void appendValue(@Nullable String field, TableColumn column, FlatVector vector) {
+    // Programs that quote every field write NULL as "", which COPY defines as an empty string.
+    boolean keepsBlank =
+        format.isCopy()
+            && (column.type().kind() == TypeKind.TEXT || column.type().kind() == TypeKind.BYTEA);
+    if (field == null || (!keepsBlank && field.isBlank())) {
+      if (!column.nullable()) {
+        throw new QueryException(
+            SqlState.NOT_NULL_VIOLATION, "null value violates not-null constraint");
+      }
+      vector.appendNull();
+      return;
+    }
+    if (!format.isCopy()
+        && column.type().kind() == TypeKind.DATE
+        && TIME_AFTER_MIDNIGHT.matcher(field).find()) {
+      throw new QueryException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "the date \"%s\" has a time; set the type with the option columns".formatted(field));
+    }
+    byte[] bytes = spelling.normalizeValue(field, column.type()).getBytes(UTF_8);
+    ValueText.appendParsed(bytes, 0, bytes.length, zone, vector);
+  }
+}

@@ -1,0 +1,46 @@
+package io.crossdock.execution.text;
+
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of one record of a delimited file; null is NULL.
+ *
+ * @param line the number, from 1, of the record's first line
+ */
+record TextRecord(long line, List<@Nullable String> fields) {
+  static boolean isBlank(@Nullable String field) {
+    return field == null || field.isBlank();
+  }
+
+  /** Returns the form in which column names are compared. */
+  static String normalizeName(@Nullable String name) {
+    return name == null ? "" : name.strip().toLowerCase(Locale.ROOT).replace(' ', '_');
+  }
+
+  @Nullable String findField(int index) {
+    return index < fields.size() ? fields.get(index) : null;
+  }
+
+  int countValues() {
+    return (int) fields.stream().filter(field -> !isBlank(field)).count();
+  }
+
+  /** Returns the number of fields, without the blank ones at the end. */
+  int getTrimmedSize() {
+    int size = fields.size();
+    while (size > 0 && isBlank(fields.get(size - 1))) {
+      size--;
+    }
+    return size;
+  }
+
+  boolean hasColumnCount(int columnCount) {
+    return fields.size() >= columnCount && getTrimmedSize() <= columnCount;
+  }
+
+  List<String> getNames() {
+    return fields.stream().limit(getTrimmedSize()).map(TextRecord::normalizeName).toList();
+  }
+}

@@ -1,0 +1,200 @@
+package io.crossdock.execution.text;
+
+import com.google.common.base.CharMatcher;
+import io.crossdock.plan.TextFormat;
+import io.crossdock.plan.TextFormat.DateOrder;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.ValueText;
+import java.time.ZoneOffset;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites one file's numbers and dates in the spelling that {@link ValueText} parses. An option or
+ * an unambiguous value of the sample decides an ambiguous value; otherwise it is an error.
+ */
+final class ValueSpelling {
+  private static final int MAX_LENGTH = 80;
+  private static final Pattern POINT_NUMBER = compileNumber('.', ',');
+  private static final Pattern COMMA_NUMBER = compileNumber(',', '.');
+  // One or two zeros, because 1.000 can be a thousand.
+  private static final Pattern ZERO_FRACTION = Pattern.compile("\\.00?$");
+  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
+  private static final Pattern YEAR_LAST_DATE =
+      Pattern.compile("(\\d{1,2})([./-]) ?(\\d{1,2})\\2 ?(\\d{4}|\\d{2})((?:[ T,].*)?)");
+  private static final Pattern OTHER_DATE =
+      Pattern.compile(
+          "(?i)(?:\\d{4}([./-])\\d{1,2}\\1\\d{1,2}|\\d{1,2}[ -][a-z]{3,9}[ -]\\d{2,4}|[a-z]{3,9} \\d{1,2},? \\d{4})(?:[ T,].*)?");
+
+  private final boolean hasDateOption;
+
+  /** A value of only these needs no rewriting. */
+  private final CharMatcher plainNumberCharacters;
+
+  private final boolean isPointAssumed;
+  private final @Nullable String decimalSeparator;
+  private final @Nullable DateOrder dateOrder;
+
+  ValueSpelling(TextFormat format, FileLayout layout, List<TableColumn> columns) {
+    Set<String> separators = new HashSet<>();
+    Set<DateOrder> orders = new HashSet<>();
+    for (int i = 0; i < columns.size(); i++) {
+      DataType type = columns.get(i).type();
+      if (isNumberType(type)) {
+        layout
+            .listSampleValues(i)
+            .forEach(value -> findSeparator(value).ifPresent(separators::add));
+      } else if (isDateType(type)) {
+        layout.listSampleValues(i).stream()
+            .map(YEAR_LAST_DATE::matcher)
+            .filter(Matcher::matches)
+            .forEach(date -> findOrder(date).ifPresent(orders::add));
+      }
+    }
+    hasDateOption = format.dateOrder() != null;
+    isPointAssumed = !layout.delimiter().startsWith(";") && !separators.contains(",");
+    decimalSeparator =
+        format.decimalSeparator() == null && separators.size() == 1
+            ? separators.iterator().next()
+            : format.decimalSeparator();
+    plainNumberCharacters =
+        CharMatcher.anyOf(".".equals(decimalSeparator) ? "+-0123456789." : "+-0123456789")
+            .precomputed();
+    dateOrder =
+        format.dateOrder() == null && orders.size() == 1
+            ? orders.iterator().next()
+            : format.dateOrder();
+  }
+
+  private static Pattern compileNumber(char decimal, char grouping) {
+    return Pattern.compile(
+        "[+-]?(?:(?:\\d+|[1-9]\\d{0,2}(?:[%2$s '\u2019\u00a0\u202f]\\d{3})+)(?:[%1$s]\\d+)?|[%1$s]\\d+)(?:[eE][+-]?\\d+)?"
+            .replace("%1$s", String.valueOf(decimal))
+            .replace("%2$s", String.valueOf(grouping)));
+  }
+
+  private static boolean isMatch(Pattern pattern, String value) {
+    return value.length() <= MAX_LENGTH && pattern.matcher(value).matches();
+  }
+
+  static boolean isNumber(String value) {
+    return isMatch(POINT_NUMBER, value) || isMatch(COMMA_NUMBER, value);
+  }
+
+  static boolean isInteger(String value) {
+    return isMatch(INTEGER, value);
+  }
+
+  static boolean isDate(String value) {
+    if (isMatch(YEAR_LAST_DATE, value)) {
+      return true;
+    } else if (!isMatch(OTHER_DATE, value)) {
+      return false;
+    }
+    try {
+      ValueText.parse(DataType.TIMESTAMP, value, ZoneOffset.UTC);
+      return true;
+    } catch (QueryException _) {
+      return false;
+    }
+  }
+
+  private static boolean isNumberType(DataType type) {
+    return type.isInteger() || type.isFloatingPoint() || type.kind() == TypeKind.NUMERIC;
+  }
+
+  static boolean isDateType(DataType type) {
+    return type.kind() == TypeKind.DATE
+        || type.kind() == TypeKind.TIMESTAMP
+        || type.kind() == TypeKind.TIMESTAMPTZ;
+  }
+
+  /** Returns the decimal separator, if {@code value} is a number with only one of the two. */
+  private static Optional<String> findSeparator(String value) {
+    boolean isPoint = isMatch(POINT_NUMBER, value);
+    return isPoint == isMatch(COMMA_NUMBER, value)
+        ? Optional.empty()
+        : Optional.of(isPoint ? "." : ",");
+  }
+
+  /** A date with periods starts with the day wherever that spelling is used. */
+  private static Optional<DateOrder> findOrder(Matcher date) {
+    if (Integer.parseInt(date.group(3)) > 12) {
+      return Optional.of(DateOrder.MDY);
+    }
+    return Integer.parseInt(date.group(1)) > 12 || date.group(2).equals(".")
+        ? Optional.of(DateOrder.DMY)
+        : Optional.empty();
+  }
+
+  String normalizeValue(String value, DataType type) {
+    if (isNumberType(type)) {
+      String number = normalizeNumber(value.strip());
+      return type.isInteger() && number.contains(".")
+          ? ZERO_FRACTION.matcher(number).replaceFirst("")
+          : number;
+    }
+    return isDateType(type) ? normalizeDate(value.strip(), dateOrder, hasDateOption) : value;
+  }
+
+  private String normalizeNumber(String value) {
+    if (plainNumberCharacters.matchesAllOf(value) || !isNumber(value)) {
+      return value;
+    }
+    String separator = findSeparator(value).orElse(decimalSeparator);
+    if (separator == null && (value.contains(",") || (value.contains(".") && !isPointAssumed))) {
+      throw new QueryException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "\"%s\" can have a decimal or a thousands separator; set the option decimal_separator"
+              .formatted(value));
+    } else if (decimalSeparator != null && !decimalSeparator.equals(separator)) {
+      throw new QueryException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "\"%s\" does not have the file's decimal separator '%s'"
+              .formatted(value, decimalSeparator));
+    }
+    char decimal = ",".equals(separator) ? ',' : '.';
+    StringBuilder digits = new StringBuilder(value.length());
+    value
+        .chars()
+        .forEach(c -> {
+          if (c == decimal || c == '+' || c == '-' || Character.isLetterOrDigit(c)) {
+            digits.append(c == decimal ? '.' : (char) c);
+          }
+        });
+    return digits.toString();
+  }
+
+  static String normalizeDate(
+      String value, @Nullable DateOrder dateOrder, boolean allowsShortYear) {
+    Matcher date = YEAR_LAST_DATE.matcher(value);
+    if (!date.matches()) {
+      return value;
+    }
+    DateOrder order = dateOrder != null ? dateOrder : findOrder(date).orElse(null);
+    if ((order == null && Integer.parseInt(date.group(1)) != Integer.parseInt(date.group(3)))
+        || (date.group(4).length() == 2 && !allowsShortYear)) {
+      throw new QueryException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "the order of the fields of \"%s\" is ambiguous; set the option date_order to 'dmy' or 'mdy'"
+              .formatted(value));
+    }
+    String month = date.group(order == DateOrder.DMY ? 3 : 1);
+    String day = date.group(order == DateOrder.DMY ? 1 : 3);
+    if (Integer.parseInt(month) > 12) {
+      throw new QueryException(
+          SqlState.DATETIME_FIELD_OVERFLOW,
+          "\"%s\" is no date in the file's order %s".formatted(value, order));
+    }
+    return month + "/" + day + "/" + date.group(4) + date.group(5);
+  }
+}

@@ -1,0 +1,176 @@
+package io.crossdock.faulttests.statements;
+
+import static io.crossdock.faulttests.statements.StatementCluster.assertSqlState;
+import static io.crossdock.faulttests.statements.StatementCluster.executeSql;
+import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.faulttests.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** system.register_table and system.add_files, on files that DuckDB and Iceberg's library wrote. */
+class ExistingDataTest {
+  @RegisterExtension static final StatementCluster CLUSTER = new StatementCluster("--workers=1");
+
+  @TempDir Path directory;
+
+  private Path writeParquet(String name, String query) throws SQLException {
+    Path file = directory.resolve(name);
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
+      executeSql(duckDb, "COPY (%s) TO '%s' (FORMAT parquet)".formatted(query, file));
+    }
+    return file;
+  }
+
+  private List<Path> listFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.sorted().toList();
+    }
+  }
+
+  /** Creates a table with the ids 0 to 19, in two snapshots. */
+  private Table createForeignTable(int formatVersion) throws Exception {
+    Table table =
+        new BaseTable(
+            new LocalTableOperations(
+                directory,
+                new Schema(Types.NestedField.optional(1, "id", Types.LongType.get())),
+                formatVersion),
+            "foreign");
+    for (int start = 0; start < 20; start += 10) {
+      Path file =
+          writeParquet(
+              start + ".parquet",
+              "SELECT range AS id FROM range(%d, %d)".formatted(start, start + 10));
+      table
+          .newAppend()
+          .appendFile(
+              DataFiles.builder(PartitionSpec.unpartitioned())
+                  .withPath(file.toString())
+                  .withFileSizeInBytes(Files.size(file))
+                  .withRecordCount(10)
+                  .build())
+          .commit();
+    }
+    return table;
+  }
+
+  private static void dropAndWaitForDeletion(Connection connection, String table) throws Exception {
+    Path metadata =
+        Path.of(
+            queryRows(
+                    connection,
+                    "SELECT metadata_location FROM system.tables WHERE name = '%s'"
+                        .formatted(table))
+                .getFirst());
+    executeSql(connection, "DROP TABLE " + table);
+    TestCluster.waitUntil("the table's own files are deleted", () -> !Files.exists(metadata));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void registeredTableChangesNoForeignFile(int formatVersion) throws Exception {
+    createForeignTable(formatVersion);
+    List<Path> foreignFiles = listFiles();
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(
+          connection, "CALL system.register_table('public', 'events', '%s')".formatted(directory));
+      assertThat(queryRows(connection, "SELECT count(*), sum(id) FROM events"))
+          .containsExactly("20|190");
+      executeSql(connection, "INSERT INTO events VALUES (100)");
+      executeSql(connection, "DELETE FROM events WHERE id < 5");
+      assertThat(queryRows(connection, "SELECT count(*), sum(id) FROM events"))
+          .containsExactly("16|280");
+      executeSql(connection, "INSERT OVERWRITE events VALUES (7)");
+      dropAndWaitForDeletion(connection, "events");
+    }
+    assertThat(listFiles()).isEqualTo(foreignFiles);
+  }
+
+  @Test
+  void equalityDeletesAreRefused() throws Exception {
+    Table table = createForeignTable(2);
+    Path deletes = writeParquet("deletes.parquet", "SELECT 3::bigint AS id");
+    table
+        .newRowDelta()
+        .addDeletes(
+            FileMetadata.deleteFileBuilder(table.spec())
+                .ofEqualityDeletes(1)
+                .withFormat(FileFormat.PARQUET)
+                .withPath(deletes.toString())
+                .withFileSizeInBytes(Files.size(deletes))
+                .withRecordCount(1)
+                .build())
+        .commit();
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      assertSqlState(
+              connection,
+              "CALL system.register_table('public', 'deleted', '%s')".formatted(directory),
+              "0A000")
+          .hasMessageContaining("equality deletes");
+      assertSqlState(connection, "SELECT * FROM deleted", "42P01");
+    }
+  }
+
+  @Test
+  void addedFilesAreReadInPlaceAndNeverDeleted() throws Exception {
+    for (int start : List.of(0, 10)) {
+      writeParquet(
+          start + ".parquet",
+          "SELECT DATE '2026-03-01' + range::int AS due, range::int AS id, 'hub' || range AS hub FROM range(%d, %d)"
+              .formatted(start, start + 10));
+    }
+    Path incomplete = writeParquet("incomplete", "SELECT 1 AS id");
+    Path nullId =
+        writeParquet("null-id", "SELECT NULL::int AS id, DATE '2026-03-01' AS due, '' AS hub");
+    List<Path> foreignFiles = listFiles();
+    String call = "CALL system.add_files('public.history', '%s')";
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(
+          connection,
+          "CREATE TABLE history (id bigint NOT NULL, due date, hub text) WITH (partitioning = 'day(due), bucket(id, 4)'); INSERT INTO history VALUES (100, '2026-03-13', 'own')");
+      executeSql(connection, call.formatted(directory));
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT hub FROM history WHERE due = '2026-03-13' AND id IN (12, 100)"))
+          .containsExactlyInAnyOrder("hub12", "own");
+      assertSqlState(connection, call.formatted(directory), "42710");
+      assertSqlState(connection, call.formatted(incomplete), "42804");
+      assertSqlState(connection, call.formatted(nullId), "42804");
+      String metadata =
+          queryRows(
+                  connection, "SELECT metadata_location FROM system.tables WHERE name = 'history'")
+              .getFirst();
+      assertSqlState(
+          connection, call.formatted(metadata.replaceFirst("metadata/.*", "data")), "22023");
+      assertThat(executeSql(connection, "UPDATE history SET id = -id WHERE hub = 'hub3'"))
+          .isEqualTo(1);
+      assertThat(queryRows(connection, "SELECT count(*), sum(id) FROM history"))
+          .containsExactly("21|284");
+      executeSql(connection, "TRUNCATE history");
+      dropAndWaitForDeletion(connection, "history");
+    }
+    assertThat(listFiles()).isEqualTo(foreignFiles);
+  }
+}

@@ -1,0 +1,31 @@
+# COPY and CSV files
+
+## Problem
+
+Routing tables arrive as spreadsheet exports, and loaders use `COPY`. PostgreSQL's rules read some of those files wrongly
+without an error: `01/02/2026` is always January, and `1.234` from a German export is a fraction.
+
+## Where parsing runs
+
+| Option | Against |
+| --- | --- |
+| The master parses the client's stream and sends rows to a writer | Parsing competes with coordination, and a failed task cannot read the stream again |
+| The master stores the bytes, and a worker scans the file | The data is written twice |
+
+The second was chosen. `COPY FROM` is then an `INSERT` from a scan, with the same retries and commit, and `read_csv` is
+the same scan. Apache Commons CSV splits the records; it can tell a quoted empty field from NULL, and counts lines. It
+allocates per field and blocks on its input, so it runs on a virtual thread outside the CPU scheduler. A file is one
+split, because a quoted line break makes an offset ambiguous and errors must name a line. On a machine with a load average
+above 100, one file of 3 million rows and 132 MB took 9.4 to 9.8 s; Parquet remains the format for bulk data.
+
+## What testing changed
+
+74 respellings of one four-row file were loaded through psql.
+
+- Type inference first fell back to `TEXT`. A totals row, a units row or `n/a` then changed a column's type without an
+  error, and a sort by it gave another order. A column with at most a third of text values is now an error.
+- `COPY` kept the space of `a, b` in every text value. A header in which a space follows each delimiter now makes the space
+  part of the delimiter.
+- Skipping rows of only delimiters would drop the all-NULL rows that `COPY TO` writes. `COPY` asks for `empty_rows`
+  instead, unless a `NOT NULL` column decides it.
+- A typed JSON column read `01/02/2026` as January, through the shared value parser. It now needs `date_order` too.

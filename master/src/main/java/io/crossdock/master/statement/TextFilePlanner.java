@@ -1,0 +1,74 @@
+package io.crossdock.master.statement;
+
+import io.crossdock.catalog.TableStore;
+import io.crossdock.execution.text.ColumnInference;
+import io.crossdock.execution.text.TextInput;
+import io.crossdock.master.MasterContext;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.TextFormat;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.SqlParser;
+import io.crossdock.storage.BlobInfo;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The columns, statistics and splits of CSV, COPY text and JSON files. Every method blocks. */
+final class TextFilePlanner {
+  private static final int ASSUMED_FIELD_BYTES = 10;
+
+  private TextFilePlanner() {}
+
+  /** Resolves {@code read_csv} or {@code read_json}. The first file supplies the columns. */
+  static ScanSource.TextFiles resolveFiles(
+      TextFormat.Kind kind, String pattern, Map<String, String> arguments, MasterContext context) {
+    Map<String, String> options = new HashMap<>(arguments);
+    String columnList = options.remove("columns");
+    TextFormat format = TextFormat.parseOptions(options, kind, false);
+    if (columnList != null) {
+      return new ScanSource.TextFiles(
+          pattern,
+          format,
+          SqlParser.parseColumns(columnList).stream()
+              .map(column -> TableColumn.of(column.name(), column.type(), !column.isNotNull()))
+              .toList(),
+          false);
+    }
+    String path = findFiles(pattern, format, context.tableStore()).getFirst().location();
+    try (TextInput input = new TextInput(context.blobStore(), path, path, format.encoding())) {
+      return new ScanSource.TextFiles(
+          pattern,
+          format.header() == TextFormat.Header.FALSE
+              ? format
+              : format.withHeader(TextFormat.Header.MATCH),
+          ColumnInference.inferColumns(input, format),
+          false);
+    } catch (IOException | UncheckedIOException failure) {
+      throw new QueryException(
+          SqlState.IO_ERROR, "could not read '%s': %s".formatted(path, failure), failure);
+    }
+  }
+
+  static List<FileSplit> planSplits(ScanSource.TextFiles source, TableStore store) {
+    return findFiles(source.pattern(), source.format(), store).stream()
+        .map(file ->
+            FileSplit.ofFile(
+                file.location(),
+                file.sizeBytes(),
+                1 + file.sizeBytes() / ASSUMED_FIELD_BYTES / source.columns().size(),
+                null))
+        .toList();
+  }
+
+  private static List<BlobInfo> findFiles(String pattern, TextFormat format, TableStore store) {
+    return store.findFiles(
+        pattern,
+        (format.kind() == TextFormat.Kind.JSON ? "**.{json,jsonl,ndjson}" : "**.{csv,tsv}")
+            + "{,.gz}");
+  }
+}

@@ -1,0 +1,165 @@
+package io.crossdock.plan;
+
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.nio.charset.Charset;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options of COPY, {@code read_csv} and {@code read_json}. A null option is detected per file.
+ *
+ * @param isCopy whether PostgreSQL's COPY defines the result, so that spaces are significant
+ */
+public record TextFormat(
+    Kind kind,
+    boolean isCopy,
+    @Nullable String delimiter,
+    String quote,
+    String nullText,
+    Header header,
+    String encoding,
+    @Nullable String decimalSeparator,
+    @Nullable DateOrder dateOrder,
+    EmptyRows emptyRows) {
+  private static final List<String> OPTION_NAMES =
+      List.of(
+          "format",
+          "delimiter",
+          "quote",
+          "escape",
+          "null",
+          "header",
+          "encoding",
+          "decimal_separator",
+          "date_order",
+          "empty_rows");
+
+  /** TEXT is PostgreSQL's format with backslash escapes. */
+  public enum Kind {
+    TEXT,
+    CSV,
+    JSON
+  }
+
+  /** AUTO is TRUE, but fails if the header looks like data. MATCH requires the columns' names. */
+  public enum Header {
+    FALSE,
+    TRUE,
+    AUTO,
+    MATCH
+  }
+
+  /** The order of a numeric date whose year is last. */
+  public enum DateOrder {
+    DMY,
+    MDY
+  }
+
+  /** What a reader does with a row in which every field is empty. */
+  public enum EmptyRows {
+    SKIP,
+    KEEP,
+    ERROR
+  }
+
+  /** Validates {@code options}, whose names are in lower case. */
+  public static TextFormat parseOptions(
+      Map<String, String> options, Kind defaultKind, boolean isCopy) {
+    for (String name : options.keySet()) {
+      if (!OPTION_NAMES.contains(name)) {
+        throw QueryException.createUnsupported(
+            "option \"%s\"; the options are %s".formatted(name, OPTION_NAMES));
+      }
+    }
+    if ("binary".equalsIgnoreCase(options.get("format"))) {
+      throw QueryException.createUnsupported("the binary COPY format");
+    }
+    Kind kind = parseChoice(options, "format", defaultKind);
+    String quote = options.getOrDefault("quote", "\"");
+    if (!options.getOrDefault("escape", quote).equals(quote)) {
+      throw QueryException.createUnsupported("an ESCAPE character other than the QUOTE character");
+    }
+    String delimiter = options.getOrDefault("delimiter", kind == Kind.TEXT ? "\t" : null);
+    checkOption(quote.matches("[^\r\n]") && quote.length() == 1, "quote", "one character");
+    checkOption(
+        delimiter == null
+            || (delimiter.matches("[^\r\n\\\\]")
+                && delimiter.length() == 1
+                && !delimiter.equals(quote)),
+        "delimiter",
+        "one character other than the quote, a backslash or a line break");
+    String decimalSeparator = options.get("decimal_separator");
+    checkOption(
+        decimalSeparator == null || decimalSeparator.matches("[.,]"),
+        "decimal_separator",
+        "'.' or ','");
+    String nullText = options.getOrDefault("null", kind == Kind.TEXT ? "\\N" : "");
+    EmptyRows emptyRowsOfCopy = nullText.isEmpty() ? EmptyRows.ERROR : EmptyRows.KEEP;
+    return new TextFormat(
+        kind,
+        isCopy,
+        delimiter,
+        quote,
+        nullText,
+        parseChoice(options, "header", isCopy ? Header.FALSE : Header.AUTO),
+        parseEncoding(options.getOrDefault("encoding", "UTF8")),
+        decimalSeparator,
+        options.containsKey("date_order")
+            ? parseChoice(options, "date_order", DateOrder.DMY)
+            : null,
+        parseChoice(options, "empty_rows", isCopy ? emptyRowsOfCopy : EmptyRows.SKIP));
+  }
+
+  private static <E extends Enum<E>> E parseChoice(
+      Map<String, String> options, String name, E defaultValue) {
+    String text = options.getOrDefault(name, defaultValue.name()).toUpperCase(Locale.ROOT);
+    String choiceName =
+        switch (text) {
+          case "ON", "1" -> "TRUE";
+          case "OFF", "0" -> "FALSE";
+          default -> text;
+        };
+    List<E> choices = List.of(defaultValue.getDeclaringClass().getEnumConstants());
+    return choices.stream()
+        .filter(choice -> choice.name().equals(choiceName))
+        .findFirst()
+        .orElseThrow(() -> createInvalid(name, "one of " + choices));
+  }
+
+  /** Accepts Java's names, and PostgreSQL's form WIN1252. */
+  private static String parseEncoding(String name) {
+    try {
+      return Charset.forName(name.replaceFirst("(?i)^win(?=\\d)", "windows-")).name();
+    } catch (IllegalArgumentException _) {
+      throw createInvalid("encoding", "a name such as UTF8, WIN1252 or UTF-16");
+    }
+  }
+
+  private static void checkOption(boolean isValid, String name, String expectation) {
+    if (!isValid) {
+      throw createInvalid(name, expectation);
+    }
+  }
+
+  private static QueryException createInvalid(String name, String expectation) {
+    return new QueryException(
+        SqlState.INVALID_PARAMETER_VALUE, "option \"%s\" must be %s".formatted(name, expectation));
+  }
+
+  public TextFormat withHeader(Header newHeader) {
+    return new TextFormat(
+        kind,
+        isCopy,
+        delimiter,
+        quote,
+        nullText,
+        newHeader,
+        encoding,
+        decimalSeparator,
+        dateOrder,
+        emptyRows);
+  }
+}
