@@ -25,5 +25,6 @@ each table's last rewrite, and rewrites of a table are serializable. The cost is
 conflict too.
 
 A retry alone does not get past compaction: a rewrite that takes longer than the compaction interval would lose every
-time. The write's intent names its table, and a checkpoint drops a finished compaction of that table. A compaction that
-commits between planning and the intent still conflicts, and the statement then starts again.
+time. An intent in the log names the table, and a checkpoint drops a finished compaction of that table. The intent was
+first written after planning, which left the whole first query unprotected; it now precedes the snapshot. A checkpoint
+that is already committing can still conflict, and a session's statement then starts again.

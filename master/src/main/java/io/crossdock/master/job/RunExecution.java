@@ -169,7 +169,7 @@ final class RunExecution {
       } else {
         Optional<WritePlan> plan =
             run.planLocation() == null
-                ? createPlan(parsed, scope, pin)
+                ? createPlan(parsed, transaction.suspendCompaction(parsed.statement(), scope), pin)
                 : Optional.of(loadPlan(run.planLocation()));
         if (plan.isPresent()) {
           runTasks(plan.get(), transaction);

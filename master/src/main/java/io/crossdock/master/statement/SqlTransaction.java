@@ -7,6 +7,7 @@ import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
@@ -96,6 +97,29 @@ public final class SqlTransaction {
   void beginWrite(String writeId, WriteIntent intent) {
     writeIds.add(writeId);
     log.update(transaction -> transaction.put(WriteIntent.KEYSPACE, writeId, intent));
+  }
+
+  /**
+   * For UPDATE, DELETE and MERGE, suspends compaction of the target until this transaction ends,
+   * and returns a scope with a later snapshot. Their planning runs a query, during which a
+   * compaction would replace the files that it finds.
+   */
+  public StatementScope suspendCompaction(Statement statement, StatementScope scope) {
+    if (!(statement instanceof Statement.ChangeRows change)) {
+      return scope;
+    }
+    MasterContext context = scope.services().context();
+    String writeId = context.ownership().generateJobId();
+    beginWrite(
+        writeId,
+        scope
+            .services()
+            .createIntent(
+                context.getRelationDirectory(writeId),
+                scope.getWritableTable(change.table()).id()));
+    StatementScope later = scope.withTransaction(refreshView());
+    stageChange(next -> next.remove(WriteIntent.KEYSPACE, writeId));
+    return later;
   }
 
   /** Calls {@code listener} at the end, with the error unless the transaction committed. */

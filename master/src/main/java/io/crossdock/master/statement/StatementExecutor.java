@@ -187,7 +187,7 @@ public final class StatementExecutor {
       List<Expression.Literal> parameters,
       StatementScope firstScope,
       Cancellation cancellation) {
-    StatementScope scope = firstScope;
+    StatementScope scope = transaction.suspendCompaction(parsed.statement(), firstScope);
     for (int attempt = 1; ; attempt++) {
       Optional<WritePlan> planned = planWrite(parsed, parameters, scope, cancellation);
       if (planned.isEmpty()) {

@@ -117,8 +117,9 @@ public final class StreamPlanner {
       throw refuseJoin();
     }
     for (TableScan scan : join.right().findNodes(TableScan.class)) {
-      if (scan.source() instanceof ScanSource.ParquetFiles) {
-        throw refuse("a join with read_parquet");
+      if (scan.source() instanceof ScanSource.ParquetFiles
+          || scan.source() instanceof ScanSource.TextFiles) {
+        throw refuse("a join with read_parquet, read_csv or read_json");
       }
     }
     return new Join(
