@@ -47,6 +47,7 @@ public final class DurableJobManager implements AutoCloseable {
   private final QueryScheduler scheduler;
   private final AdmissionController admission;
   private final Map<String, RunExecution> executionsByJobId = new ConcurrentHashMap<>();
+  private final Map<String, Integer> ioRetryCountsByRunId = new ConcurrentHashMap<>();
   private final PeriodicTask checker = new PeriodicTask();
 
   public DurableJobManager(
@@ -109,7 +110,11 @@ public final class DurableJobManager implements AutoCloseable {
           .name("job-" + job.name())
           .start(() -> {
             try {
-              execution.execute();
+              String runId = job.getRunId(unfinished.getFirst());
+              int ioRetryCount = Objects.requireNonNullElse(ioRetryCountsByRunId.remove(runId), 0);
+              if (execution.execute(ioRetryCount)) {
+                ioRetryCountsByRunId.put(runId, ioRetryCount + 1);
+              }
             } finally {
               executionsByJobId.remove(job.jobId());
               checker.requestRun();

@@ -2,6 +2,7 @@ package io.crossdock.master.job;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.cluster.LiveWorker;
@@ -64,6 +65,12 @@ final class RunExecution {
           SqlState.STATEMENT_COMPLETION_UNKNOWN,
           SqlState.ADMIN_SHUTDOWN);
 
+  /**
+   * An I/O error is usually an outage of the blob store, so the run is repeated after 1, 2, 4...
+   * seconds.
+   */
+  private static final int MAX_IO_RETRY_COUNT = 5;
+
   private final StatementServices services;
   private final MetadataLog log;
   private final QueryScheduler scheduler;
@@ -75,6 +82,7 @@ final class RunExecution {
   private final WorkloadClass workloadClass;
   private final Cancellation cancellation = new Cancellation();
   private volatile @Nullable RunningJob running;
+  private volatile @Nullable String retryReason;
 
   RunExecution(
       StatementServices services,
@@ -100,7 +108,7 @@ final class RunExecution {
   }
 
   @Nullable String getQueueReason() {
-    return ticket.getQueueReason();
+    return retryReason != null ? retryReason : ticket.getQueueReason();
   }
 
   /** Stops the execution if {@code snapshot} shows that its lease or its run has ended. */
@@ -118,8 +126,22 @@ final class RunExecution {
             "epoch %d of run %s has ended".formatted(lease.epoch(), runId)));
   }
 
-  /** Blocks until the run has ended, or this epoch cannot continue it. */
-  void execute() {
+  /**
+   * Blocks until the run has ended, or this epoch cannot continue it.
+   *
+   * @param ioRetryCount how often this master has repeated the run after an I/O error
+   * @return true if it met another I/O error, and is to be repeated
+   */
+  boolean execute(int ioRetryCount) {
+    executeOnce(ioRetryCount < MAX_IO_RETRY_COUNT);
+    if (retryReason == null) {
+      return false;
+    }
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1L << ioRetryCount));
+    return true;
+  }
+
+  private void executeOnce(boolean retriesIoError) {
     SqlTransaction transaction = new SqlTransaction(services.context(), Instant.now());
     try {
       cancellation.waitFor(ticket.getAdmission());
@@ -129,6 +151,9 @@ final class RunExecution {
       transaction.rollBack(error);
       if (INTERRUPTIONS.contains(error.getSqlState())) {
         LOGGER.info("Run {} is interrupted: {}", runId, error.getMessage());
+      } else if (retriesIoError && error.getSqlState() == SqlState.IO_ERROR) {
+        LOGGER.warn("Run {} will be repeated: {}", runId, error.getMessage());
+        retryReason = "waiting to retry after: " + error.getMessage();
       } else {
         LOGGER.warn("Run {} of job {} failed", runId, job.name(), error);
         recordFailure(error);
