@@ -18,7 +18,7 @@ A trial wrote 4 GB while another thread wrote and synced 4 MB, as a checkpoint d
 
 So bulk data uses direct I/O. The first 32 MiB of live segments go through the page cache, because a synchronous direct
 write would add its latency to every small awaited replica. Chunks are padded to 4 KiB, which costs about 1% of the
-space and makes each write independent of the last.
+space and makes each write independent of the last. Queries later got a larger allowance; see [small-workers.md](small-workers.md).
 
 Shuffle output waits 500 ms before it is written, so a short query's writes are cancelled. The price is that a worker
 loss reruns the tasks of the last half second.
@@ -57,3 +57,9 @@ pattern suggests Nagle's algorithm meeting delayed acknowledgements. With `Conne
 run and 54-66 ms in another, so small reads over plain HTTP send that header. The rest appears to be between Garage's
 nodes: with `consistency_mode = "degraded"` it fell to 15 ms, but that mode gives up read-after-write, so we do not use
 it. With 4 or 16 concurrent readers a 300 KB read took 23-44 ms, so a worker with S3 runs 16 I/O threads per core.
+
+## Fixed cost of a task
+
+In a flight recording of 3,000 short queries, encoding and decoding messages was 20% of a worker's Java samples, and the
+segment store 2%. We left both as they are. A worker runs synthetic scans, joins and aggregations for 3 s before it
+registers; the gain from that has not been measured.

@@ -19,18 +19,23 @@ abstract class SegmentContents {
     return index;
   }
 
-  final void setIndex(SegmentIndex index) {
+  final void setIndex(@Nullable SegmentIndex index) {
     this.index = index;
   }
 
-  /** Returns the index, and blocks to read it on first use. */
+  /** Keeps an index that was read from the segment, for later reads. */
+  void cacheIndex(SegmentIndex loaded) {
+    index = loaded;
+  }
+
+  /** Returns the index, and blocks to read it unless it is cached. */
   final SegmentIndex loadIndex() throws IOException {
     SegmentIndex loaded = index;
     if (loaded == null) {
       try (BlobReader reader = openReader()) {
         loaded = SegmentIndex.read(reader);
       }
-      index = loaded;
+      cacheIndex(loaded);
     }
     return loaded;
   }

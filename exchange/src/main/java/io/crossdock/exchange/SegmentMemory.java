@@ -5,6 +5,7 @@ import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.vector.memory.MemoryReservation;
 import java.util.LinkedHashSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,22 +35,34 @@ final class SegmentMemory implements AutoCloseable {
 
   private final long dirtyLimitBytes;
   private final long cacheLimitBytes;
-  private final MemoryReservation dirtyReservation;
+  private final long indexLimitBytes;
+  private final MemoryReservation pinnedReservation;
   private final MemoryReservation cacheReservation;
   private final long[] dirtyBytesByClass = new long[IoClass.values().length];
   private final LinkedHashSet<Chunk> cachedChunks = new LinkedHashSet<>();
   private volatile long dirtyBytes;
   private volatile long cachedBytes;
+  private final AtomicLong indexBytes = new AtomicLong();
 
   SegmentMemory(MemoryPool pool) {
     dirtyLimitBytes = Math.min(MAX_DIRTY_BYTES_PER_CLASS, pool.getCapacityBytes() / 16);
     cacheLimitBytes = pool.getCapacityBytes() / 4;
-    dirtyReservation = pool.createReservation(MemoryClass.BATCH);
+    indexLimitBytes = pool.getCapacityBytes() / 8;
+    pinnedReservation = pool.createReservation(MemoryClass.BATCH);
     cacheReservation = pool.createReservation(MemoryClass.CACHE);
     pool.addEvictor(byteCount -> {
       evictDownTo(cachedBytes - byteCount);
       updateReservation(cacheReservation, () -> cachedBytes);
     });
+  }
+
+  void addIndexBytes(long byteCount) {
+    indexBytes.addAndGet(byteCount);
+  }
+
+  /** Returns true if the index of a segment that is on disk should not stay in memory. */
+  boolean hasTooManyIndexes() {
+    return indexBytes.get() > indexLimitBytes;
   }
 
   synchronized void addDirty(Chunk chunk, IoClass ioClass) {
@@ -107,7 +120,7 @@ final class SegmentMemory implements AutoCloseable {
    */
   void updateReservations() {
     updateReservation(cacheReservation, () -> cachedBytes);
-    updateReservation(dirtyReservation, () -> dirtyBytes);
+    updateReservation(pinnedReservation, () -> dirtyBytes + indexBytes.get());
   }
 
   /** Repeats until the size is current, because a concurrent update may apply an older total. */
@@ -121,7 +134,7 @@ final class SegmentMemory implements AutoCloseable {
 
   @Override
   public void close() {
-    dirtyReservation.close();
+    pinnedReservation.close();
     cacheReservation.close();
   }
 }

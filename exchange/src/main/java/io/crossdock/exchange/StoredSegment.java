@@ -149,17 +149,44 @@ final class StoredSegment extends SegmentContents {
 
   /** Ends the appends. Without {@code index}, the first reader loads it from the file. */
   void seal(@Nullable SegmentIndex index) {
+    boolean isComplete;
     synchronized (this) {
       throwIfDiscarded();
-      if (index != null) {
-        setIndex(index);
-      }
+      replaceIndex(index);
       isSealed = true;
-      if (writtenBytes < sizeBytes) {
-        return;
-      }
+      isComplete = writtenBytes == sizeBytes;
+    }
+    resources.memory().updateReservations();
+    if (isComplete) {
+      finishWriting();
+    }
+  }
+
+  private void finishWriting() {
+    if (resources.memory().hasTooManyIndexes()) {
+      replaceIndex(null);
+      resources.memory().updateReservations();
     }
     written.complete(null);
+  }
+
+  @Override
+  void cacheIndex(SegmentIndex loaded) {
+    if (!resources.memory().hasTooManyIndexes()) {
+      replaceIndex(loaded);
+      resources.memory().updateReservations();
+    }
+  }
+
+  private synchronized void replaceIndex(@Nullable SegmentIndex index) {
+    SegmentIndex previous = getCachedIndex();
+    SegmentIndex next = failure == null ? index : null;
+    resources
+        .memory()
+        .addIndexBytes(
+            (next == null ? 0 : next.getTrailerBytes())
+                - (previous == null ? 0 : previous.getTrailerBytes()));
+    setIndex(next);
   }
 
   private void throwIfDiscarded() {
@@ -259,7 +286,7 @@ final class StoredSegment extends SegmentContents {
     resources.memory().updateReservations();
     finishedWrite.complete(null);
     if (isComplete) {
-      written.complete(null);
+      finishWriting();
     }
   }
 
@@ -276,6 +303,7 @@ final class StoredSegment extends SegmentContents {
       cancelWriteTimer();
       chunks.values().forEach(chunk -> resources.memory().release(chunk, options.ioClass()));
       chunks.clear();
+      replaceIndex(null);
       if (isWriting || writtenBytes > 0) {
         resources.ioScheduler().run(IoClass.BATCH, file::delete);
       }

@@ -9,11 +9,14 @@ import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.TransportConfig;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.LocalFiles;
+import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.memory.MemoryClass;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -148,6 +151,23 @@ class SegmentStoreTest {
       assertThat(readValues(openReader(node, List.of(segment), 1, 3, true), Integer.MAX_VALUE))
           .isEqualTo(expected);
     }
+  }
+
+  @Test
+  void readsIndexFromDiskWhenIndexesExceedTheirLimit() throws IOException {
+    TestNode node = startNode();
+    int blockCount = 300_000;
+    SegmentWriter writer =
+        node.store.createWriter(new SegmentId("job", "a"), TYPES, blockCount, AWAITED);
+    for (int block = 0; block < blockCount; block++) {
+      writer.appendBatch(
+          block,
+          RowBatch.of(1, ConstantVector.of(DataType.BIGINT, new ScalarValue.LongValue(block), 1)));
+    }
+    SegmentRef segment = writer.seal().completion().join();
+    assertThat(node.memoryPool.getUsedBytes(MemoryClass.BATCH)).isZero();
+    assertThat(readValues(openReader(node, List.of(segment), 7, 9, true), Integer.MAX_VALUE))
+        .containsExactly(7, 8);
   }
 
   @Test

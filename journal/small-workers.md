@@ -1,0 +1,60 @@
+# Workers with a 512 MB heap
+
+All runs are `bench mixed --preset large`: four workers of 4 cores, three Garage nodes and three brokers on one virtual
+machine with one disk. Other work ran on the machine too, and each row is a single run, so read the figures as orders of
+magnitude.
+
+## Out of memory
+
+The first run lost all four workers to `OutOfMemoryError`. We expected allocations that the pool did not see. Heap dumps
+of three workers showed otherwise: 275-303 MB was live, close to the 274 MB pool plus 20 MB of static data. Two things
+filled the rest of the heap:
+
+- G1 rounds an array above half a region up to whole regions, which wasted 52-62 MB and fragmented the remainder.
+- Four partial aggregations held 85-129 MB, although they can flush at any time.
+
+A worker had 340-487 full collections and paused for 100-143 s. Three concurrent shuffle queries on two workers compared
+the remedies:
+
+| Collector and pool | Full collections | Total pause, s | Slowest query, s |
+| --- | --- | --- | --- |
+| G1, 274 MB | 23 | 5.9 | 17.9 |
+| G1, 180 MB | 3 | 3.0 | 15.6 |
+| Parallel, 180 MB | 43 | 3.5 | 13.7 |
+| Parallel, 250 MB, 128 MB young generation | 62 | 6.0 | 16.6 |
+
+Regions of 4 MB were worse than 1 MB in two more pairs of runs (29 and 31 full collections against 23 and 15). We kept G1,
+whose pauses stay short on large heaps too. The pool is now 183 MB of such a heap, an aggregation's working set is a sixth
+of the pool per core, and the store's chunks, pages, replica pieces and S3 parts stay below the humongous size.
+
+## A deadlock on memory
+
+A window query over 50 million rows failed after six minutes. Its sort had filled the pool and stopped being revocable in
+the final merge, and the window operator after it waited for that memory, five times for 60 s. A revocable reservation now
+leaves as much memory as it holds, and the wait is 10 s.
+
+## Too few tasks
+
+With one task per 64 MB, the run survived but did not keep up: 57 statements were unfinished at the end. Workers used
+about 1.5 of 4 cores, because their four tasks mostly waited for S3. Each client also stayed on one Garage node, so one of
+the three received 1% of the requests. With one task per 24 MB and the least busy endpoint, every statement finished
+(p50 2.8 s, p95 18.1 s).
+
+The AWS SDK cost 2.1-2.5 ms of CPU for a 200 KB range read, after 1,200 earlier reads. Signing each object's URL once and
+calling the HTTP client directly costs 1.1 ms.
+
+## A saturated disk
+
+The disk was then 98% busy, with 360 MB/s written and 210 MB/s read. Checkpoints took 8-13 s and events became visible
+after up to 42 s. Three changes followed:
+
+- Direct I/O had forced every query's shuffle to the device and back, although it was deleted within seconds. Query
+  segments now have a larger allowance of unsynced bytes.
+- The lowest I/O priority did not help, because all threads share the device queue. A background replica now pauses
+  when the peer's disk is slow. Fewer replicas exist at a worker's loss, so more tasks rerun.
+- Garage's log showed cold stream state being read back with four requests per segment. A snapshot reference lists no
+  holder, so the reader had never tried the local copy.
+
+In the next run checkpoints took 3-5 s before the kill. After it they took 16-22 s, but the load average from other work
+had passed 180, so we stopped the run. Its heap dumps showed 24-27 MB of segment indexes outside the pool: small shuffle
+buffers and hundreds of partitions make many small blocks. Indexes are now accounted for, and limited to an eighth of the pool.
