@@ -34,3 +34,16 @@ Larger clusters were not run, because they would measure only this.
 Garage does not fsync its key files. A power loss two minutes after the first start left `node_key.pub` corrupt on two of
 three nodes, and the store never regained its quorum. Crossdock answered with SQLSTATE 58030 meanwhile. Run `sync` after a
 node's first start.
+
+## Power loss and random faults
+
+3 masters, 3 Garage nodes, 3 brokers and 4 workers, one machine each, under the workload and history checker of the fault
+suite (`RemoteCheck`). A power loss kills the processes without closing their connections and drops unsynced writes.
+
+| Run | Faults | Outcome |
+| --- | --- | --- |
+| 420 s, commit `fd0ffb3` | Power loss on all workers, then all masters, all blob-store nodes, all brokers, and then on all 13 nodes | No violation. 1,268 queries, 296 acknowledged jobs, 186 table writes, 472 reads of stream outputs |
+| 760 s, commit `90a6cb7` | 109 random faults, 2 to 5 s apart: power loss (on workers also with the disk deleted), pauses, full and one-way partitions | No violation. 1,443 queries, 326 acknowledged jobs, 307 table writes, 819 reads of stream outputs |
+
+The only errors were lost or refused connections, 57P03 from a master without a quorum, and three 40001; the first of
+those came from a master that had been cut off.
