@@ -16,16 +16,17 @@ The second was chosen. `COPY FROM` is then an `INSERT` from a scan, with the sam
 the same scan. Apache Commons CSV splits the records; it can tell a quoted empty field from NULL, and counts lines. It
 allocates per field and blocks on its input, so it runs on a virtual thread outside the CPU scheduler. A file is one
 split, because a quoted line break makes an offset ambiguous and errors must name a line. On a machine with a load average
-above 100, one file of 3 million rows and 132 MB took 9.4 to 9.8 s; Parquet remains the format for bulk data.
+above 100, one file of 3 million rows and 132 MB took 9.4 to 9.8 s on local disk. After a fast path for plain numbers, a
+count of it took 5.4 s, and a `COPY FROM STDIN` with a Garage blob store 17.4 and 18.4 s. Parquet remains the format for bulk data.
 
 ## What testing changed
 
 74 respellings of one four-row file were loaded through psql.
 
 - Type inference first fell back to `TEXT`. A totals row, a units row or `n/a` then changed a column's type without an
-  error, and a sort by it gave another order. A column with at most a third of text values is now an error.
-- `COPY` kept the space of `a, b` in every text value. A header in which a space follows each delimiter now makes the space
-  part of the delimiter.
+  error. A column with at most a third of text values is now an error.
+- `COPY` kept the space of `a, b` in every text value. Treating `, ` as the delimiter failed for a file that omits the space
+  before a quoted field. A header with a space after each delimiter now makes `COPY` remove spaces around fields.
 - Skipping rows of only delimiters would drop the all-NULL rows that `COPY TO` writes. `COPY` asks for `empty_rows`
   instead, unless a `NOT NULL` column decides it.
 - A typed JSON column read `01/02/2026` as January, through the shared value parser. It now needs `date_order` too.

@@ -46,7 +46,7 @@ public final class DelimitedReader implements BatchReader {
     layout =
         FileLayout.detectLayout(input, format, columns.stream().map(TableColumn::name).toList());
     spelling = new ValueSpelling(format, layout, columns);
-    parser = RecordParser.createParser(input, format, layout.delimiter());
+    parser = RecordParser.createParser(input, format, layout.delimiter(), layout.ignoresSpaces());
     // With a NOT NULL column, an empty row cannot be a row of NULLs.
     emptyRows =
         format.emptyRows() == EmptyRows.ERROR && !columns.stream().allMatch(TableColumn::nullable)

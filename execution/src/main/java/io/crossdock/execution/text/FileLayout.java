@@ -16,11 +16,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The delimiter and header of one file, as detected from its sample.
  *
+ * @param ignoresSpaces false for COPY, unless the header has a space after each delimiter
  * @param header lines before it are a title
  * @param sampleRows the sample's records after the header that are not blank
  */
 record FileLayout(
-    String delimiter, int columnCount, @Nullable TextRecord header, List<TextRecord> sampleRows) {
+    String delimiter,
+    boolean ignoresSpaces,
+    int columnCount,
+    @Nullable TextRecord header,
+    List<TextRecord> sampleRows) {
   /** In order of preference. */
   private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
 
@@ -37,28 +42,38 @@ record FileLayout(
         format.delimiter() != null
             ? format.delimiter()
             : detectDelimiter(input, format, columnNames.size());
-    List<TextRecord> records = readSample(input, format, delimiter, SAMPLE_RECORD_COUNT);
+    boolean ignoresSpaces = !format.isCopy();
+    List<TextRecord> records =
+        readSample(input, format, delimiter, ignoresSpaces, SAMPLE_RECORD_COUNT);
     int columnCount = columnNames.isEmpty() ? findColumnCount(records) : columnNames.size();
     if (format.header() == Header.FALSE || records.isEmpty()) {
-      return new FileLayout(delimiter, columnCount, null, records);
+      return new FileLayout(delimiter, ignoresSpaces, columnCount, null, records);
     }
     List<String> names = columnNames.stream().map(TextRecord::normalizeName).toList();
     TextRecord header = records.get(findHeader(records, columnCount, names));
     checkHeader(input, format, header, names);
     if (format.delimiter() == null && hasSpaceAfterDelimiters(header)) {
-      delimiter += " ";
-      records = readSample(input, format, delimiter, SAMPLE_RECORD_COUNT);
+      ignoresSpaces = true;
+      records = readSample(input, format, delimiter, ignoresSpaces, SAMPLE_RECORD_COUNT);
     }
     return new FileLayout(
         delimiter,
+        ignoresSpaces,
         columnCount,
         header,
         records.stream().filter(record -> record.line() > header.line()).toList());
   }
 
   private static List<TextRecord> readSample(
-      TextInput input, TextFormat format, String delimiter, int maxRecordCount) throws IOException {
-    return RecordParser.parseSample(input.getSample(), format, delimiter, maxRecordCount).stream()
+      TextInput input,
+      TextFormat format,
+      String delimiter,
+      boolean ignoresSpaces,
+      int maxRecordCount)
+      throws IOException {
+    return RecordParser.parseSample(
+            input.getSample(), format, delimiter, ignoresSpaces, maxRecordCount)
+        .stream()
         .filter(record -> record.getTrimmedSize() > 0)
         .toList();
   }
@@ -72,7 +87,8 @@ record FileLayout(
       if (expectedCount == 1 || candidate.equals(format.quote())) {
         continue;
       }
-      List<TextRecord> records = readSample(input, format, candidate, LAYOUT_RECORD_COUNT);
+      List<TextRecord> records =
+          readSample(input, format, candidate, !format.isCopy(), LAYOUT_RECORD_COUNT);
       int columnCount = expectedCount > 0 ? expectedCount : findColumnCount(records);
       long score =
           columnCount < 2

@@ -34,17 +34,20 @@ interface RecordParser {
   /** Returns the first line of the next record. */
   long getNextLine();
 
-  static RecordParser createParser(Reader reader, TextFormat format, String delimiter)
+  /** {@code ignoresSpaces} removes the spaces around the fields of CSV. */
+  static RecordParser createParser(
+      Reader reader, TextFormat format, String delimiter, boolean ignoresSpaces)
       throws IOException {
     return format.kind() == TextFormat.Kind.CSV
-        ? new Csv(reader, format, delimiter)
+        ? new Csv(reader, format, delimiter, ignoresSpaces)
         : new CopyText(reader, format, delimiter);
   }
 
   /** Returns the first records of {@code sample}, up to an invalid one. */
   static List<TextRecord> parseSample(
-      String sample, TextFormat format, String delimiter, int maxRecordCount) throws IOException {
-    RecordParser parser = createParser(new StringReader(sample), format, delimiter);
+      String sample, TextFormat format, String delimiter, boolean ignoresSpaces, int maxRecordCount)
+      throws IOException {
+    RecordParser parser = createParser(new StringReader(sample), format, delimiter, ignoresSpaces);
     List<TextRecord> records = new ArrayList<>();
     try {
       for (TextRecord record = parser.readRecord();
@@ -63,7 +66,8 @@ interface RecordParser {
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
 
-    private Csv(Reader reader, TextFormat format, String delimiter) throws IOException {
+    private Csv(Reader reader, TextFormat format, String delimiter, boolean ignoresSpaces)
+        throws IOException {
       parser =
           CSVFormat.RFC4180
               .builder()
@@ -71,7 +75,7 @@ interface RecordParser {
               .setQuote(format.quote().charAt(0))
               .setNullString(format.nullText())
               .setQuoteMode(QuoteMode.ALL_NON_NULL)
-              .setIgnoreSurroundingSpaces(!format.isCopy())
+              .setIgnoreSurroundingSpaces(ignoresSpaces)
               .get()
               .parse(reader);
       records = parser.iterator();

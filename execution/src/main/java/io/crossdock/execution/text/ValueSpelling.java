@@ -61,7 +61,7 @@ final class ValueSpelling {
       }
     }
     hasDateOption = format.dateOrder() != null;
-    isPointAssumed = !layout.delimiter().startsWith(";") && !separators.contains(",");
+    isPointAssumed = !layout.delimiter().equals(";") && !separators.contains(",");
     decimalSeparator =
         format.decimalSeparator() == null && separators.size() == 1
             ? separators.iterator().next()

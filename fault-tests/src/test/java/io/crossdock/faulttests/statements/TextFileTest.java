@@ -54,7 +54,7 @@ class TextFileTest {
             HEADER + ROWS,
             "\uFEFF" + (HEADER + ROWS).replace("\n", "\r\n"),
             "ID;Hub;Cost;Due\n1;Köln;1.234,5;15.03.2026\n;;;\n2;Bonn, Süd;0,25;01.02.2026",
-            "id, hub, cost, due\n1, Köln, 1234.5, 2026-03-15\n2, \"Bonn, Süd\", 0.25, 2026-02-01\n",
+            "id, hub, cost, due\n1, Köln, 1234.5, 2026-03-15\n2,\"Bonn, Süd\", 0.25, 2026-02-01\n",
             "sep=;\nid;hub;cost;due;\n1;Köln;1 234,50;15/03/2026;\n2;Bonn, Süd;0,250;01/02/2026;\n",
             "Routes,,,\nExported,2026-04-01,,\n\n" + HEADER + "\n" + ROWS + "\n\n",
             "id\thub\tcost\tdue\n1\tKöln\t1,234.50\t3/15/2026\n2\tBonn, Süd\t.25\t2/1/2026\n",
