@@ -1,6 +1,7 @@
 package io.crossdock.catalog;
 
 import com.google.common.base.Suppliers;
+import com.google.common.hash.Hashing;
 import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.TableStatistics.ColumnStatistics;
@@ -85,6 +86,18 @@ public final class IcebergTable {
       }
     }
     return files;
+  }
+
+  /**
+   * Returns the version under which workers cache the contents of {@code file}. The path of a file
+   * outside the table's directory can be reused, so its version differs for each import.
+   */
+  long getCacheVersion(DataFile file) {
+    return file.location().startsWith(getRootDirectory())
+        ? 0
+        : Hashing.murmur3_128()
+            .hashUnencodedChars(getRootDirectory() + "@" + file.fileSequenceNumber())
+            .asLong();
   }
 
   TableMetadata getMetadata() {

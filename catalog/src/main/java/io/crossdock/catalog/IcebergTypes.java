@@ -18,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
@@ -55,6 +56,15 @@ final class IcebergTypes {
     if (table.schema().asStruct().field(column.name()) != null) {
       throw new QueryException(
           SqlState.DUPLICATE_COLUMN, "column \"%s\" already exists".formatted(column.name()));
+    }
+    // A scan matches the columns of files without field ids by name, in any letter case.
+    if (table.properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING)
+        && table.schema().columns().stream()
+            .anyMatch(field -> field.name().equalsIgnoreCase(column.name()))) {
+      throw new QueryException(
+          SqlState.DUPLICATE_COLUMN,
+          "column \"%s\" differs only in letter case from a column of the table's added files"
+              .formatted(column.name()));
     }
     table
         .updateSchema()

@@ -5,6 +5,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.ValueOrder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,6 +107,14 @@ final class ManifestContents {
     ScalarValue max =
         IcebergTypes.decodeBound(
             type, hasOrder && !mayHaveNan ? findMetric(file.upperBounds(), field) : null);
+    // Old writers store NaN as a bound, and some compare UUIDs as signed numbers.
+    if ((min instanceof ScalarValue.DoubleValue(double number) && Double.isNaN(number))
+        || (!min.isNull()
+            && !max.isNull()
+            && ValueOrder.compareValues(IcebergTypes.toSqlType(type), min, max) > 0)) {
+      min = ScalarValue.ofNull();
+      max = ScalarValue.ofNull();
+    }
     return new ColumnBounds(
         min,
         max,

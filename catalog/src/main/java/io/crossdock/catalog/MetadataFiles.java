@@ -39,6 +39,10 @@ final class MetadataFiles {
     return bytes;
   }
 
+  void invalidateFile(String location) {
+    cache.invalidate(location);
+  }
+
   /** Makes all files durable, concurrently. */
   void writeFiles(Map<String, byte[]> files) {
     cache.putAll(files);

@@ -13,6 +13,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.PatternSyntaxException;
 
@@ -45,7 +46,8 @@ final class ParquetFileFinder {
   }
 
   /**
-   * Returns at least one file. If {@code pattern} is a directory, {@code directoryGlob} applies.
+   * Returns at least one file. If {@code pattern} is a directory, {@code directoryGlob} applies to
+   * the names in lower case.
    */
   List<BlobInfo> findFiles(String pattern, String directoryGlob) {
     List<BlobInfo> files;
@@ -101,7 +103,10 @@ final class ParquetFileFinder {
             : pattern.substring(directory.length()).replace("**/", "{**/,}");
     PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + glob);
     return blobStore.list(directory.substring(0, directory.length() - 1)).stream()
-        .filter(file -> matcher.matches(Path.of(file.location().substring(directory.length()))))
+        .filter(file -> {
+          String name = file.location().substring(directory.length());
+          return matcher.matches(Path.of(wildcardIndex < 0 ? name.toLowerCase(Locale.ROOT) : name));
+        })
         .toList();
   }
 }

@@ -40,6 +40,24 @@ public final class ParquetFileSet {
     for (File file : files) {
       addColumns(file);
     }
+    files.forEach(file -> findUnmatchedFields(file, columns));
+  }
+
+  /**
+   * Returns the fields of {@code file} that no column reads. Fails if two columns read one field.
+   */
+  static List<ParquetField> findUnmatchedFields(File file, List<TableColumn> columns) {
+    List<ParquetField> unmatchedFields = new ArrayList<>(file.footer().fields());
+    for (TableColumn column : columns) {
+      ParquetField field = ParquetFooter.findField(file.footer().fields(), column);
+      if (field != null && !unmatchedFields.remove(field)) {
+        throw new QueryException(
+            SqlState.AMBIGUOUS_COLUMN,
+            "column \"%s\" of file %s matches two columns whose names differ only in letter case"
+                .formatted(field.name(), file.info().location()));
+      }
+    }
+    return unmatchedFields;
   }
 
   private void addColumns(File file) {

@@ -67,6 +67,7 @@ final class SplitPlanner {
       long liveRowCount = file.recordCount() - (vector == null ? 0 : vector.deletedRowCount());
       List<Long> offsets = getSplitOffsets(file);
       long sizeBytes = file.fileSizeInBytes();
+      long cacheVersion = table.getCacheVersion(file);
       for (int i = 0; i < offsets.size() && liveRowCount > 0; i += rowGroupsPerSplit) {
         long start = i == 0 ? 0 : offsets.get(i);
         long end =
@@ -74,7 +75,8 @@ final class SplitPlanner {
         long rowCount = (long) Math.ceil((double) liveRowCount * (end - start) / sizeBytes);
         splits.add(
             new Split.File(
-                new FileSplit(file.location(), sizeBytes, 0, start, end, rowCount, vector)));
+                new FileSplit(
+                    file.location(), sizeBytes, cacheVersion, start, end, rowCount, vector)));
       }
     }
     return splits;

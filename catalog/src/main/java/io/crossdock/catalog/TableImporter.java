@@ -10,6 +10,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -145,12 +146,20 @@ final class TableImporter {
             SqlState.DUPLICATE_OBJECT,
             "file %s is already in the table".formatted(file.info().location()));
       }
+      Metrics metrics = readMetrics(base, file);
+      // ADD COLUMN must give NULL, but a scan would match such a field by its name or id.
+      List<ParquetField> extraFields = ParquetFileSet.findUnmatchedFields(file, base.getColumns());
+      if (!extraFields.isEmpty()) {
+        ParquetField field = extraFields.getFirst();
+        throw createMismatch(
+            file, TableColumn.of(field.name(), field.type()), "is not in the table");
+      }
       append.appendFile(
           DataFiles.builder(spec)
               .withPath(file.info().location())
               .withFormat(FileFormat.PARQUET)
               .withFileSizeInBytes(file.info().sizeBytes())
-              .withMetrics(readMetrics(base, file))
+              .withMetrics(metrics)
               .withSplitOffsets(
                   file.footer().rowGroups().stream()
                       .map(RowGroupMetadata::startOffset)
@@ -164,7 +173,10 @@ final class TableImporter {
   }
 
   private static String normalizePath(String location) {
-    return location.replaceFirst("^file:/*", "/");
+    // In an S3 key, "." and ".." have no special meaning.
+    return location.startsWith("s3://")
+        ? location
+        : Path.of(location.replaceFirst("^file:", "")).toAbsolutePath().normalize().toString();
   }
 
   private static Metrics readMetrics(IcebergTable table, ParquetFileSet.File file) {

@@ -275,7 +275,11 @@ public final class TableStore implements ScanPlanner {
    * @param location the other table's directory or one of its metadata files
    */
   public String registerTable(String rootDirectory, String location) {
-    IcebergTable foreign = loadTable(TableImporter.findMetadataFile(location, parquetFileFinder));
+    String metadataLocation = TableImporter.findMetadataFile(location, parquetFileFinder);
+    // A table that is created again can reuse a name such as v1.metadata.json.
+    tables.invalidate(metadataLocation);
+    metadataFiles.invalidateFile(metadataLocation);
+    IcebergTable foreign = loadTable(metadataLocation);
     return TableImporter.stageRegistration(foreign, rootDirectory, metadataFiles).writeMetadata();
   }
 

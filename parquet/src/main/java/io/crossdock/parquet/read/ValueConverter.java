@@ -15,6 +15,7 @@ import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.Utf8;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -94,8 +95,23 @@ final class ValueConverter {
     }
     if (result instanceof LongVector longs) {
       convertTimeUnit(longs.getValues(), longs.getSize());
+    } else if (result instanceof BytesVector text && storedType.kind() != TypeKind.BYTEA) {
+      checkUtf8(text);
     }
     return result;
+  }
+
+  /** The values are in ascending order of offset, so one pass accepts a page of ASCII text. */
+  private static void checkUtf8(BytesVector text) {
+    byte[] data = text.getData();
+    int[] starts = text.getStarts();
+    int[] lengths = text.getLengths();
+    int count = text.getSize();
+    if (count > 0 && !Utf8.isAscii(data, starts[0], starts[count - 1] + lengths[count - 1])) {
+      for (int i = 0; i < count; i++) {
+        Utf8.checkEncoding(data, starts[i], starts[i] + lengths[i]);
+      }
+    }
   }
 
   private void widenIntegers(FlatVector stored, FlatVector result) {

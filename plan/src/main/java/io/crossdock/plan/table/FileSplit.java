@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The row groups of a Parquet file that start in {@code [startOffset, endOffset)}.
  *
- * @param modifiedEpochMillis part of the key of cached file contents; 0 for a table's files, which
- *     are immutable
+ * @param modifiedEpochMillis part of the key of cached file contents; 0 for a table's own files,
+ *     which are immutable, and a hash that identifies the import for its registered or added files
  * @param rowCount an estimate, for sizing tasks
  */
 public record FileSplit(

@@ -1,0 +1,154 @@
+package io.crossdock.connectors.parquet;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.catalog.TableStore;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.ScalarValue.LongValue;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Files of other programs that a scan could misread. */
+class ImportedFileTest {
+  @TempDir Path directory;
+  @AutoClose final ParquetFixture fixture = new ParquetFixture(true);
+  @AutoClose final DuckDb duckDb = new DuckDb();
+  private final TableStore store = fixture.tableStore;
+
+  ImportedFileTest() throws SQLException {}
+
+  private Path writeFile(String name, String query) throws SQLException {
+    Path file = directory.resolve(name);
+    duckDb.executeStatement(
+        "COPY (%s) TO '%s' (FORMAT parquet, COMPRESSION uncompressed)".formatted(query, file));
+    return file;
+  }
+
+  private String createRootDirectory() {
+    return directory.resolve(UUID.randomUUID().toString()).toString();
+  }
+
+  private String createTable(String columnName) {
+    return store.createTable(
+        createRootDirectory(), List.of(TableColumn.of(columnName, DataType.INTEGER)), Map.of());
+  }
+
+  private String addFiles(String location, Path pattern) {
+    return store
+        .prepareAddFiles(location, store.openParquetFiles(pattern.toString()))
+        .metadataLocation();
+  }
+
+  private List<List<ScalarValue>> readTable(String location) {
+    return fixture.readRows(
+        ParquetFixture.createScan(
+            new ScanSource.IcebergTable("t", location), store.loadTable(location).getColumns()));
+  }
+
+  @Test
+  void refusesFileWithColumnThatAddColumnWouldExpose() throws SQLException {
+    Path file = writeFile("a.parquet", "SELECT 1 AS id, 2 AS salary");
+    assertThatThrownBy(() -> addFiles(createTable("id"), file))
+        .hasMessageContaining("\"salary\"")
+        .hasMessageContaining("is not in the table");
+  }
+
+  @Test
+  void refusesNewColumnThatWouldReadColumnOfAddedFile() throws SQLException {
+    String location = addFiles(createTable("id"), writeFile("a.parquet", "SELECT 1 AS id"));
+    assertThatThrownBy(() -> store.addColumn(location, TableColumn.of("ID", DataType.INTEGER)))
+        .hasMessageContaining("letter case");
+    assertThat(readTable(store.addColumn(location, TableColumn.of("other", DataType.INTEGER))))
+        .containsExactly(List.of(new LongValue(1), ScalarValue.ofNull()));
+  }
+
+  @Test
+  void refusesFileColumnThatMatchesTwoColumns() throws Exception {
+    Path file = writeFile("a.parquet", "SELECT 1 AS code");
+    replaceBytes(writeFile("b.parquet", "SELECT 2 AS code, 3 AS xxxx"), "xxxx", "CODE");
+    assertThatThrownBy(() -> fixture.createFileScan(directory))
+        .hasMessageContaining(file.toString())
+        .hasMessageContaining("letter case");
+    String location =
+        store.addColumn(createTable("code"), TableColumn.of("CODE", DataType.INTEGER));
+    assertThatThrownBy(() -> addFiles(location, file)).hasMessageContaining("letter case");
+  }
+
+  @Test
+  void detectsDuplicateFileWithDifferentPathSpelling() throws SQLException {
+    String location = addFiles(createTable("id"), writeFile("a.parquet", "SELECT 1 AS id"));
+    assertThatThrownBy(() -> addFiles(location, directory.resolve("./a.parquet")))
+        .hasMessageContaining("already in the table");
+  }
+
+  @Test
+  void doesNotServeReplacedAddedFileFromCache() throws SQLException {
+    for (int id = 1; id <= 2; id++) {
+      Path file = writeFile("a.parquet", "SELECT %d AS id".formatted(id));
+      assertThat(readTable(addFiles(createTable("id"), file)))
+          .containsExactly(List.of(new LongValue(id)));
+    }
+  }
+
+  @Test
+  void doesNotRegisterReplacedMetadataFileFromCache() throws Exception {
+    Path metadataFile = directory.resolve("v1.metadata.json");
+    for (String columnName : List.of("old", "new")) {
+      Files.copy(
+          Path.of(createTable(columnName)), metadataFile, StandardCopyOption.REPLACE_EXISTING);
+      String location = store.registerTable(createRootDirectory(), metadataFile.toString());
+      assertThat(store.loadTable(location).getColumns())
+          .extracting(TableColumn::name)
+          .containsExactly(columnName);
+    }
+  }
+
+  @Test
+  void listsFilesWithUpperCaseSuffix() throws SQLException {
+    writeFile("a.parquet", "SELECT 1 AS id");
+    writeFile("B.PARQUET", "SELECT 2 AS id");
+    assertThat(fixture.readRows(fixture.createFileScan(directory))).hasSize(2);
+  }
+
+  /** The second replacement is well-formed only if two adjacent values are concatenated. */
+  @ParameterizedTest
+  @CsvSource({"V1,1,qzq,qéq", "V1,1000,qzq,qéq", "V2,1,qzq,qéq", "V2,1,qzqwz,qzÃ©z"})
+  void refusesInvalidUtf8(String version, int repeatCount, String original, String replacement)
+      throws Exception {
+    Path file = directory.resolve("a.parquet");
+    duckDb.executeStatement(
+        """
+        COPY (SELECT unnest(['a', 'qzq', 'wzw', 'ö']) AS name FROM range(%d))
+        TO '%s' (COMPRESSION uncompressed, PARQUET_VERSION %s)
+        """
+            .formatted(repeatCount, file, version));
+    assertThat(fixture.readRows(fixture.createFileScan(file))).hasSize(4 * repeatCount);
+    Path invalidFile = Files.copy(file, directory.resolve("invalid.parquet"));
+    replaceBytes(invalidFile, original, replacement);
+    assertThatThrownBy(() -> fixture.readRows(fixture.createFileScan(invalidFile)))
+        .hasMessageContaining("invalid byte sequence")
+        .hasMessageContaining(invalidFile.toString());
+  }
+
+  private static void replaceBytes(Path file, String original, String replacement)
+      throws Exception {
+    String content = Files.readString(file, ISO_8859_1);
+    assertThat(content).contains(original);
+    Files.writeString(file, content.replace(original, replacement), ISO_8859_1);
+  }
+}
