@@ -261,6 +261,9 @@ final class QueryGenerator {
           + createScalarSubquery(type, visible, depth)
           + ")";
     }
+    if (isChosen(8)) {
+      return "((%s, %s) %s (%s))".formatted(operand, expressions.createScalar(INTEGER, visible, 0), pickOne("IN", "NOT IN"), createSelect(List.of(type, INTEGER), visible, depth - 1));
+    }
     String subquery = createSelect(List.of(type), isChosen(3) ? List.of() : visible, depth - 1);
     return "(%s (%s))"
         .formatted(
@@ -311,8 +314,10 @@ final class QueryGenerator {
                 ? " AND " + createJoinTerm(left.columns(), right.columns(), pickOne(" = ", " <= "))
                 : pickOne(" AND ", " AND ", " OR ") + expressions.createScalar(BOOLEAN, columns, 2);
       }
-      left =
-          new Relation(
+      if (depth > 0 && !kind.equals("FULL") && isChosen(10)) {
+        condition += " AND " + createSubqueryPredicate(columns, depth);
+      }
+      left = new Relation(
               "%s %s JOIN %s%s ON %s"
                   .formatted(left.sql(), kind, isLateral ? "LATERAL " : "", right.sql(), condition),
               columns);

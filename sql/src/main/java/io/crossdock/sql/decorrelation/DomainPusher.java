@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.Objects;
 
 /**
  * Decorrelates any subquery, after Neumann and Kemper's "Unnesting Arbitrary Queries". The domain
@@ -138,22 +139,8 @@ final class DomainPusher {
                   unnest.elementColumns(),
                   unnest.ordinalityColumn(),
                   unnest.isOuter());
-          case PlanNode.Aggregate aggregate ->
-              LogicalNodes.createAggregate(
-                  input.node(), concatenate(aggregate.groupKeys(), keys), aggregate.calls());
-          case PlanNode.Window window ->
-              new PlanNode.Window(
-                  input.node(),
-                  concatenate(keys, window.partitionKeys()),
-                  window.sortKeys(),
-                  window.calls());
-          case PlanNode.Limit limit -> LogicalNodes.limitPartitions(limit, input.node(), keys, ids);
-          case PlanNode.Sort _ -> input.node();
-          case PlanNode.TimeWindow _ -> node.mapInputs(_ -> input.node());
-          default ->
-              throw new IllegalStateException(
-                  "unexpected node in a logical plan: " + node.getClass().getSimpleName());
-        };
+          default -> Objects.requireNonNull(LogicalNodes.applyPerPartition(node, input.node(), keys, ids));
+};
     return new DomainPlan(result, keys);
   }
 

@@ -68,20 +68,9 @@ final class PredicateLifter {
                   concatenate(
                       project.assignments(),
                       PlanNode.Project.ofColumns(input.node(), keys).assignments()));
-          case PlanNode.Aggregate aggregate when !aggregate.groupKeys().isEmpty() ->
-              LogicalNodes.createAggregate(
-                  input.node(), concatenate(aggregate.groupKeys(), keys), aggregate.calls());
-          case PlanNode.Window window ->
-              new PlanNode.Window(
-                  input.node(),
-                  concatenate(keys, window.partitionKeys()),
-                  window.sortKeys(),
-                  window.calls());
-          case PlanNode.Limit limit -> LogicalNodes.limitPartitions(limit, input.node(), keys, ids);
-          case PlanNode.Sort _ -> input.node();
-          case PlanNode.Unnest _, PlanNode.TimeWindow _ -> node.mapInputs(_ -> input.node());
-          default -> null;
-        };
+                case PlanNode.Unnest _ -> node.mapInputs(_ -> input.node());
+      default -> LogicalNodes.applyPerPartition(node, input.node(), keys, ids);
+};
     return result == null ? null : new LiftedPlan(result, input.conjuncts());
   }
 
