@@ -11,8 +11,12 @@ import org.jspecify.annotations.Nullable;
  * holds complete partitions, or a part of one spilled partition.
  */
 final class Partitions {
-  /** Where the rows of the batch are in a spilled partition. */
-  record Part(long precedingRowCount, long precedingGroupCount, long totalRowCount) {}
+  /**
+   * Where the rows of the batch are in a spilled partition.
+   *
+   * @param firstPeerPosition the position in the partition of the first peer of the batch's first row
+   */
+  record Part(long precedingRowCount, long precedingGroupCount, long firstPeerPosition, long totalRowCount) {}
 
   private final int[] sortColumns;
   private @Nullable Part part;
@@ -103,6 +107,12 @@ final class Partitions {
    */
   long countPrecedingRows(int row, int position) {
     return position - getPartitionStart(row) + (part == null ? 0 : part.precedingRowCount());
+  }
+
+  /** Returns the number of rows of the partition before the first peer of {@code row}. */
+  long countRowsBeforePeers(int row) {
+    int peerStart = getPeerStart(row);
+    return part != null && peerStart == 0 ? part.firstPeerPosition() : countPrecedingRows(row, peerStart);
   }
 
   long getPartitionSize(int row) {

@@ -37,7 +37,7 @@ final class RankingEvaluator implements WindowEvaluator {
       case "row_number" -> appendRanks(rows, count, row -> partitions.countPrecedingRows(row, row));
       case "rank" ->
           appendRanks(
-              rows, count, row -> partitions.countPrecedingRows(row, partitions.getPeerStart(row)));
+              rows, count, partitions::countRowsBeforePeers);
       case "dense_rank" -> appendRanks(rows, count, partitions::countPrecedingGroups);
       case "ntile" -> appendBuckets(rows, count);
       default -> {
@@ -50,7 +50,7 @@ final class RankingEvaluator implements WindowEvaluator {
                   isCumulative
                       ? (double) partitions.countPrecedingRows(row, partitions.getPeerEnd(row))
                           / size
-                      : (double) partitions.countPrecedingRows(row, partitions.getPeerStart(row))
+                      : (double) partitions.countRowsBeforePeers(row)
                           / Math.max(1, size - 1));
         }
       }
@@ -60,11 +60,7 @@ final class RankingEvaluator implements WindowEvaluator {
 
   @Override
   public int findInputStart(int row) {
-    return switch (name) {
-      case "rank", "percent_rank" -> partitions.getPeerStart(row);
-      case "ntile" -> hasConstantArguments ? row : 0;
-      default -> row;
-    };
+    return name.equals("ntile") && !hasConstantArguments ? 0 : row;
   }
 
   @Override

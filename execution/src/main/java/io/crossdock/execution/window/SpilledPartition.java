@@ -32,6 +32,7 @@ final class SpilledPartition implements SourceOperator {
   private long totalRowCount;
   private long droppedRowCount;
   private long droppedGroupCount;
+ private long firstPeerPosition;
   // The rows before readyCount can be evaluated; those before nextRow have been.
   private int readyCount;
   private int nextRow;
@@ -118,7 +119,7 @@ final class SpilledPartition implements SourceOperator {
     }
     calls.partitions.resetToPart(
         rows.getRows(count),
-        new Partitions.Part(droppedRowCount, droppedGroupCount, totalRowCount));
+        new Partitions.Part(droppedRowCount, droppedGroupCount, firstPeerPosition, totalRowCount));
     readyCount = isComplete ? count : countReadyRows(count);
     // Waiting for twice the rows keeps the repeated work on retained rows linear in total.
     nextEvaluationSize = 2 * count;
@@ -149,7 +150,8 @@ final class SpilledPartition implements SourceOperator {
     int dropCount = Math.max(0, firstNeeded - 1) / BLOCK_ROWS * BLOCK_ROWS;
     if (dropCount > 0) {
       droppedGroupCount = calls.partitions.countPrecedingGroups(dropCount);
-      droppedRowCount += dropCount;
+      firstPeerPosition = calls.partitions.countRowsBeforePeers(dropCount);
+ droppedRowCount += dropCount;
       rows.dropRows(dropCount);
       nextRow -= dropCount;
       readyCount = nextRow;

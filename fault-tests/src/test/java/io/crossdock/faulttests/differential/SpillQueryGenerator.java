@@ -21,7 +21,7 @@ final class SpillQueryGenerator {
       "SELECT min(k), max(t), sum(n), sum(d), count(*)::integer FROM {in} GROUP BY {key}",
       "SELECT min(k), min(t), count(DISTINCT t)::numeric, max(d), g FROM {in} GROUP BY g",
       "SELECT k, max(t), sum(n), min(d), g FROM {in} GROUP BY ROLLUP (g, k)",
-      "SELECT min(k), md5(string_agg(t, ',' ORDER BY t)), max(n), max(d), g FROM {in} GROUP BY g",
+      "SELECT min(k), md5(string_agg(t, ',' ORDER BY t)), n, max(d), max(g) FROM {in} GROUP BY n",
       "SELECT k, t, sum(n) OVER ({part} ORDER BY {key}), d, g FROM {in}",
       "SELECT k, t, n, max(d) OVER ({part}), rank() OVER ({part} ORDER BY {key} DESC)::integer FROM {in}",
       "SELECT k, lag(t, 3) OVER ({part} ORDER BY t, k, n, d, g), n, d, g FROM {in}",
