@@ -14,9 +14,14 @@ final class Partitions {
   /**
    * Where the rows of the batch are in a spilled partition.
    *
-   * @param firstPeerPosition the position in the partition of the first peer of the batch's first row
+   * @param firstPeerPosition the position in the partition of the first peer of the batch's first
+   *     row
    */
-  record Part(long precedingRowCount, long precedingGroupCount, long firstPeerPosition, long totalRowCount) {}
+  record Part(
+      long precedingRowCount,
+      long precedingGroupCount,
+      long firstPeerPosition,
+      long totalRowCount) {}
 
   private final int[] sortColumns;
   private @Nullable Part part;
@@ -112,7 +117,9 @@ final class Partitions {
   /** Returns the number of rows of the partition before the first peer of {@code row}. */
   long countRowsBeforePeers(int row) {
     int peerStart = getPeerStart(row);
-    return part != null && peerStart == 0 ? part.firstPeerPosition() : countPrecedingRows(row, peerStart);
+    return part != null && peerStart == 0
+        ? part.firstPeerPosition()
+        : countPrecedingRows(row, peerStart);
   }
 
   long getPartitionSize(int row) {

@@ -35,9 +35,7 @@ final class RankingEvaluator implements WindowEvaluator {
     result.clear();
     switch (name) {
       case "row_number" -> appendRanks(rows, count, row -> partitions.countPrecedingRows(row, row));
-      case "rank" ->
-          appendRanks(
-              rows, count, partitions::countRowsBeforePeers);
+      case "rank" -> appendRanks(rows, count, partitions::countRowsBeforePeers);
       case "dense_rank" -> appendRanks(rows, count, partitions::countPrecedingGroups);
       case "ntile" -> appendBuckets(rows, count);
       default -> {
@@ -50,8 +48,7 @@ final class RankingEvaluator implements WindowEvaluator {
                   isCumulative
                       ? (double) partitions.countPrecedingRows(row, partitions.getPeerEnd(row))
                           / size
-                      : (double) partitions.countRowsBeforePeers(row)
-                          / Math.max(1, size - 1));
+                      : (double) partitions.countRowsBeforePeers(row) / Math.max(1, size - 1));
         }
       }
     }

@@ -32,7 +32,7 @@ final class SpilledPartition implements SourceOperator {
   private long totalRowCount;
   private long droppedRowCount;
   private long droppedGroupCount;
- private long firstPeerPosition;
+  private long firstPeerPosition;
   // The rows before readyCount can be evaluated; those before nextRow have been.
   private int readyCount;
   private int nextRow;
@@ -151,7 +151,7 @@ final class SpilledPartition implements SourceOperator {
     if (dropCount > 0) {
       droppedGroupCount = calls.partitions.countPrecedingGroups(dropCount);
       firstPeerPosition = calls.partitions.countRowsBeforePeers(dropCount);
- droppedRowCount += dropCount;
+      droppedRowCount += dropCount;
       rows.dropRows(dropCount);
       nextRow -= dropCount;
       readyCount = nextRow;

@@ -262,7 +262,12 @@ final class QueryGenerator {
           + ")";
     }
     if (isChosen(8)) {
-      return "((%s, %s) %s (%s))".formatted(operand, expressions.createScalar(INTEGER, visible, 0), pickOne("IN", "NOT IN"), createSelect(List.of(type, INTEGER), visible, depth - 1));
+      return "((%s, %s) %s (%s))"
+          .formatted(
+              operand,
+              expressions.createScalar(INTEGER, visible, 0),
+              pickOne("IN", "NOT IN"),
+              createSelect(List.of(type, INTEGER), visible, depth - 1));
     }
     String subquery = createSelect(List.of(type), isChosen(3) ? List.of() : visible, depth - 1);
     return "(%s (%s))"
@@ -317,7 +322,8 @@ final class QueryGenerator {
       if (depth > 0 && !kind.equals("FULL") && isChosen(10)) {
         condition += " AND " + createSubqueryPredicate(columns, depth);
       }
-      left = new Relation(
+      left =
+          new Relation(
               "%s %s JOIN %s%s ON %s"
                   .formatted(left.sql(), kind, isLateral ? "LATERAL " : "", right.sql(), condition),
               columns);

@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.faulttests.TestCluster;
 import io.crossdock.faulttests.sql.PostgresServer;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
 
 /**
  * Compares concurrent queries that spill with PostgreSQL. The system properties {@code
@@ -28,37 +28,58 @@ class SpillDifferentialTest {
   @Test
   void agreesWithPostgres() throws Exception {
     try (PostgresServer postgres = new PostgresServer();
-        TestCluster cluster = TestCluster.start("spill", System.getProperty("differential.options", "--masters=1 --worker-memory=256MB").split(" "));
+        TestCluster cluster =
+            TestCluster.start(
+                "spill",
+                System.getProperty("differential.options", "--masters=1 --worker-memory=256MB")
+                    .split(" "));
         ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
-      try (DatabasePair pair = new DatabasePair(postgres.openConnection(), cluster.openConnection())) {
+      try (DatabasePair pair =
+          new DatabasePair(postgres.openConnection(), cluster.openConnection())) {
         for (String definition : SpillQueryGenerator.TABLE_DEFINITIONS) {
           pair.executeSql(definition);
         }
         DatabasePair.executeSql(pair.postgres(), "ANALYZE");
       }
-      List<Future<String>> comparisons = executor.invokeAll(LongStream.range(FIRST_SEED, FIRST_SEED + QUERY_COUNT)
-          .<Callable<String>>mapToObj(seed -> () -> compareQuery(postgres, cluster, seed)).toList());
+      List<Future<String>> comparisons =
+          executor.invokeAll(
+              LongStream.range(FIRST_SEED, FIRST_SEED + QUERY_COUNT)
+                  .<Callable<String>>mapToObj(seed -> () -> compareQuery(postgres, cluster, seed))
+                  .toList());
       List<String> differences = new ArrayList<>();
       for (Future<String> comparison : comparisons) {
         differences.add(comparison.get());
       }
       differences.removeIf(Objects::isNull);
-      long spilledCount = Long.parseLong(cluster.queryRows("SELECT count(*) FROM system.jobs WHERE kind = 'query' AND spilled_bytes > 0").getFirst());
-      System.out.printf("Compared %d queries, of which %d spilled; %d differ%n", QUERY_COUNT, spilledCount, differences.size());
+      long spilledCount =
+          Long.parseLong(
+              cluster
+                  .queryRows(
+                      "SELECT count(*) FROM system.jobs WHERE kind = 'query' AND spilled_bytes > 0")
+                  .getFirst());
+      System.out.printf(
+          "Compared %d queries, of which %d spilled; %d differ%n",
+          QUERY_COUNT, spilledCount, differences.size());
       assertThat(String.join("\n", differences)).isEmpty();
       assertThat(spilledCount).isPositive();
     }
   }
 
   /** Returns the difference between the two results, or null. */
-  private static String compareQuery(PostgresServer postgres, TestCluster cluster, long seed) throws SQLException {
+  private static String compareQuery(PostgresServer postgres, TestCluster cluster, long seed)
+      throws SQLException {
     String sql = new SpillQueryGenerator(seed).createQuery();
-    try (DatabasePair pair = new DatabasePair(postgres.openConnection(), cluster.openConnection())) {
+    try (DatabasePair pair =
+        new DatabasePair(postgres.openConnection(), cluster.openConnection())) {
       pair.executeSql("SET statement_timeout = '10min'");
       // With less, PostgreSQL evaluates IN by a nested loop.
-      DatabasePair.executeSql(pair.postgres(), "SET work_mem = '256MB'; SET max_parallel_workers_per_gather = 0");
+      DatabasePair.executeSql(
+          pair.postgres(), "SET work_mem = '256MB'; SET max_parallel_workers_per_gather = 0");
       Outcome expected = Outcome.runQuery(pair.postgres(), sql);
-      String difference = expected.isError() ? expected.message() : expected.findDifference(Outcome.runQuery(pair.crossdock(), sql), false);
+      String difference =
+          expected.isError()
+              ? expected.message()
+              : expected.findDifference(Outcome.runQuery(pair.crossdock(), sql), false);
       return difference == null ? null : "seed %d: %s%n  %s".formatted(seed, difference, sql);
     }
   }

@@ -17,10 +17,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.Objects;
 
 /**
  * Decorrelates any subquery, after Neumann and Kemper's "Unnesting Arbitrary Queries". The domain
@@ -139,8 +139,9 @@ final class DomainPusher {
                   unnest.elementColumns(),
                   unnest.ordinalityColumn(),
                   unnest.isOuter());
-          default -> Objects.requireNonNull(LogicalNodes.applyPerPartition(node, input.node(), keys, ids));
-};
+          default ->
+              Objects.requireNonNull(LogicalNodes.applyPerPartition(node, input.node(), keys, ids));
+        };
     return new DomainPlan(result, keys);
   }
 

@@ -121,10 +121,14 @@ public final class LogicalNodes {
    * Returns an aggregation with groups, a window, a limit, a sort or a time window, applied to each
    * partition of {@code input}, which replaces its input. Returns null for any other node.
    */
-  static @Nullable PlanNode applyPerPartition(PlanNode node, PlanNode input, List<Column> keys, IdAllocator ids) {
+  static @Nullable PlanNode applyPerPartition(
+      PlanNode node, PlanNode input, List<Column> keys, IdAllocator ids) {
     return switch (node) {
-      case PlanNode.Aggregate aggregate when !aggregate.groupKeys().isEmpty() -> createAggregate(input, concatenate(aggregate.groupKeys(), keys), aggregate.calls());
-      case PlanNode.Window window -> new PlanNode.Window(input, concatenate(keys, window.partitionKeys()), window.sortKeys(), window.calls());
+      case PlanNode.Aggregate aggregate when !aggregate.groupKeys().isEmpty() ->
+          createAggregate(input, concatenate(aggregate.groupKeys(), keys), aggregate.calls());
+      case PlanNode.Window window ->
+          new PlanNode.Window(
+              input, concatenate(keys, window.partitionKeys()), window.sortKeys(), window.calls());
       case PlanNode.Limit limit -> limitPartitions(limit, input, keys, ids);
       case PlanNode.Sort _ -> input;
       case PlanNode.TimeWindow _ -> node.mapInputs(_ -> input);

@@ -68,9 +68,9 @@ final class PredicateLifter {
                   concatenate(
                       project.assignments(),
                       PlanNode.Project.ofColumns(input.node(), keys).assignments()));
-                case PlanNode.Unnest _ -> node.mapInputs(_ -> input.node());
-      default -> LogicalNodes.applyPerPartition(node, input.node(), keys, ids);
-};
+          case PlanNode.Unnest _ -> node.mapInputs(_ -> input.node());
+          default -> LogicalNodes.applyPerPartition(node, input.node(), keys, ids);
+        };
     return result == null ? null : new LiftedPlan(result, input.conjuncts());
   }
 
