@@ -33,7 +33,7 @@ public record StageMetrics(
   public String toString() {
     return String.format(
         Locale.ROOT,
-        "tasks=%d input_rows=%d output_rows=%d output_bytes=%d spilled_bytes=%d cpu=%.1fms blocked=%.1fms slowest_task=%.1fms",
+        "tasks=%d input_rows=%d output_rows=%d output_bytes=%d spilled_bytes=%d cpu=%.1fms blocked=%.1fms slowest_task=%.1fms max_task_input_rows=%d",
         attemptCount,
         inputRowCount,
         outputRowCount,
@@ -41,6 +41,7 @@ public record StageMetrics(
         spilledBytes,
         cpuNanos / 1e6,
         blockedNanos / 1e6,
-        maxElapsedNanos / 1e6);
+        maxElapsedNanos / 1e6,
+        maxInputRowCount);
   }
 }

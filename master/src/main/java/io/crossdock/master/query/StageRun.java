@@ -13,11 +13,13 @@ import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskAssignment;
+import io.crossdock.protocol.TaskAssignment.ProducerRange;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -65,13 +67,13 @@ final class StageRun {
   /** The tasks with an attempt that was reported as stalled. It may have resumed or ended since. */
   private final Set<Task> stalledTasks = new LinkedHashSet<>();
 
-  /** Summed over the tasks, so that memory does not grow with tasks times partitions. */
-  private final long[] partitionBytes;
+  private final OutputSizes outputSizes;
 
   private PendingTasks pending = new PendingTasks();
   private @Nullable EncodedMessage startMessage;
   private long startMessageVersion;
   private int committedCount;
+  private int runningAttemptCount;
   private int unreplicatedCount;
 
   /** Rises with each change of the commit list. */
@@ -80,7 +82,7 @@ final class StageRun {
   StageRun(JobSpec job, Stage stage) {
     this.job = job;
     this.stage = stage;
-    partitionBytes = new long[stage.partitionCount()];
+    outputSizes = new OutputSizes(stage.partitionCount());
   }
 
   boolean isRoot() {
@@ -132,6 +134,10 @@ final class StageRun {
     return committedCount;
   }
 
+  int getRunningAttemptCount() {
+    return runningAttemptCount;
+  }
+
   long getInputVersion() {
     return inputs.stream().mapToLong(input -> input.outputVersion).sum();
   }
@@ -157,7 +163,7 @@ final class StageRun {
         new long[divided.isEmpty() ? 0 : divided.getFirst().stage.partitionCount()];
     Map<String, Long> bytesByWorker = new TreeMap<>();
     for (StageRun input : divided) {
-      addElements(input.partitionBytes, partitionBytes);
+      Arrays.setAll(partitionBytes, i -> partitionBytes[i] + input.outputSizes.getBytes(i));
       for (Task task : input.tasks) {
         WorkerSlots holder = task.holders.isEmpty() ? null : workers.get(task.holders.getFirst());
         if (holder != null) {
@@ -166,12 +172,38 @@ final class StageRun {
         }
       }
     }
-    return sizer.dividePartitions(
-        partitionBytes,
+    String inputHolder =
         bytesByWorker.entrySet().stream()
             .max(Map.Entry.comparingByValue())
             .map(Map.Entry::getKey)
-            .orElse(null));
+            .orElse(null);
+    long taskCount = sizer.choosePartitionTaskCount(Arrays.stream(partitionBytes).sum());
+    return SkewSplitter.findProbeStageId(stage)
+        .flatMap(stageId ->
+            SkewSplitter.splitHotPartitions(
+                stageId, getInput(stageId).outputSizes, partitionBytes, taskCount))
+        .orElseGet(() -> sizer.dividePartitions(partitionBytes, inputHolder));
+  }
+
+  private StageRun getInput(int stageId) {
+    return inputs.stream().filter(input -> input.stage.id() == stageId).findAny().orElseThrow();
+  }
+
+  /** Converts task indexes to indexes of the commit list, which omits the tasks without rows. */
+  private Map<Integer, ProducerRange> getProducerRanges(StageLayout.@Nullable ProducerSlice slice) {
+    if (slice == null) {
+      return Map.of();
+    }
+    StageRun input = getInput(slice.stageId());
+    return Map.of(
+        slice.stageId(),
+        new ProducerRange(
+            input.countOutputsBefore(slice.firstTask()),
+            input.countOutputsBefore(slice.endTask())));
+  }
+
+  private int countOutputsBefore(int taskIndex) {
+    return (int) tasks.stream().limit(taskIndex).filter(task -> task.output != null).count();
   }
 
   void createTasks(StageLayout layout) {
@@ -200,6 +232,7 @@ final class StageRun {
     retriedTaskCount += task.attemptCount > 0 ? 1 : 0;
     AttemptId id =
         new AttemptId(job.jobId(), job.getEpoch(), stage.id(), task.index, task.attemptCount++);
+    runningAttemptCount++;
     task.attempts.add(new Task.Attempt(id, worker, inputVersion));
     Map<Integer, List<Split>> splits = new HashMap<>();
     for (StageLayout.SplitReference reference : task.input.splits()) {
@@ -210,7 +243,11 @@ final class StageRun {
     worker.startTask(
         job,
         new TaskAssignment(
-            id, splits, task.input.startPartition(), task.input.endPartition(), Map.of()));
+            id,
+            splits,
+            task.input.startPartition(),
+            task.input.endPartition(),
+            getProducerRanges(task.input.producerSlice())));
   }
 
   /** Ends an attempt without a result. The task is pending unless it has another attempt. */
@@ -231,10 +268,7 @@ final class StageRun {
 
   /** Commits {@code report} as the task's only result. */
   void commitTask(Task task, TaskFinished report, List<NodeAddress> holders) {
-    if (!task.hasReportedSizes) {
-      task.hasReportedSizes = true;
-      addElements(report.partitionBytes(), partitionBytes);
-    }
+    outputSizes.addTask(task.index, report.partitionBytes(), report.partitionRowCounts());
     recordCommit(
         task,
         new Task.Commit(report.attempt(), report.metrics().outputBytes(), report.writtenFiles()));
@@ -248,12 +282,6 @@ final class StageRun {
     checkState(task.committed == null, "task of %s is already committed", commit.attempt());
     task.committed = commit;
     committedCount++;
-  }
-
-  private static void addElements(long[] values, long[] sums) {
-    for (int i = 0; i < values.length; i++) {
-      sums[i] += values[i];
-    }
   }
 
   /** Readers learn of an unplanned holder only when they need it, to spare new commit lists. */
@@ -389,6 +417,7 @@ final class StageRun {
 
   private void endAttempt(Task task, Task.Attempt attempt) {
     task.attempts.remove(attempt);
+    runningAttemptCount--;
     attempt.worker().releaseSlot(job);
   }
 

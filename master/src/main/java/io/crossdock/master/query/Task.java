@@ -46,7 +46,6 @@ final class Task {
   int lostInputCount;
 
   @Nullable Commit committed;
-  boolean hasReportedSizes;
 
   /** The committed output as readers are given it; null if it has no rows. */
   @Nullable SegmentRef output;

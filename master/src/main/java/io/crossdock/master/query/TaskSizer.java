@@ -88,7 +88,8 @@ final class TaskSizer {
               run.stream().map(SizedSplit::reference).toList(),
               0,
               0,
-              run.isEmpty() ? null : run.get(run.size() / 2).preferredWorker()));
+              run.isEmpty() ? null : run.get(run.size() / 2).preferredWorker(),
+              null));
       start = end;
     }
     return new StageLayout(tasks);
@@ -100,6 +101,18 @@ final class TaskSizer {
    * @param inputHolder the worker with the most input, where a stage of one task runs
    */
   StageLayout dividePartitions(long[] partitionBytes, @Nullable String inputHolder) {
+    int[] ends =
+        cutEvenly(partitionBytes, choosePartitionTaskCount(Arrays.stream(partitionBytes).sum()));
+    List<TaskInput> tasks = new ArrayList<>();
+    int start = 0;
+    for (int end : ends) {
+      tasks.add(new TaskInput(List.of(), start, end, ends.length == 1 ? inputHolder : null, null));
+      start = end;
+    }
+    return new StageLayout(tasks);
+  }
+
+  long choosePartitionTaskCount(long totalBytes) {
     long memoryPerCore =
         workers.stream()
             .mapToLong(worker -> worker.memoryBytes() / worker.coreCount())
@@ -107,16 +120,7 @@ final class TaskSizer {
             .orElseThrow();
     long maxBytes =
         Math.clamp(memoryPerCore / MEMORY_EXPANSION_FACTOR, MIN_TASK_BYTES, MAX_TASK_BYTES);
-    long totalBytes = Arrays.stream(partitionBytes).sum();
-    int[] ends =
-        cutEvenly(partitionBytes, chooseTaskCount(totalBytes, MIN_TASK_BYTES, maxBytes, 1));
-    List<TaskInput> tasks = new ArrayList<>();
-    int start = 0;
-    for (int end : ends) {
-      tasks.add(new TaskInput(List.of(), start, end, ends.length == 1 ? inputHolder : null));
-      start = end;
-    }
-    return new StageLayout(tasks);
+    return chooseTaskCount(totalBytes, MIN_TASK_BYTES, maxBytes, 1);
   }
 
   /**

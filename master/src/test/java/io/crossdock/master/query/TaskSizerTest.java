@@ -26,7 +26,7 @@ class TaskSizerTest {
     TaskSizer sizer = new TaskSizer(createWorkers(4), 1);
     assertThat(sizer.dividePartitions(fillPartitions(100), "worker-2").tasks())
         .singleElement()
-        .isEqualTo(new StageLayout.TaskInput(List.of(), 0, 256, "worker-2"));
+        .isEqualTo(new StageLayout.TaskInput(List.of(), 0, 256, "worker-2", null));
     assertThat(sizer.dividePartitions(fillPartitions(1 << 20), null).tasks()).hasSize(16);
     assertThat(sizer.dividePartitions(fillPartitions(8 << 20), null).tasks()).hasSize(64);
   }

@@ -1,0 +1,89 @@
+package io.crossdock.master;
+
+import static io.crossdock.master.InProcessCluster.runSql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.session.Session;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Half of the 120,000 events have key 7. The 60,000 routes have the keys from 1 to 60,000. */
+@Timeout(300)
+class SkewedJoinTest {
+  private static final int HOT_ROW_COUNT = 60_000;
+  private static final Pattern MAX_INPUT_PATTERN = Pattern.compile("max_task_input_rows=(\\d+)");
+
+  private static InProcessCluster cluster;
+  private static Session singleTask;
+  private static Session distributed;
+
+  @BeforeAll
+  static void createTables(@TempDir Path directory) throws IOException {
+    cluster = new InProcessCluster(directory, 1, 3);
+    singleTask = cluster.openSession("master-1");
+    distributed = cluster.openSession("master-1");
+    runSql(distributed, "SET size_estimate_factor = 10000");
+    runSql(distributed, "CREATE TABLE events (id BIGINT, key BIGINT)");
+    for (int start = 0; start < 120_000; start += 10_000) {
+      runSql(
+          singleTask,
+          "INSERT INTO events SELECT n, CASE WHEN n %% 2 = 0 THEN 7 ELSE n * 7919 %% 70001 END FROM generate_series(%d, %d) AS g(n)"
+              .formatted(start + 1, start + 10_000));
+    }
+    runSql(
+        singleTask,
+        "CREATE TABLE routes AS SELECT n AS key, n % 13 AS cost FROM generate_series(1, 60000) AS g(n)");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void noTaskReadsAllRowsOfTheHotKey() {
+    String plan =
+        String.join(
+            "\n",
+            runSql(
+                distributed,
+                "EXPLAIN ANALYZE SELECT sum(id * cost) FROM events JOIN routes USING (key)"));
+    List<Integer> maxInputRowCounts =
+        MAX_INPUT_PATTERN
+            .matcher(plan)
+            .results()
+            .map(match -> Integer.parseInt(match.group(1)))
+            .toList();
+    assertThat(maxInputRowCounts).as(plan).hasSize(4);
+    // The stages are the two scans, the join and the final sum. The scan of routes is one task.
+    assertThat(maxInputRowCounts).as(plan).allMatch(count -> count <= HOT_ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*), sum(id * cost) FROM events JOIN routes USING (key)",
+        "SELECT count(*), count(cost), sum(id) FROM events LEFT JOIN routes USING (key)",
+        "SELECT count(*), count(id), sum(cost) FROM events RIGHT JOIN routes USING (key)",
+        "SELECT count(*), count(id), count(cost) FROM events FULL JOIN routes USING (key)",
+        "SELECT count(*), sum(id) FROM events WHERE key IN (SELECT key FROM routes)",
+        "SELECT count(*), sum(id) FROM events e WHERE NOT EXISTS (SELECT 1 FROM routes r WHERE r.key = e.key AND r.cost < e.id % 20)",
+        "SELECT count(*), sum(cost) FROM routes WHERE key IN (SELECT key FROM events)",
+        "SELECT key, count(*), sum(cost) FROM events JOIN routes USING (key) GROUP BY key ORDER BY 2 DESC, 1 LIMIT 3",
+        "SELECT max(position) FROM (SELECT row_number() OVER (PARTITION BY key ORDER BY id) AS position FROM events JOIN routes USING (key)) AS ranked",
+        "SELECT id, cost FROM events JOIN routes USING (key) ORDER BY id + cost DESC, id LIMIT 5 OFFSET 3",
+        "SELECT count(*), sum(cost) FROM (SELECT cost FROM events JOIN routes USING (key) UNION ALL SELECT count(*) FROM events GROUP BY key) AS combined"
+      })
+  void splittingDoesNotChangeTheAnswer(String sql) {
+    assertThat(runSql(distributed, sql)).isEqualTo(runSql(singleTask, sql));
+  }
+}
