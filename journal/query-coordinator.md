@@ -19,7 +19,7 @@ sent from there. An event queue would add two thread switches per stage. The sta
 stages, but partition ranges could not then be sized from the measured bytes, and waiting consumers would hold memory.
 
 **Spilling stays inside a task.** Partition ranges are sized to fit in memory, and an operator that still overflows
-processes its spilled partitions itself. A hot partition gets a task of its own but is not split further.
+processes its spilled partitions itself. A hot partition of a probe side is [split by producer](skewed-joins.md).
 
 **Placement.** Splits are hashed to workers, and an idle worker takes tasks from the longest queue. A last stage keeps
 contiguous splits instead, so that results and written tables keep their source's order.
@@ -28,14 +28,12 @@ contiguous splits instead, so that results and written tables keep their source'
 then needs only the workers' finished-task reports. Indeterminate stages and their descendants are never adopted, so
 outputs need not name the attempts that they read.
 
-**Admission and rerun limits are local.** Each master takes an equal share of the cluster's job limits, and reruns use
-ordinary task slots. Leasing quotas from the leader would use the limits better when all clients choose one master; it
-is not built.
+**Admission and rerun limits are local.** Each master [admits jobs by itself](overload.md), and reruns use ordinary task slots.
 
 ## Simulation
 
 `SchedulerSimulationTest` runs the real scheduler against simulated workers that compute lineage instead of rows: 2,000
-seeds for each of three fault mixes.
+seeds for each of five fault mixes.
 It passed on its first run, so we checked it with seeded defects:
 
 | Defect | First failing seed | Symptom |

@@ -15,6 +15,8 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,7 @@ final class SegmentDisk {
   private final BlobStore localFiles = BlobStores.create(null);
   private final AtomicLong nextFileNumber = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
+  private final Map<String, Long> queryBytesByJob = new ConcurrentHashMap<>();
   private final AtomicLong unsyncedQueryBytes = new AtomicLong();
   private final AtomicLong unsyncedOtherBytes = new AtomicLong();
 
@@ -148,7 +151,7 @@ final class SegmentDisk {
    * Reserves space before the bytes are written, so that a full disk fails the writer and does not
    * lose a sealed segment. Never blocks.
    */
-  void reserveSpace(long length, IoClass ioClass) {
+  void reserveSpace(String jobId, long length, IoClass ioClass) {
     int limitPercent =
         switch (ioClass) {
           case CHECKPOINT -> 100;
@@ -167,9 +170,24 @@ final class SegmentDisk {
               .formatted(
                   directory, usedBytes.addAndGet(-length), Math.max(0, classLimitBytes), ioClass));
     }
+    // A query leaves as much space as it holds, so that one with a huge output fails no other.
+    if (ioClass == IoClass.QUERY) {
+      long jobBytes = queryBytesByJob.merge(jobId, length, Long::sum);
+      if (jobBytes > classLimitBytes - usedBytes.get()) {
+        releaseSpace(jobId, length, ioClass);
+        throw new QueryException(
+            SqlState.DISK_FULL,
+            "the query needs %d bytes in %s, more than half of the space available to it; a job with workload_class 'batch' has no such limit"
+                .formatted(jobBytes, directory));
+      }
+    }
   }
 
-  void releaseSpace(long length) {
+  void releaseSpace(String jobId, long length, IoClass ioClass) {
     usedBytes.addAndGet(-length);
+    if (ioClass == IoClass.QUERY) {
+      queryBytesByJob.computeIfPresent(
+          jobId, (_, jobBytes) -> jobBytes == length ? null : jobBytes - length);
+    }
   }
 }

@@ -129,7 +129,7 @@ final class StoredSegment extends SegmentContents {
   void appendChunk(byte[] bytes) {
     synchronized (this) {
       throwIfDiscarded();
-      resources.disk().reserveSpace(bytes.length, options.ioClass());
+      resources.disk().reserveSpace(id.jobId(), bytes.length, options.ioClass());
       Chunk chunk = new Chunk(sizeBytes, bytes);
       chunks.put(chunk.position, chunk);
       sizeBytes += bytes.length;
@@ -299,7 +299,7 @@ final class StoredSegment extends SegmentContents {
       }
       failure = cause;
       pendingWrite = nextWrite;
-      resources.disk().releaseSpace(sizeBytes);
+      resources.disk().releaseSpace(id.jobId(), sizeBytes, options.ioClass());
       cancelWriteTimer();
       chunks.values().forEach(chunk -> resources.memory().release(chunk, options.ioClass()));
       chunks.clear();

@@ -9,7 +9,6 @@ import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.cluster.MasterGroup;
-import io.crossdock.master.cluster.MasterRegistration;
 import io.crossdock.master.cluster.Membership;
 import io.crossdock.master.cluster.PeriodicTask;
 import io.crossdock.master.cluster.WorkerRegistry;
@@ -19,6 +18,7 @@ import io.crossdock.master.job.JobLease;
 import io.crossdock.master.job.JobRegistry;
 import io.crossdock.master.job.JobSummary;
 import io.crossdock.master.job.LeaseManager;
+import io.crossdock.master.job.OverloadController;
 import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.query.QueryScheduler;
 import io.crossdock.master.query.StageSummary;
@@ -89,7 +89,10 @@ public final class MasterServer implements AutoCloseable {
     log = new RaftMetadataLog(config, transport, SNAPSHOT_INTERVAL);
     BlobStore blobStore = BlobStores.create(config.s3());
     SnapshotPins pins = new SnapshotPins(log);
-    MasterGroup masters = new MasterGroup(config, transport, log, pins);
+    AdmissionController admission =
+        new AdmissionController(
+            config.admissionLimits(), () -> !workers.getLiveWorkers().isEmpty());
+    MasterGroup masters = new MasterGroup(config, transport, log, pins, admission::getLoads);
     LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);
     MasterContext context =
         new MasterContext(
@@ -104,11 +107,6 @@ public final class MasterServer implements AutoCloseable {
                     .map(MasterGroup.MasterStatus::oldestPinnedIndex)
                     .orElse(0L));
 
-    AdmissionController admission =
-        new AdmissionController(
-            config.admissionLimits(),
-            () -> MasterRegistration.listLive(log.getLocalSnapshot()).size(),
-            () -> !workers.getLiveWorkers().isEmpty());
     workers.addListener(scheduler);
     workers.addListener(admission);
     StreamService streams = StreamManager.start(context);
@@ -150,10 +148,12 @@ public final class MasterServer implements AutoCloseable {
         new SystemTable<>("stages", StageSummary.class, true, scheduler::listStages));
     streams.getSystemTables().forEach(systemCatalog::addTable);
 
+    OverloadController overload = new OverloadController(masters, streams, admission, scheduler);
     PeriodicTask supervisor = new PeriodicTask();
     resources.addAll(
         List.of(
             supervisor,
+            overload,
             durableJobs,
             streams,
             collector,
@@ -171,6 +171,7 @@ public final class MasterServer implements AutoCloseable {
     leases.start();
     collector.start();
     durableJobs.start();
+    overload.start();
     supervisor.start(
         "master-supervisor",
         Duration.ofMillis(500),

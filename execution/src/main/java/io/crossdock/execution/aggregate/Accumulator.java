@@ -42,6 +42,14 @@ public interface Accumulator {
    */
   void readResults(int[] groupIds, int count, FlatVector results);
 
+  /**
+   * Does a short part of the work of the next {@link #readResults}, which must have the same groups
+   * and precede any change. Returns true when none is left. Calling it is optional.
+   */
+  default boolean prepareResults(int[] groupIds, int count) {
+    return true;
+  }
+
   /** Removes all groups and keeps the arrays for reuse. */
   void clear();
 

@@ -99,6 +99,11 @@ public final class AggregateSet {
     return resultVectors;
   }
 
+  /** See {@link Accumulator#prepareResults}. */
+  boolean prepareResults(int[] groupIds, int count) {
+    return calls.stream().allMatch(call -> call.accumulator.prepareResults(groupIds, count));
+  }
+
   public void clear() {
     calls.forEach(call -> call.accumulator.clear());
   }

@@ -10,7 +10,6 @@ import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +24,8 @@ final class CollectingAccumulator extends ListAccumulator {
     void appendResult(List<ColumnVector> arguments, int[] rows, FlatVector results);
   }
 
+  private static final int ROWS_PER_STEP = 1 << 16;
+
   private final Finisher finisher;
   private final int requiredArgument;
 
@@ -33,10 +34,10 @@ final class CollectingAccumulator extends ListAccumulator {
 
   private final RowBuffer storedRows;
 
-  /** The rows of the group that is being read. */
-  private final RowBuffer groupRows;
+  /** The stored rows of the groups of the next read, in order except for an unfinished sort. */
+  private final List<int[]> preparedGroups = new ArrayList<>();
 
-  /** The arguments, as columns of {@link #groupRows} or constants. */
+  /** The arguments, as columns of {@link #storedRows} or constants. */
   private final List<ColumnVector> groupArguments = new ArrayList<>();
 
   /** Breaks ties by the arguments, so that a sorted call does not depend on the input order. */
@@ -61,12 +62,12 @@ final class CollectingAccumulator extends ListAccumulator {
             .toList();
     storedInputs = columns.stream().mapToInt(inputs::indexOf).toArray();
     storedRows = new RowBuffer(ColumnLayout.getTypes(columns));
-    groupRows = new RowBuffer(ColumnLayout.getTypes(columns));
+
     for (Expression argument : options.arguments()) {
       groupArguments.add(
           argument instanceof Expression.Literal literal
               ? ConstantVector.of(literal.type(), literal.value(), 0)
-              : groupRows.getColumn(columns.indexOf((Column) argument)));
+              : storedRows.getColumn(columns.indexOf((Column) argument)));
     }
     sorter =
         options.isDistinct() || !options.sortKeys().isEmpty()
@@ -91,22 +92,41 @@ final class CollectingAccumulator extends ListAccumulator {
   }
 
   @Override
+  public boolean prepareResults(int[] groupIds, int count) {
+    if (sorter != null && !sorter.isFinished()) {
+      sorter.runStep();
+      return false;
+    }
+    RowBatch batch = storedRows.getBatch();
+    long rowCount = 0;
+    while (preparedGroups.size() < count) {
+      int[] rows = listEntries(groupIds[preparedGroups.size()]);
+      preparedGroups.add(rows);
+      if (sorter != null) {
+        sorter.startSort(batch, rows, rows.length);
+      }
+      rowCount += rows.length;
+      if (rowCount > ROWS_PER_STEP || (sorter != null && !sorter.isFinished())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
   public void readResults(int[] groupIds, int count, FlatVector results) {
+    while (!prepareResults(groupIds, count)) {
+      // Each iteration has done one step.
+    }
     results.clear();
-    for (int i = 0; i < count; i++) {
-      int[] rows = listEntries(groupIds[i]);
+    for (int[] rows : preparedGroups) {
       if (rows.length == 0) {
         results.appendNull();
-        continue;
+      } else {
+        finisher.appendResult(groupArguments, rows, results);
       }
-      groupRows.clear();
-      groupRows.appendRows(storedRows.getBatch(), rows, 0, rows.length);
-      Arrays.setAll(rows, row -> row);
-      finisher.appendResult(
-          groupArguments,
-          sorter == null ? rows : sorter.sortRows(groupRows.getBatch(), rows.length),
-          results);
     }
+    preparedGroups.clear();
   }
 
   @Override

@@ -95,6 +95,12 @@ final class DistinctAccumulator extends ListAccumulator {
   }
 
   @Override
+  public boolean prepareResults(int[] groupIds, int count) {
+    delegate.ensureGroupCount(getGroupCount());
+    return delegate.prepareResults(groupIds, count);
+  }
+
+  @Override
   public void readResults(int[] groupIds, int count, FlatVector results) {
     delegate.ensureGroupCount(getGroupCount());
     delegate.readResults(groupIds, count, results);

@@ -119,12 +119,29 @@ final class GroupedStates {
     return new RowBatch(columns, batch.rowCount());
   }
 
+  /** Does a short part of the work of the next {@link #drainGroups}; true when none is left. */
+  boolean prepareOutput() {
+    int count = selectOutputGroups();
+    return aggregates.prepareResults(outputGroupIds, count);
+  }
+
+  private int selectOutputGroups() {
+    int count = Math.min(RowBatch.MAX_ROW_COUNT, getGroupCount() - outputOffset);
+    if (outputGroupIds.length < count) {
+      outputGroupIds = new int[count];
+    }
+    for (int i = 0; i < count; i++) {
+      outputGroupIds[i] = outputOffset + i;
+    }
+    return count;
+  }
+
   /**
    * Returns the output rows of the next groups. After the last, it removes all groups and returns
    * null.
    */
   @Nullable RowBatch drainGroups() {
-    int count = Math.min(RowBatch.MAX_ROW_COUNT, getGroupCount() - outputOffset);
+    int count = selectOutputGroups();
     if (count == 0) {
       outputOffset = 0;
       table.clear();
@@ -132,12 +149,6 @@ final class GroupedStates {
       aggregates.clear();
       aggregates.ensureGroupCount(getGroupCount());
       return null;
-    }
-    if (outputGroupIds.length < count) {
-      outputGroupIds = new int[count];
-    }
-    for (int i = 0; i < count; i++) {
-      outputGroupIds[i] = outputOffset + i;
     }
     outputKeys.clear();
     outputKeys.appendRange(table.getKeys(), outputOffset, count);

@@ -107,7 +107,7 @@ public final class HashAggregationOperator implements Operator {
       overflow.spillChunk();
     } else if (partitionSource != null) {
       readPartition(partitionSource);
-    } else if (isInputFinished && !isFinished) {
+    } else if (isInputFinished && !isFinished && states.prepareOutput()) {
       RowBatch output = states.drainGroups();
       if (output == null) {
         openNextPartition();

@@ -4,8 +4,11 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.SortKey;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -14,9 +17,21 @@ import java.util.stream.IntStream;
  * that are still tied go on to the next word.
  */
 public final class BatchSorter {
+  /** One ordering of a range by one key word. */
+  private record Pass(int termIndex, int level, int depth, boolean hasDroppedBits) {}
+
+  private static final int ALL_WORDS_EQUAL = -1;
   private static final int INSERTION_SORT_LIMIT = 6;
   // Bounds the recursion on long common prefixes and on wide rows.
   private static final int MAX_DEPTH = 64;
+
+  /** A longer range is partitioned before it is sorted, so that no step takes long. */
+  private static final int MAX_STEP_ROW_COUNT = 1 << 19;
+
+  private static final int PIVOT_SAMPLE_SIZE = 31;
+
+  /** A stack, so that a step's own steps precede those that were pending before it. */
+  private final Deque<Runnable> pendingSteps = new ArrayDeque<>();
 
   private final RowOrder order;
   private RowBatch batch = RowBatch.of(0);
@@ -36,14 +51,41 @@ public final class BatchSorter {
 
   /** Returns a new permutation of the rows, of which the first {@code sortedCount} are in order. */
   public int[] sortRows(RowBatch input, long sortedCount) {
+    int[] permutation = IntStream.range(0, input.rowCount()).toArray();
+    startSort(input, permutation, sortedCount);
+    while (!isFinished()) {
+      runStep();
+    }
+    return permutation;
+  }
+
+  /**
+   * Starts to sort {@code selectedRows} of {@code input} in place. A small sort finishes in this
+   * call, and a large one needs {@link #runStep} until {@link #isFinished}.
+   */
+  public void startSort(RowBatch input, int[] selectedRows, long sortedCount) {
+    pendingSteps.clear();
     batch = input;
-    rows = IntStream.range(0, input.rowCount()).toArray();
+    rows = selectedRows;
     words = words.length < rows.length ? new long[rows.length] : words;
-    indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(rows.length);
+    indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(input.rowCount());
     limit = (int) Math.min(sortedCount, rows.length);
-    sortRange(0, rows.length, 0, 0, 0);
-    batch = RowBatch.of(0);
-    return rows;
+    pendingSteps.push(() -> sortRange(0, rows.length, 0, 0, 0));
+    runStep();
+  }
+
+  public boolean isFinished() {
+    return pendingSteps.isEmpty();
+  }
+
+  /**
+   * Continues an unfinished sort with at most a few linear passes, or the sort of a short range.
+   */
+  public void runStep() {
+    pendingSteps.pop().run();
+    if (isFinished()) {
+      batch = RowBatch.of(0);
+    }
   }
 
   long getRetainedBytes() {
@@ -72,14 +114,41 @@ public final class BatchSorter {
         depth + 1);
     int start = term.nullsFirst() ? split : from;
     int end = term.nullsFirst() ? to : split;
-    int droppedBits = sortByWord(term, column, start, end, level);
+    int droppedBits = packWords(term, column, start, end, level);
+    Pass pass = new Pass(termIndex, level, depth, droppedBits > 0);
+    if (end - start > MAX_STEP_ROW_COUNT) {
+      pendingSteps.push(() -> sortTies(start, end, pass));
+      if (droppedBits != ALL_WORDS_EQUAL) {
+        pendingSteps.push(() -> sortWords(start, end));
+      }
+    } else {
+      if (droppedBits != ALL_WORDS_EQUAL) {
+        sortWords(start, end);
+      }
+      sortTies(start, end, pass);
+    }
+  }
+
+  /** Sorts each run of rows that {@code pass} left tied. */
+  private void sortTies(int from, int end, Pass pass) {
+    int termIndex = pass.termIndex();
+    int level = pass.level();
+    int depth = pass.depth();
+    SortTerm term = order.terms()[termIndex];
+    FlatVector column = (FlatVector) batch.getColumn(term.columnIndex());
+    int start = from;
     while (start < end) {
+      if (start - from > MAX_STEP_ROW_COUNT) {
+        int resumeIndex = start;
+        pendingSteps.push(() -> sortTies(resumeIndex, end, pass));
+        return;
+      }
       int tieEnd = start + 1;
       while (tieEnd < end && (words[tieEnd] ^ words[start]) >>> indexBits == 0) {
         tieEnd++;
       }
       if (tieEnd - start > 1) {
-        if (droppedBits > 0) {
+        if (pass.hasDroppedBits()) {
           sortRange(start, tieEnd, termIndex, level, depth + 1);
         } else if (term.hasNextWord(column, rows[start], level)) {
           sortRange(start, tieEnd, termIndex, level + 1, depth + 1);
@@ -91,8 +160,11 @@ public final class BatchSorter {
     }
   }
 
-  /** Sorts by the leading bits of the words' range, and returns how many low bits did not fit. */
-  private int sortByWord(SortTerm term, FlatVector column, int from, int to, int level) {
+  /**
+   * Packs the leading bits of the words' range with the row indexes. Returns how many low bits did
+   * not fit, or {@link #ALL_WORDS_EQUAL}.
+   */
+  private int packWords(SortTerm term, FlatVector column, int from, int to, int level) {
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
     for (int i = from; i < to; i++) {
@@ -102,17 +174,47 @@ public final class BatchSorter {
       words[i] = word;
     }
     if (min >= max) {
-      return 0;
+      return ALL_WORDS_EQUAL;
     }
     int droppedBits = Math.max(0, indexBits + 1 - Long.numberOfLeadingZeros(max - min));
     for (int i = from; i < to; i++) {
       words[i] = (((words[i] - min) >>> droppedBits) << indexBits) | rows[i];
     }
+    return droppedBits;
+  }
+
+  private void sortWords(int from, int to) {
+    if (to - from > MAX_STEP_ROW_COUNT) {
+      int split = partitionWords(from, to);
+      pendingSteps.push(() -> sortWords(split, to));
+      pendingSteps.push(() -> sortWords(from, split));
+      return;
+    }
     Arrays.sort(words, from, to);
     for (int i = from; i < to; i++) {
       rows[i] = (int) (words[i] & ((1L << indexBits) - 1));
     }
-    return droppedBits;
+  }
+
+  /**
+   * Moves the words below a sampled median to the front, and returns their end. Packed words are
+   * distinct, so neither part is empty.
+   */
+  private int partitionWords(int from, int to) {
+    long[] sample = new long[PIVOT_SAMPLE_SIZE];
+    int stride = (to - from) / sample.length;
+    Arrays.setAll(
+        sample, i -> words[from + i * stride + ThreadLocalRandom.current().nextInt(stride)]);
+    Arrays.sort(sample);
+    long pivot = sample[sample.length / 2];
+    int split = from;
+    for (int i = from; i < to; i++) {
+      long word = words[i];
+      words[i] = words[split];
+      words[split] = word;
+      split += word < pivot ? 1 : 0;
+    }
+    return split;
   }
 
   /** Moves the NULL rows to one end, and returns the index at which the second part starts. */

@@ -10,6 +10,7 @@ import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.RpcException;
 import io.crossdock.rpc.Transport;
+import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +41,11 @@ public final class MasterGroup implements AutoCloseable {
   public record GetMasterStatus() {}
 
   /** The reply to a probe; see {@link SnapshotPins#getOldestIndex}. */
-  public record MasterStatus(long oldestPinnedIndex, long memoryUsedBytes, long memoryLimitBytes) {}
+  public record MasterStatus(
+      long oldestPinnedIndex,
+      long memoryUsedBytes,
+      long memoryLimitBytes,
+      Map<WorkloadClass, JobLoad> jobLoads) {}
 
   private static final class Peer {
     final AtomicInteger silentRounds = new AtomicInteger();
@@ -61,13 +67,20 @@ public final class MasterGroup implements AutoCloseable {
   private final Transport transport;
   private final MetadataLog log;
   private final SnapshotPins pins;
+  private final Supplier<Map<WorkloadClass, JobLoad>> localJobLoads;
   private final Map<String, Peer> peers = new TreeMap<>();
   private final PeriodicTask prober = new PeriodicTask();
   private final PeriodicTask registrar = new PeriodicTask();
   private final CompletableFuture<Boolean> firstRegistration = new CompletableFuture<>();
   private volatile long incarnation;
 
-  public MasterGroup(MasterConfig config, Transport transport, MetadataLog log, SnapshotPins pins) {
+  public MasterGroup(
+      MasterConfig config,
+      Transport transport,
+      MetadataLog log,
+      SnapshotPins pins,
+      Supplier<Map<WorkloadClass, JobLoad>> localJobLoads) {
+    this.localJobLoads = localJobLoads;
     this.config = config;
     this.transport = transport;
     this.log = log;
@@ -112,6 +125,17 @@ public final class MasterGroup implements AutoCloseable {
     return Optional.ofNullable(peer == null ? getLocalStatus() : peer.status);
   }
 
+  /**
+   * Returns the last reported job loads of each other live master; empty before its first reply.
+   */
+  public List<Map<WorkloadClass, JobLoad>> listPeerJobLoads() {
+    return MasterRegistration.listLive(log.getLocalSnapshot()).stream()
+        .map(MasterRegistration::name)
+        .filter(peers::containsKey)
+        .map(name -> findStatus(name).map(MasterStatus::jobLoads).orElse(Map.of()))
+        .toList();
+  }
+
   /** Returns the connections to the other masters that are live and not suspected. */
   public List<Connection> getPeerConnections() {
     List<Connection> connections = new ArrayList<>();
@@ -131,7 +155,10 @@ public final class MasterGroup implements AutoCloseable {
   private MasterStatus getLocalStatus() {
     Runtime runtime = Runtime.getRuntime();
     return new MasterStatus(
-        pins.getOldestIndex(), runtime.totalMemory() - runtime.freeMemory(), runtime.maxMemory());
+        pins.getOldestIndex(),
+        runtime.totalMemory() - runtime.freeMemory(),
+        runtime.maxMemory(),
+        localJobLoads.get());
   }
 
   private void probePeers() {

@@ -3,134 +3,257 @@ package io.crossdock.master.job;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.MasterConfig;
+import io.crossdock.master.cluster.JobLoad;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.cluster.Membership;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the jobs that run at once, with a FIFO queue per workload class. Each live master uses an
- * equal share of the cluster's limits, so admission needs no message. Thread-safe.
+ * Limits the jobs that run at once, with a queue per workload class and user. Admission needs no
+ * message: a master may always use an equal share of the cluster's limits, and also what the other
+ * masters last reported as unused. Thread-safe.
  */
 public final class AdmissionController implements Membership.Listener {
+  private static final int THROTTLE_DIVISOR = 4;
+
   /** A position in the queue, and then a running job's permit. */
   public final class Ticket implements AutoCloseable {
-    private final WorkloadClass workloadClass;
+    private final ClassQueue queue;
+    private final String userName;
+    private final boolean canBeRefused;
     private final CompletableFuture<Boolean> admission = new CompletableFuture<>();
 
-    private Ticket(WorkloadClass workloadClass) {
-      this.workloadClass = workloadClass;
+    private Ticket(ClassQueue queue, String userName, boolean canBeRefused) {
+      this.queue = queue;
+      this.userName = userName;
+      this.canBeRefused = canBeRefused;
     }
 
+    /** Fails with SQLSTATE 53000 if the job is removed from a full queue. */
     public CompletableFuture<Boolean> getAdmission() {
       return admission;
     }
 
-    /** Returns why the job is queued, or null once it has been admitted. */
+    /** Returns why the job is queued, or null once it has left the queue. */
     public @Nullable String getQueueReason() {
-      return admission.isDone() ? null : describeQueue(workloadClass);
+      synchronized (AdmissionController.this) {
+        return admission.isDone() ? null : queue.describeWait(userName);
+      }
     }
 
     /** Leaves the queue or returns the permit. Idempotent. */
     @Override
     public void close() {
-      releaseTicket(this);
+      synchronized (AdmissionController.this) {
+        queue.removeTicket(this);
+        queue.admitJobs();
+      }
     }
   }
 
-  private record ClassState(Set<Ticket> running, LinkedHashSet<Ticket> queued) {}
+  private record UserJobs(Set<Ticket> running, LinkedHashSet<Ticket> queued) {}
 
   private final MasterConfig.AdmissionLimits limits;
-  private final IntSupplier liveMasterCount;
   private final BooleanSupplier hasWorkers;
-  private final Map<WorkloadClass, ClassState> states = new EnumMap<>(WorkloadClass.class);
+  private final Map<WorkloadClass, ClassQueue> queues = new EnumMap<>(WorkloadClass.class);
+  private List<Map<WorkloadClass, JobLoad>> peerLoads = List.of();
+  private ThrottleLevel throttleLevel = ThrottleLevel.NONE;
 
-  public AdmissionController(
-      MasterConfig.AdmissionLimits limits,
-      IntSupplier liveMasterCount,
-      BooleanSupplier hasWorkers) {
+  public AdmissionController(MasterConfig.AdmissionLimits limits, BooleanSupplier hasWorkers) {
     this.limits = limits;
-    this.liveMasterCount = liveMasterCount;
     this.hasWorkers = hasWorkers;
   }
 
   /**
-   * Enqueues a job.
+   * Enqueues a job. A full queue refuses the newest job of the user who has the most queued.
    *
    * @param canBeRefused false for an acknowledged job, which must run whatever the queue's length
-   * @throws QueryException with SQLSTATE 53000 if the queue is full
+   * @throws QueryException with SQLSTATE 53000 if this job is refused
    */
-  public synchronized Ticket requestAdmission(WorkloadClass workloadClass, boolean canBeRefused) {
-    ClassState state =
-        states.computeIfAbsent(
-            workloadClass, _ -> new ClassState(new HashSet<>(), new LinkedHashSet<>()));
-    Ticket ticket = new Ticket(workloadClass);
-    state.queued().add(ticket);
-    admitQueuedJobs();
-    if (canBeRefused && state.queued().size() > getShare(limits.maxQueuedJobs())) {
-      state.queued().remove(ticket);
-      throw new QueryException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "the queue is full with %d jobs: %s"
-              .formatted(state.queued().size(), describeQueue(workloadClass)));
+  public synchronized Ticket requestAdmission(
+      WorkloadClass workloadClass, String userName, boolean canBeRefused) {
+    ClassQueue queue = queues.computeIfAbsent(workloadClass, ClassQueue::new);
+    Ticket ticket = new Ticket(queue, userName, canBeRefused);
+    queue.addTicket(ticket);
+    queue.admitJobs();
+    if (canBeRefused && !ticket.admission.isDone() && queue.queuedCount > queue.getQueueLimit()) {
+      Ticket refused = queue.selectRefusedTicket(ticket);
+      QueryException error =
+          new QueryException(
+              SqlState.INSUFFICIENT_RESOURCES,
+              "the queue is full with %d jobs: %s"
+                  .formatted(queue.queuedCount - 1, queue.describeWait(refused.userName)));
+      queue.removeTicket(refused);
+      if (refused == ticket) {
+        throw error;
+      }
+      refused.admission.completeExceptionally(error);
     }
     return ticket;
   }
 
+  public synchronized Map<WorkloadClass, JobLoad> getLoads() {
+    Map<WorkloadClass, JobLoad> loads = new EnumMap<>(WorkloadClass.class);
+    queues.forEach((workloadClass, queue) ->
+        loads.put(workloadClass, new JobLoad(queue.runningCount, queue.queuedCount)));
+    return loads;
+  }
+
+  /** Applies the loads of the other live masters and the throttle level. Running jobs continue. */
+  public synchronized void updateClusterState(
+      List<Map<WorkloadClass, JobLoad>> peerLoads, ThrottleLevel throttleLevel) {
+    this.peerLoads = peerLoads;
+    this.throttleLevel = throttleLevel;
+    queues.values().forEach(ClassQueue::admitJobs);
+  }
+
   @Override
-  public void onWorkerJoined(LiveWorker worker) {
-    admitQueuedJobs();
+  public synchronized void onWorkerJoined(LiveWorker worker) {
+    queues.values().forEach(ClassQueue::admitJobs);
   }
 
   @Override
   public void onWorkerLost(LiveWorker worker) {}
 
-  private synchronized void admitQueuedJobs() {
-    states.forEach((workloadClass, state) -> {
-      while (!state.queued().isEmpty()
-          && hasWorkers.getAsBoolean()
-          && state.running().size() < getRunningLimit(workloadClass)) {
-        Ticket ticket = state.queued().removeFirst();
-        state.running().add(ticket);
+  /** The jobs of one class. Guarded by the controller. */
+  private final class ClassQueue {
+    private final WorkloadClass workloadClass;
+
+    /** The users that have jobs, in the order of their last admission or their arrival. */
+    private final LinkedHashMap<String, UserJobs> users = new LinkedHashMap<>();
+
+    private int runningCount;
+    private int queuedCount;
+
+    ClassQueue(WorkloadClass workloadClass) {
+      this.workloadClass = workloadClass;
+    }
+
+    void addTicket(Ticket ticket) {
+      users
+          .computeIfAbsent(
+              ticket.userName, _ -> new UserJobs(new HashSet<>(), new LinkedHashSet<>()))
+          .queued()
+          .add(ticket);
+      queuedCount++;
+    }
+
+    void removeTicket(Ticket ticket) {
+      UserJobs jobs = users.get(ticket.userName);
+      if (jobs != null) {
+        queuedCount -= jobs.queued().remove(ticket) ? 1 : 0;
+        runningCount -= jobs.running().remove(ticket) ? 1 : 0;
+        if (jobs.queued().isEmpty() && jobs.running().isEmpty()) {
+          users.remove(ticket.userName);
+        }
+      }
+    }
+
+    /** Each free permit goes to the user with the fewest running jobs; equal users take turns. */
+    void admitJobs() {
+      while (queuedCount > 0 && hasWorkers.getAsBoolean() && runningCount < getRunningLimit()) {
+        UserJobs jobs =
+            users.values().stream()
+                .filter(user -> !user.queued().isEmpty())
+                .min(Comparator.comparingInt(user -> user.running().size()))
+                .orElseThrow();
+        Ticket ticket = jobs.queued().removeFirst();
+        jobs.running().add(ticket);
+        users.putLast(ticket.userName, jobs);
+        queuedCount--;
+        runningCount++;
         ticket.admission.complete(true);
       }
-    });
-  }
+    }
 
-  private synchronized void releaseTicket(Ticket ticket) {
-    ClassState state = requireNonNull(states.get(ticket.workloadClass));
-    state.queued().remove(ticket);
-    state.running().remove(ticket);
-    admitQueuedJobs();
-  }
+    Ticket selectRefusedTicket(Ticket arrival) {
+      Ticket refused = arrival;
+      int longestQueueSize = requireNonNull(users.get(arrival.userName)).queued().size();
+      for (UserJobs jobs : users.values()) {
+        if (jobs.queued().size() > longestQueueSize) {
+          for (Ticket ticket : jobs.queued().reversed()) {
+            if (ticket.canBeRefused) {
+              refused = ticket;
+              longestQueueSize = jobs.queued().size();
+              break;
+            }
+          }
+        }
+      }
+      return refused;
+    }
 
-  private String describeQueue(WorkloadClass workloadClass) {
-    return hasWorkers.getAsBoolean()
-        ? "this master runs its limit of %d %s jobs"
-            .formatted(
-                getRunningLimit(workloadClass), workloadClass.name().toLowerCase(Locale.ROOT))
-        : "no worker is live";
-  }
+    String describeWait(String userName) {
+      if (!hasWorkers.getAsBoolean()) {
+        return "no worker is live";
+      }
+      UserJobs jobs = users.get(userName);
+      return "this master runs its limit of %d %s jobs%s; user %s has %d running and %d queued"
+          .formatted(
+              getRunningLimit(),
+              workloadClass.name().toLowerCase(Locale.ROOT),
+              isThrottled() ? ", reduced because streams lag" : "",
+              userName,
+              jobs == null ? 0 : jobs.running().size(),
+              jobs == null ? 0 : jobs.queued().size());
+    }
 
-  private int getRunningLimit(WorkloadClass workloadClass) {
-    return getShare(
-        workloadClass == WorkloadClass.BATCH
-            ? limits.maxRunningBatchJobs()
-            : limits.maxRunningQueries());
-  }
+    private boolean isThrottled() {
+      return workloadClass == WorkloadClass.BATCH
+          ? throttleLevel != ThrottleLevel.NONE
+          : throttleLevel == ThrottleLevel.QUERIES;
+    }
 
-  private int getShare(int clusterLimit) {
-    return Math.ceilDiv(clusterLimit, Math.max(1, liveMasterCount.getAsInt()));
+    /** Returns this master's max-min fair part of the limit, as far as its peers leave it free. */
+    private int getRunningLimit() {
+      int clusterLimit =
+          Math.ceilDiv(
+              workloadClass == WorkloadClass.BATCH
+                  ? limits.maxRunningBatchJobs()
+                  : limits.maxRunningQueries(),
+              isThrottled() ? THROTTLE_DIVISOR : 1);
+      List<JobLoad> peers = listPeerLoads();
+      int unclaimedCount = clusterLimit;
+      int claimantCount = peers.size() + 1;
+      for (int demand :
+          peers.stream()
+              .mapToInt(peer -> peer.runningCount() + peer.queuedCount())
+              .sorted()
+              .toArray()) {
+        unclaimedCount -= Math.min(demand, unclaimedCount / claimantCount--);
+      }
+      int unusedCount = clusterLimit - peers.stream().mapToInt(JobLoad::runningCount).sum();
+      return Math.max(getEqualShare(clusterLimit), Math.min(unclaimedCount, unusedCount));
+    }
+
+    int getQueueLimit() {
+      return Math.max(
+          getEqualShare(limits.maxQueuedJobs()),
+          limits.maxQueuedJobs() - listPeerLoads().stream().mapToInt(JobLoad::queuedCount).sum());
+    }
+
+    private int getEqualShare(int clusterLimit) {
+      return Math.ceilDiv(clusterLimit, peerLoads.size() + 1);
+    }
+
+    private List<JobLoad> listPeerLoads() {
+      return peerLoads.stream()
+          .map(loads -> loads.getOrDefault(workloadClass, JobLoad.ZERO))
+          .toList();
+    }
   }
 }

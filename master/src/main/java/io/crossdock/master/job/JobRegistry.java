@@ -62,7 +62,7 @@ public final class JobRegistry {
           sql.length() > MAX_REMEMBERED_SQL_LENGTH
               ? sql.substring(0, MAX_REMEMBERED_SQL_LENGTH)
               : sql;
-      ticket = admission.requestAdmission(workloadClass, true);
+      ticket = admission.requestAdmission(workloadClass, userName, true);
     }
 
     /** Blocks until the job is admitted, then starts its tasks. */
@@ -72,8 +72,9 @@ public final class JobRegistry {
       RunningJob job = scheduler.submitJob(new JobSpec(jobId, workloadClass, plan, null));
       running = job;
       cancellation.addListener(job::cancel);
-      // A client that reads a finished result slowly does not keep other jobs queued.
+      // A client that reads its result slowly, or not at all, does not keep other jobs queued.
       job.getCompletion().whenComplete((_, _) -> ticket.close());
+      job.getFirstClientWait().thenRun(ticket::close);
       return job;
     }
 

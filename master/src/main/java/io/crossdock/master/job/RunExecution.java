@@ -99,7 +99,7 @@ final class RunExecution {
     log = services.context().log();
     runId = job.getRunId(run);
     workloadClass = job.settings().getWorkloadClass(WorkloadClass.BATCH);
-    ticket = admission.requestAdmission(workloadClass, false);
+    ticket = admission.requestAdmission(workloadClass, job.userName(), false);
   }
 
   JobCounters getCounters() {

@@ -52,6 +52,8 @@ final class JobCoordinator {
   /** Longer than the timeouts of reads and writes, whose errors name the cause. */
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
 
+  static final int NO_TASK_LIMIT = Integer.MAX_VALUE;
+
   /** Bounds the result segments that wait for a slow client. */
   private static final int RESULT_TASKS_AHEAD_PER_CORE = 4;
 
@@ -63,6 +65,7 @@ final class JobCoordinator {
   private final boolean isWrite;
   private final Set<WorkerSlots> usedWorkers = new LinkedHashSet<>();
   private final CompletableFuture<List<WrittenFile>> completion = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> firstClientWait = new CompletableFuture<>();
   private final List<StageMetrics> stageMetrics = new ArrayList<>();
   private List<StageRun> runnableStages = List.of();
   private @Nullable CompletableFuture<Optional<SegmentRef>> outputRequest;
@@ -70,6 +73,7 @@ final class JobCoordinator {
   private @Nullable SegmentRef lastDeliveredOutput;
   private int deliveredTaskCount;
   private int resultWindow = 1;
+  private int taskLimit = NO_TASK_LIMIT;
   private Task.@Nullable Commit lastDeliveredCommit;
   private boolean mayHaveOrphanedReplicas;
   private boolean needsDispatch;
@@ -173,6 +177,18 @@ final class JobCoordinator {
 
   CompletableFuture<List<WrittenFile>> getCompletion() {
     return completion;
+  }
+
+  CompletableFuture<?> getFirstClientWait() {
+    return firstClientWait;
+  }
+
+  /** Bounds the running attempts; speculative ones may exceed it. Returns whether it changed. */
+  boolean setTaskLimit(int limit) {
+    boolean isChanged = limit != taskLimit;
+    taskLimit = limit;
+    needsDispatch |= isChanged;
+    return isChanged;
   }
 
   List<StageMetrics> getStageMetrics() {
@@ -374,7 +390,12 @@ final class JobCoordinator {
               .flatMap(task -> requireNonNull(task.committed).writtenFiles().stream())
               .toList());
     }
-    boolean hasNewWork = needsDispatch || !runnableStages.containsAll(runnable);
+    if (!isWrite && root.getCommittedCount() >= deliveredTaskCount + resultWindow) {
+      firstClientWait.complete(true);
+    }
+    // Under a task limit, the end of a task on one worker lets a task start on any other.
+    boolean hasNewWork =
+        needsDispatch || taskLimit != NO_TASK_LIMIT || !runnableStages.containsAll(runnable);
     runnableStages = runnable;
     needsDispatch = false;
     return hasNewWork && !runnable.isEmpty();
@@ -484,11 +505,14 @@ final class JobCoordinator {
       return false;
     }
     String workerName = worker.getWorker().name();
+    boolean isBelowLimit =
+        taskLimit == NO_TASK_LIMIT
+            || stages.stream().mapToInt(StageRun::getRunningAttemptCount).sum() < taskLimit;
     for (StageRun stage : runnableStages) {
       int endIndex =
           stage.isRoot() && !isWrite ? deliveredTaskCount + resultWindow : Integer.MAX_VALUE;
       Task task = stage.pollStalledTask(worker);
-      if (task == null) {
+      if (task == null && isBelowLimit) {
         task =
             preferredOnly
                 ? stage.getPendingTasks().pollPreferred(workerName, endIndex)

@@ -18,6 +18,7 @@ import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,10 +42,14 @@ import org.slf4j.LoggerFactory;
 public final class QueryScheduler implements Membership.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryScheduler.class);
 
+  /** While streams lag, the batch jobs together run one task per this many cores. */
+  private static final int CORES_PER_THROTTLED_TASK = 4;
+
   private final Map<NodeAddress, WorkerSlots> workers = new LinkedHashMap<>();
   private final Map<String, JobCoordinator> jobs = new LinkedHashMap<>();
   private final Queue<Runnable> deferredEvents = new ArrayDeque<>();
   private boolean isHandlingEvent;
+  private boolean isBatchThrottled;
 
   /** Starts a job. An unreleased job with the same id, which is of an older epoch, is abandoned. */
   public synchronized RunningJob submitJob(JobSpec spec) {
@@ -53,8 +58,40 @@ public final class QueryScheduler implements Membership.Listener {
     if (previous != null) {
       abandonJob(previous);
     }
+    if (isBatchThrottled) {
+      updateBatchTaskLimits();
+    }
     handleJobEvent(handle.job, null, () -> {});
     return handle;
+  }
+
+  /**
+   * Limits the tasks of batch jobs, or removes the limit. Running tasks finish, and each job keeps
+   * at least one. Each call divides the limit among the current jobs.
+   */
+  public synchronized void setBatchThrottled(boolean isThrottled) {
+    if (isThrottled || isBatchThrottled) {
+      isBatchThrottled = isThrottled;
+      updateBatchTaskLimits();
+    }
+  }
+
+  private void updateBatchTaskLimits() {
+    List<JobCoordinator> batchJobs =
+        jobs.values().stream()
+            .filter(job -> job.getSpec().workloadClass() == WorkloadClass.BATCH)
+            .toList();
+    int coreCount =
+        workers.values().stream().mapToInt(worker -> worker.getWorker().coreCount()).sum();
+    for (JobCoordinator job : batchJobs) {
+      int limit =
+          isBatchThrottled
+              ? Math.max(1, coreCount / CORES_PER_THROTTLED_TASK / batchJobs.size())
+              : JobCoordinator.NO_TASK_LIMIT;
+      if (job.setTaskLimit(limit)) {
+        handleJobEvent(job, null, () -> {});
+      }
+    }
   }
 
   private void abandonJob(JobCoordinator job) {
@@ -242,6 +279,11 @@ public final class QueryScheduler implements Membership.Listener {
         raiseEvent(() -> {});
         return output;
       }
+    }
+
+    @Override
+    public CompletableFuture<?> getFirstClientWait() {
+      return job.getFirstClientWait();
     }
 
     @Override

@@ -27,6 +27,9 @@ public interface RunningJob {
    */
   CompletableFuture<Optional<SegmentRef>> requestNextOutput(boolean hasReadPrevious);
 
+  /** Completes when the job first has no task to run until its client reads more of the result. */
+  CompletableFuture<?> getFirstClientWait();
+
   /** Has a result segment recomputed. No row of it may have been passed on. */
   void reportOutputLost(SegmentId segment);
 

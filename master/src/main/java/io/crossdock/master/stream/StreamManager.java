@@ -109,6 +109,11 @@ public final class StreamManager implements StreamService {
   }
 
   @Override
+  public List<SourceProgress> listSourceProgress() {
+    return new StreamSystemTables(context.log(), topics, this::getOwnedJobs).listSourceProgress();
+  }
+
+  @Override
   public List<SystemTable<?>> getSystemTables() {
     return new StreamSystemTables(context.log(), topics, this::getOwnedJobs).getTables();
   }

@@ -5,6 +5,8 @@ import io.crossdock.master.job.JobState;
 import io.crossdock.master.job.JobSummary;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.master.statement.StreamService;
+import io.crossdock.master.statement.StreamService.SourceProgress;
 import io.crossdock.master.system.SystemTable;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
@@ -14,6 +16,7 @@ import io.crossdock.vector.QueryException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -155,6 +158,38 @@ final class StreamSystemTables {
               addOffsetRows(snapshot, output, KafkaSettings.getTopic(source), endOffsets, rows));
         });
     return rows;
+  }
+
+  /** See {@link StreamService#listSourceProgress}. */
+  List<SourceProgress> listSourceProgress() {
+    MetadataSnapshot snapshot = log.getLocalSnapshot();
+    List<SourceProgress> progress = new ArrayList<>();
+    snapshot
+        .list(StreamCatalog.SOURCES)
+        .forEach((jobId, source) -> {
+          List<StreamOutput> outputs =
+              StreamCatalog.listOutputs(snapshot, jobId).stream()
+                  .filter(StreamOutput::isRunning)
+                  .toList();
+          Map<Integer, Long> endOffsets = outputs.isEmpty() ? Map.of() : readEndOffsets(source);
+          if (endOffsets.isEmpty()) {
+            return;
+          }
+          for (StreamOutput output : outputs) {
+            Map<Integer, Long> committedOffsets = new HashMap<>();
+            StreamCatalog.getOffsets(snapshot, output.getId())
+                .positions()
+                .forEach((partitionId, position) ->
+                    committedOffsets.put(partitionId, position.nextOffset()));
+            progress.add(
+                new SourceProgress(
+                    output.getId(),
+                    StreamOptions.getCheckpointInterval(source),
+                    committedOffsets,
+                    endOffsets));
+          }
+        });
+    return progress;
   }
 
   private static void addOffsetRows(

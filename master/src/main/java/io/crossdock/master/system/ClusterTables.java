@@ -101,7 +101,7 @@ public record ClusterTables(
                   .get(MasterRegistration.KEYSPACE, name)
                   .orElse(new MasterRegistration(name, 0, false));
           MasterGroup.MasterStatus status =
-              masters.findStatus(name).orElse(new MasterGroup.MasterStatus(0, 0, 0));
+              masters.findStatus(name).orElse(new MasterGroup.MasterStatus(0, 0, 0, Map.of()));
           rows.add(
               new NodeRow(
                   name,

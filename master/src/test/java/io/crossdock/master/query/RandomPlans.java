@@ -2,6 +2,7 @@ package io.crossdock.master.query;
 
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
@@ -63,7 +64,10 @@ final class RandomPlans {
                       new FileSplit("file-" + id, 100, 0, i, i + 1, random.nextInt(300_000), null)))
               .toList());
     }
-    PlanNode root = new PlanNode.UnionAll(inputs, List.of());
+    PlanNode root =
+        inputs.size() == 2 && random.nextBoolean()
+            ? PlanNode.Join.of(JoinType.INNER, inputs.get(0), inputs.get(1), null, null)
+            : new PlanNode.UnionAll(inputs, List.of());
     stages.add(
         new Stage(
             id,

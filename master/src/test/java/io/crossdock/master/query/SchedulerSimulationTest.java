@@ -24,6 +24,11 @@ class SchedulerSimulationTest {
   }
 
   @Test
+  void throttledBatchJobsFinishWithinTheirTaskLimit() {
+    runSeeds(Faults.THROTTLE);
+  }
+
+  @Test
   void adoptionRepeatsNoReportedTask() {
     runSeeds(Faults.FAILOVERS);
   }
@@ -42,6 +47,7 @@ class SchedulerSimulationTest {
 
   private static void runSeeds(Faults faults) {
     long succeededJobCount = 0;
+    long splitAttemptCount = 0;
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
       Simulation simulation = new Simulation(seed, faults);
       try {
@@ -52,7 +58,11 @@ class SchedulerSimulationTest {
             e);
       }
       succeededJobCount += simulation.succeededJobCount;
+      splitAttemptCount += simulation.splitAttemptCount;
     }
+    assertThat(splitAttemptCount)
+        .as("attempts on pieces of hot partitions")
+        .isGreaterThanOrEqualTo(SEED_COUNT / 20);
     assertThat(succeededJobCount).isGreaterThanOrEqualTo(SEED_COUNT / 2);
   }
 }

@@ -15,6 +15,7 @@ import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.JobInventory;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskAssignment;
+import io.crossdock.protocol.TaskAssignment.ProducerRange;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FailureKind;
@@ -47,8 +48,12 @@ import java.util.stream.IntStream;
 final class SimulatedWorker implements Connection {
   private static final TaskMetrics METRICS = new TaskMetrics(1, 1, 1, 0, 1000, 0, 1000);
 
-  /** A unit of a stage's input: a split, a partition, or 0 for a stage with neither. */
-  record InputKey(int stageId, int index) {}
+  /**
+   * A unit of a stage's input: a split, a partition, or a join's partition from one producer.
+   *
+   * @param producerIndex the task of the probe side's stage, or -1 if the stage is not a join
+   */
+  record InputKey(int stageId, int index, int producerIndex) {}
 
   /**
    * The inputs that contributed to an output, each with a value that an indeterminate rerun
@@ -212,15 +217,17 @@ final class SimulatedWorker implements Connection {
       Simulation.checkEachInputOnce(commitList.stream().map(SegmentRef::id).toList(), simulation);
     }
     Stage stage = task.stage().stage();
-    List<InputKey> keys = listInputKeys(task.assignment());
+    List<InputKey> keys = listInputKeys(task.assignment(), task.stage());
     long value = stage.isIndeterminate() ? simulation.random.nextLong() : 0;
     keys.forEach(key -> lineage.values().put(key, value));
     SegmentId id = attempt.getOutputSegmentId();
     simulation.lineages.put(id, lineage);
     simulation.inputKeys.put(id, keys);
+    simulation.taskIndexes.put(id, attempt.taskIndex());
 
     boolean isInline = simulation.random.nextInt(5) == 0;
     long[] partitionBytes = simulation.random.longs(stage.partitionCount(), 1, 200_000).toArray();
+    partitionBytes[partitionBytes.length / 2] *= stage.id() % 2 == 0 ? 30 : 1;
     SegmentRef output =
         isInline
             ? new SegmentRef(id, List.of(), null, new byte[0])
@@ -247,7 +254,7 @@ final class SimulatedWorker implements Connection {
     }
   }
 
-  private static List<InputKey> listInputKeys(TaskAssignment assignment) {
+  private List<InputKey> listInputKeys(TaskAssignment assignment, StartStage stage) {
     int stageId = assignment.attempt().stageId();
     List<InputKey> keys = new ArrayList<>();
     assignment
@@ -255,9 +262,27 @@ final class SimulatedWorker implements Connection {
         .values()
         .forEach(splits ->
             splits.forEach(split ->
-                keys.add(new InputKey(stageId, (int) ((Split.File) split).file().startOffset()))));
-    IntStream.range(assignment.firstPartition(), assignment.endPartition())
-        .forEach(partition -> keys.add(new InputKey(stageId, partition)));
+                keys.add(
+                    new InputKey(stageId, (int) ((Split.File) split).file().startOffset(), -1))));
+    List<Integer> producerIndexes = List.of(-1);
+    if (!stage.stage().root().findNodes(PlanNode.Join.class).isEmpty()) {
+      int probeStageId = stage.stage().getExchangeReads().getFirst().stageId();
+      List<SegmentRef> producers = stage.inputs().get(probeStageId);
+      simulation.producerCounts.put(stage.jobId() + "/" + stageId, producers.size());
+      ProducerRange range =
+          assignment
+              .producerRanges()
+              .getOrDefault(probeStageId, new ProducerRange(0, producers.size()));
+      producerIndexes =
+          producers.subList(range.first(), range.end()).stream()
+              .map(producer -> simulation.taskIndexes.get(producer.id()))
+              .toList();
+    }
+    simulation.splitAttemptCount += assignment.producerRanges().size();
+    for (int producerIndex : producerIndexes) {
+      IntStream.range(assignment.firstPartition(), assignment.endPartition())
+          .forEach(partition -> keys.add(new InputKey(stageId, partition, producerIndex)));
+    }
     return keys;
   }
 

@@ -50,6 +50,8 @@ final class Simulation {
     FAILOVERS,
     /** One worker hangs, and may resume. No job fails, and only its attempts are repeated. */
     ONE_HANG,
+    /** No fault, but batch jobs are throttled throughout. They finish within their task limit. */
+    THROTTLE,
     /** Anything; a job may then fail, but only explicitly. */
     ALL
   }
@@ -57,6 +59,12 @@ final class Simulation {
   final Random random;
   final Map<SegmentId, Lineage> lineages = new HashMap<>();
   final Map<SegmentId, List<InputKey>> inputKeys = new HashMap<>();
+  final Map<SegmentId, Integer> taskIndexes = new HashMap<>();
+
+  /** By job and stage of a join, the number of producers of its probe side. */
+  final Map<String, Integer> producerCounts = new HashMap<>();
+
+  int splitAttemptCount;
   int succeededJobCount;
   int rerunCount;
 
@@ -81,11 +89,14 @@ final class Simulation {
   Simulation(long seed, Faults faults) {
     this.faults = faults;
     random = new Random(new SplittableRandom(seed).nextLong());
-    remainingFaults = faults == Faults.ONE_CRASH ? 1 : 1 + random.nextInt(6);
+    remainingFaults =
+        faults == Faults.THROTTLE ? 0 : faults == Faults.ONE_CRASH ? 1 : 1 + random.nextInt(6);
   }
 
   void run(int workerCount) {
     IntStream.range(0, workerCount).forEach(_ -> addWorker());
+    scheduler.setBatchThrottled(
+        faults == Faults.THROTTLE || (faults != Faults.FAILOVERS && random.nextInt(4) == 0));
     for (int i = 1 + random.nextInt(3); i > 0; i--) {
       clients.add(new Client("job-" + i, faults == Faults.FAILOVERS || random.nextBoolean()));
       clients.getLast().submitJob();
@@ -141,6 +152,16 @@ final class Simulation {
     assertThat(startedAttempts.add(attempt)).as("%s is new", attempt).isTrue();
     rerunCount += attempt.attemptNumber() > 0 ? 1 : 0;
     idleHeartbeatCount = 0;
+    if (faults == Faults.THROTTLE && findClient(attempt.jobId()).isDurable) {
+      int coreCount =
+          registeredWorkers.stream().mapToInt(worker -> worker.identity.coreCount()).sum();
+      assertThat(
+              registeredWorkers.stream()
+                  .mapToLong(worker -> worker.countRunningAttempts(attempt.jobId()))
+                  .sum())
+          .as("attempts that run beside %s", attempt)
+          .isLessThan(Math.max(1, coreCount / 4));
+    }
     if (faults == Faults.ONE_HANG && attempt.attemptNumber() > 0) {
       assertThat(tasksReportedStalled).as("stalled tasks").contains(getTaskKey(attempt));
       assertThat(attempt.attemptNumber()).isOne();
@@ -155,9 +176,11 @@ final class Simulation {
   static void checkEachInputOnce(List<SegmentId> outputs, Simulation simulation) {
     List<InputKey> keys =
         outputs.stream().flatMap(id -> simulation.inputKeys.get(id).stream()).toList();
+    String jobId = outputs.getFirst().jobId();
+    int stageId = keys.getFirst().stageId();
     int inputCount =
-        RandomPlans.countInputs(
-            simulation.findClient(outputs.getFirst().jobId()).plan, keys.getFirst().stageId());
+        RandomPlans.countInputs(simulation.findClient(jobId).plan, stageId)
+            * simulation.producerCounts.getOrDefault(jobId + "/" + stageId, 1);
     if (keys.size() != inputCount || new HashSet<>(keys).size() != inputCount) {
       throw new AssertionError(
           "%s cover %s, not each of %d inputs once".formatted(outputs, keys, inputCount));
@@ -230,11 +253,12 @@ final class Simulation {
       hungWorker.isHung = !hungWorker.isHung;
       return;
     }
-    switch (faults == Faults.ONE_CRASH ? 0 : faults == Faults.FAILOVERS ? 2 : random.nextInt(8)) {
+    switch (faults == Faults.ONE_CRASH ? 0 : faults == Faults.FAILOVERS ? 2 : random.nextInt(9)) {
       case 0, 1 -> victim.close();
       case 2 -> failOverMaster();
       case 3 -> victim.segments.removeIf(_ -> random.nextBoolean());
       case 4 -> addWorker();
+      case 7 -> scheduler.setBatchThrottled(random.nextBoolean());
       case 5, 6 -> victim.isHung = !victim.isHung;
       default -> {
         Client client = clients.get(random.nextInt(clients.size()));
