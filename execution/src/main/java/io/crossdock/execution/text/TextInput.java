@@ -13,6 +13,7 @@ import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
+import java.util.Locale;
 import java.util.zip.GZIPInputStream;
 
 /**
@@ -45,7 +46,10 @@ public final class TextInput extends Reader {
       reader =
           new BufferedReader(
               new InputStreamReader(
-                  location.endsWith(".gz") ? new GZIPInputStream(bytes) : bytes, decoder));
+                  location.toLowerCase(Locale.ROOT).endsWith(".gz")
+                      ? new GZIPInputStream(bytes)
+                      : bytes,
+                  decoder));
       reader.mark(1);
       if (reader.read() != '\uFEFF') {
         reader.reset();
