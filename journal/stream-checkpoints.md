@@ -45,5 +45,9 @@ once, and compares tables and state with the committed offsets after every entry
 ids are reused, when a commit does not wait for the keyed tasks, and when a commit checks neither the lease nor the expected id. It
 passes without the lease check alone, because the expected id fences an old coordinator too.
 
-Review found one defect that the simulation does not model. Keyed tasks expired windows by the next interval's clock, but the entry
+`RandomViewTest` with `-DfirstSeed=100 -DseedCount=30` made 2,160 comparisons of 600 random views with their batch queries, across 797
+deployments and 8 worker losses, and found no difference.
+
+Review found a defect that the simulation does not model. Keyed tasks expired windows by the next interval's clock, but the entry
 stored the current one, so a master with a slower clock could accept events for a window that was already deleted.
+It also found that a full disk counted as a failure of the view, which then stopped. The job now avoids that worker instead.

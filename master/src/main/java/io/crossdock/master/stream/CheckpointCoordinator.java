@@ -391,8 +391,14 @@ final class CheckpointCoordinator {
 
   private void handleTaskFailure(StreamReport.TaskFailed failure) {
     String errorClass = failure.sqlState().getCode().substring(0, 2);
+    NodeAddress worker = getDeployment().workers().get(failure.workerIndex());
+    boolean isDiskFull = failure.sqlState() == SqlState.DISK_FULL;
+    if (isDiskFull || (failure.sqlState() == SqlState.IO_ERROR && history.getLastError() != null)) {
+      history.excludeWorker(worker, environment.getMonotonicMillis());
+    }
     // UNDEFINED_OBJECT is a topic that does not exist yet.
     if (!TRANSIENT_ERROR_CLASSES.contains(errorClass)
+        && !isDiskFull
         && failure.sqlState() != SqlState.UNDEFINED_OBJECT) {
       for (String outputId : failure.outputIds()) {
         if (!RETRYABLE_ERROR_CLASSES.contains(errorClass)
@@ -401,9 +407,7 @@ final class CheckpointCoordinator {
         }
       }
     }
-    abortEpoch(
-        "a task on worker %s failed: %s"
-            .formatted(getDeployment().workers().get(failure.workerIndex()), failure.message()));
+    abortEpoch("a task on worker %s failed: %s".formatted(worker, failure.message()));
   }
 
   private void abortEpoch(String error) {
@@ -441,7 +445,7 @@ final class CheckpointCoordinator {
   }
 
   private List<NodeAddress> getUsableWorkers() {
-    return history.excludeStalledWorkers(
+    return history.filterUsableWorkers(
         environment.getLiveWorkers(), environment.getMonotonicMillis());
   }
 

@@ -75,15 +75,17 @@ final class JobHistory {
    */
   synchronized void recordTimeout(Collection<NodeAddress> stalledWorkers, long nowMillis) {
     timeoutDoublings = Math.min(MAX_TIMEOUT_DOUBLINGS, timeoutDoublings + 1);
-    stalledWorkers.forEach(
-        worker -> exclusionEndMillis.put(worker, nowMillis + EXCLUSION_PERIOD.toMillis()));
+    stalledWorkers.forEach(worker -> excludeWorker(worker, nowMillis));
+  }
+
+  synchronized void excludeWorker(NodeAddress worker, long nowMillis) {
+    exclusionEndMillis.put(worker, nowMillis + EXCLUSION_PERIOD.toMillis());
   }
 
   /**
-   * Returns the workers that did not stall a recent checkpoint, or all of them if that would leave
-   * only a minority.
+   * Returns the workers that are not excluded, or all of them if that would leave only a minority.
    */
-  synchronized List<NodeAddress> excludeStalledWorkers(List<NodeAddress> workers, long nowMillis) {
+  synchronized List<NodeAddress> filterUsableWorkers(List<NodeAddress> workers, long nowMillis) {
     exclusionEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
     List<NodeAddress> healthy =
         workers.stream().filter(worker -> !exclusionEndMillis.containsKey(worker)).toList();

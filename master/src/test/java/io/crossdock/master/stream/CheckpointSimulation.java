@@ -44,9 +44,9 @@ import java.util.stream.LongStream;
 
 /**
  * Runs real coordinators and their log entries against simulated workers, under a seeded schedule
- * of faults: worker crashes, freezes and stalls, task failures, failed and ambiguous commits,
- * duplicate reports, concurrent table writes, and failovers after which the old master keeps
- * running for a while.
+ * of faults: worker crashes, freezes and stalls, task failures, full disks, failed and ambiguous
+ * commits, duplicate reports, concurrent table writes, and failovers after which the old master
+ * keeps running for a while.
  */
 final class CheckpointSimulation {
   private static final String JOB_ID = "job";
@@ -165,7 +165,7 @@ final class CheckpointSimulation {
 
   private void injectFault() {
     NodeAddress worker = addresses.get(random.nextInt(addresses.size()));
-    switch (random.nextInt(7)) {
+    switch (random.nextInt(8)) {
       case 0 -> {
         workers.crashWorker(worker);
         schedule(random.nextInt(300), () -> loseWorker(worker));
@@ -176,8 +176,13 @@ final class CheckpointSimulation {
       }
       // The worker stalls, but its heartbeats continue.
       case 2 -> frozenUntilMillis.merge(worker, nowMillis + random.nextInt(30_000), Math::max);
-      case 3 -> workers.failTask(worker);
+      case 3 -> workers.failTask(worker, SqlState.IO_ERROR);
       case 4 -> rewriteSinkFile();
+      case 5 -> {
+        for (int attempt = 0; attempt < 8; attempt++) {
+          schedule(attempt * 700L, () -> workers.failTask(worker, SqlState.DISK_FULL));
+        }
+      }
       default ->
           store.update(transaction -> {
             JobLease lease = transaction.get(JobLease.KEYSPACE, JOB_ID).orElseThrow();

@@ -77,7 +77,7 @@ final class SimulatedWorkers {
     minimumEpochs.remove(worker);
   }
 
-  void failTask(NodeAddress worker) {
+  void failTask(NodeAddress worker, SqlState sqlState) {
     Tasks tasks = tasksByWorker.remove(worker);
     if (tasks != null) {
       tasks.master.accept(
@@ -85,7 +85,7 @@ final class SimulatedWorkers {
               tasks.deploy.job(),
               tasks.deploy.workerIndex(),
               List.of("view"),
-              SqlState.IO_ERROR,
+              sqlState,
               "injected"));
     }
   }
