@@ -15,6 +15,7 @@ import java.nio.file.PathMatcher;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 
 /**
@@ -23,6 +24,11 @@ import java.util.regex.PatternSyntaxException;
  */
 final class ParquetFileFinder {
   private static final CharMatcher WILDCARDS = CharMatcher.anyOf("*?[{");
+
+  /**
+   * Writers such as Spark keep uncommitted copies of rows in directories like {@code _temporary}.
+   */
+  private static final Pattern HIDDEN_DIRECTORY = Pattern.compile("(^|/)[._][^/=]*/");
 
   /** The limit counts encoded bytes; a parsed footer is about ten times as large. */
   private static final long MAX_CACHED_FOOTER_BYTES = Runtime.getRuntime().maxMemory() / 100;
@@ -105,7 +111,10 @@ final class ParquetFileFinder {
     return blobStore.list(directory.substring(0, directory.length() - 1)).stream()
         .filter(file -> {
           String name = file.location().substring(directory.length());
-          return matcher.matches(Path.of(wildcardIndex < 0 ? name.toLowerCase(Locale.ROOT) : name));
+          return wildcardIndex < 0
+              ? matcher.matches(Path.of(name.toLowerCase(Locale.ROOT)))
+                  && !HIDDEN_DIRECTORY.matcher(name).find()
+              : matcher.matches(Path.of(name));
         })
         .toList();
   }

@@ -125,6 +125,15 @@ class ImportedFileTest {
     assertThat(fixture.readRows(fixture.createFileScan(directory))).hasSize(2);
   }
 
+  @Test
+  void skipsUncommittedFilesInHiddenDirectories() throws Exception {
+    for (String subdirectory : List.of("day=1", "_day=2", "_temporary/0", "day=1/.staging")) {
+      Files.createDirectories(directory.resolve(subdirectory));
+      writeFile(subdirectory + "/a.parquet", "SELECT 1 AS id");
+    }
+    assertThat(fixture.readRows(fixture.createFileScan(directory))).hasSize(2);
+  }
+
   /** The second replacement is well-formed only if two adjacent values are concatenated. */
   @ParameterizedTest
   @CsvSource({"V1,1,qzq,qéq", "V1,1000,qzq,qéq", "V2,1,qzq,qéq", "V2,1,qzqwz,qzÃ©z"})
