@@ -58,3 +58,16 @@ after up to 42 s. Three changes followed:
 In the next run checkpoints took 3-5 s before the kill. After it they took 16-22 s, but the load average from other work
 had passed 180, so we stopped the run. Its heap dumps showed 24-27 MB of segment indexes outside the pool: small shuffle
 buffers and hundreds of partitions make many small blocks. Indexes are now accounted for, and limited to an eighth of the pool.
+
+## An unresolved result
+
+| Commit | Load average | Statements finished | p50, s | Slowest visibility, s | Batch time against alone | Spilled, GB | Tasks rerun |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `ff4cd95`, before the disk changes | 135-165 when sampled | 447 of 447 | 2.8 | 42.0 | 2.2 | 2.4 | 28 |
+| `bd2fcd2`, after them | 80-160 when sampled | 404 of 438 | 37.8 | 13.0 | 4.2 | 6.6 | 169 |
+
+All answers and counts were right in both. The streams improved and the queries got much worse. The second run shared
+the machine with several test suites and included other changes, so the cause is not established. Candidates: that
+contention; garbage collection (about 100 s of pauses per worker); indexes that now take pool memory from operators or
+are read from disk again; and more reruns after the kill, because replication backs off. The two commits need
+alternating runs on an idle machine.
