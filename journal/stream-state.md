@@ -58,3 +58,11 @@ view's rows, so that the error table, too, depends only on the committed offsets
 
 With eviction at 40% and 60% of the pool, and no accounting for Kafka and Parquet buffers, a 512 MB worker under 100,000 events/s had
 50 to 73 MB of live heap beyond its pool. Those buffers are now reserved, and the shares are 25% and 50%.
+
+## Splitting before the delta
+
+A range was first split after a checkpoint's delta had been applied. When a paused view resumed with a backlog, one delta
+could take a range of many windows past half of the pool before the split. The job restarted three times with an
+out-of-memory error that blamed a single window, until a smaller delta got through. `StreamStateTest` found it on a loaded
+machine. The split now uses an upper bound, the range's groups plus the delta's, and each part is written and can be evicted
+before the next is filled.

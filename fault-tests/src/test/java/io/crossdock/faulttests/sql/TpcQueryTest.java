@@ -85,6 +85,12 @@ class TpcQueryTest {
               "\n" + query.name() + ": " + error.getMessage().lines().findFirst().orElse(""));
         }
       }
+      System.out.println(
+          "Queries that have spilled: "
+              + client
+                  .executeSql(
+                      "SELECT count(*) FROM system.jobs WHERE kind = 'query' AND spilled_bytes > 0")
+                  .rows());
     }
     assertThat(failures).isEmpty();
   }

@@ -21,7 +21,9 @@ import io.crossdock.vector.memory.MemoryReservation;
 import io.crossdock.worker.TaskContext;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -116,8 +118,8 @@ final class KeyGroupState implements AutoCloseable {
         new RangeCheckpoint(job, spec, keyGroup, trigger.checkpointId(), projector, steps);
     checkpoint = current;
     long firstRetainedWindow = spec.getFirstRetainedWindow(now.nowMicros());
-    Set<WindowRange> changedRanges =
-        index.assignWindows(delta.countGroupsByTimeKey(), firstRetainedWindow);
+    NavigableMap<Long, Long> groupCountsBySlice = delta.countGroupsByTimeKey();
+    Set<WindowRange> changedRanges = index.assignWindows(groupCountsBySlice, firstRetainedWindow);
     for (WindowRange range : index.findRangesBefore(firstRetainedWindow)) {
       if (range.lastWindow < firstRetainedWindow) {
         removeRange(range, current);
@@ -128,7 +130,15 @@ final class KeyGroupState implements AutoCloseable {
     for (WindowRange range : changedRanges) {
       markChanged(range, now);
       steps.addAction(() -> current.loadRange(range, this::reserveMemory));
-      steps.addAction(() -> updateRange(range, delta, firstRetainedWindow, now, current, steps));
+      steps.addAction(() ->
+          updateRange(
+              range,
+              delta,
+              index.countAddedGroups(range, groupCountsBySlice),
+              firstRetainedWindow,
+              now,
+              current,
+              steps));
       steps.addAction(() -> evictRanges(now.nowMicros()));
     }
     for (WindowRange range :
@@ -161,28 +171,39 @@ final class KeyGroupState implements AutoCloseable {
     Resources.closeAll(checkpoint, projector, memory, context);
   }
 
+  /**
+   * A range is split before the delta is applied, because a backlog could make it exceed the
+   * memory.
+   */
   private void updateRange(
       WindowRange range,
       GroupState delta,
+      NavigableMap<Long, Long> addedCountsByWindow,
       long firstRetainedWindow,
       CheckpointInterval now,
       RangeCheckpoint current,
       StepQueue steps) {
-    current.applyDelta(range, delta, this::reserveMemory);
-    steps.addAction(() -> {
-      if (range.firstWindow >= firstRetainedWindow && !index.isOversized(range)) {
-        current.writeChanges(range, delta);
-        return;
-      }
-      GroupState groups = range.getContents().groups;
-      removeRange(range, current);
-      for (WindowRange part :
-          index.createRanges(groups.countGroupsByTimeKey().tailMap(firstRetainedWindow))) {
-        markChanged(part, now);
-        steps.addAction(() -> current.copyWindows(groups, part));
-        steps.addAction(() -> current.writeAll(part, false));
-      }
-    });
+    GroupState groups = range.getContents().groups;
+    long maxGroupCount =
+        groups.getGroupCount()
+            + addedCountsByWindow.values().stream().mapToLong(Long::longValue).sum();
+    if (range.firstWindow >= firstRetainedWindow && !index.isOversized(range, maxGroupCount)) {
+      current.applyDelta(range, delta, this::reserveMemory);
+      steps.addAction(() -> current.writeChanges(range, delta));
+      return;
+    }
+    NavigableMap<Long, Long> groupCountsByWindow = new TreeMap<>(addedCountsByWindow);
+    groups
+        .countGroupsByTimeKey()
+        .forEach((window, groupCount) -> groupCountsByWindow.merge(window, groupCount, Long::sum));
+    removeRange(range, current);
+    for (WindowRange part : index.createRanges(groupCountsByWindow.tailMap(firstRetainedWindow))) {
+      markChanged(part, now);
+      steps.addAction(() -> current.copyWindows(groups, part));
+      steps.addAction(() -> current.applyDelta(part, delta, this::reserveMemory));
+      steps.addAction(() -> current.writeAll(part, false));
+      steps.addAction(() -> evictRanges(now.nowMicros()));
+    }
   }
 
   /** Compacts a cold range, and leaves it in the blob store only. */

@@ -62,12 +62,33 @@ final class RangeIndex {
     return assigned;
   }
 
+  /** Returns an upper bound on the groups that the slices add to each window of {@code range}. */
+  NavigableMap<Long, Long> countAddedGroups(
+      WindowRange range, NavigableMap<Long, Long> groupCountsBySlice) {
+    NavigableMap<Long, Long> groupCountsByWindow = new TreeMap<>();
+    groupCountsBySlice
+        .subMap(
+            layout.getFirstSlice(range.firstWindow),
+            true,
+            layout.getLastSlice(range.lastWindow),
+            true)
+        .forEach((slice, groupCount) -> {
+          long lastWindow = Math.min(range.lastWindow, layout.getLastWindow(slice));
+          for (long window = Math.max(range.firstWindow, layout.getFirstWindow(slice));
+              window <= lastWindow;
+              window++) {
+            groupCountsByWindow.merge(window, groupCount, Long::sum);
+          }
+        });
+    return groupCountsByWindow;
+  }
+
   /**
-   * Returns true if late or sparse windows have made the range so large that loading it for one
-   * event is wasteful.
+   * Returns true if a range of {@code groupCount} groups is so large that loading it for one event
+   * is wasteful, and it can be split.
    */
-  boolean isOversized(WindowRange range) {
-    return range.groupCount > 4 * targetGroupCount && range.firstWindow < range.lastWindow;
+  boolean isOversized(WindowRange range, long groupCount) {
+    return groupCount > 4 * targetGroupCount && range.firstWindow < range.lastWindow;
   }
 
   /** Adds new ranges for the given windows, which no range covers, and returns them. */

@@ -45,6 +45,6 @@ class RangeIndexTest {
     List<WindowRange> parts =
         index.createRanges(new TreeMap<>(Map.of(1L, 90L, 2L, 90L, 3L, 5000L, 4L, 1L, 900L, 1L)));
     assertThat(formatRanges(parts)).containsExactly("1..2", "3..3", "4..900");
-    assertThat(parts).noneMatch(index::isOversized);
+    assertThat(parts).noneMatch(part -> index.isOversized(part, part.groupCount));
   }
 }
