@@ -105,6 +105,9 @@ final class GarageNodes {
     rpc_bind_addr = "%s"
     rpc_public_addr = "%s"
     rpc_secret_file = %s
+    # With the defaults, requests to healthy nodes time out while they wait for a frozen one.
+    rpc_timeout_msec = 3000
+    rpc_ping_timeout_msec = 2000
 
     [s3_api]
     s3_region = "%s"
