@@ -18,7 +18,7 @@ final class CheckRun {
   /** Injects faults, records their intervals, and returns when all nodes are running again. */
   interface FaultSchedule {
     void injectFaults(Workload workload, History history)
-        throws IOException, InterruptedException, TimeoutException;
+        throws Exception;
   }
 
   private CheckRun() {}
@@ -26,7 +26,7 @@ final class CheckRun {
   /** Returns whether the history has no violation. */
   static boolean runCheck(
       String jdbcUrl, String bootstrapServers, Path historyFile, FaultSchedule schedule)
-      throws IOException, InterruptedException {
+      throws Exception {
     List<Violation> violations = new ArrayList<>();
     try (History history = new History(historyFile);
         Workload workload = new Workload(jdbcUrl, bootstrapServers, history)) {
@@ -35,7 +35,7 @@ final class CheckRun {
         System.out.println("The workload is running; history: " + historyFile.toAbsolutePath());
         schedule.injectFaults(workload, history);
         workload.finishClients();
-      } catch (TimeoutException exception) {
+      } catch (TimeoutException | AssertionError exception) {
         violations.add(new Violation(Promise.AVAILABILITY, "no recovery: " + exception));
       }
       List<Operation> operations = history.getOperations();

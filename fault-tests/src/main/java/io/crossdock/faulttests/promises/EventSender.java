@@ -90,8 +90,7 @@ final class EventSender implements AutoCloseable {
     history.addOperation(
         new Operation(
             kind,
-            Long.toString(acknowledgedCount),
-            startNanos,
+            Long.toString(acknowledgedCount), startNanos, startNanos,
             history.readNanos(),
             topic,
             "",

@@ -15,12 +15,14 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A SQL client that sends successive statements to successive masters, so that every master
+ * A SQL client that sends each statement to a random master, so that every master
  * coordinates every kind of statement, and records them. For one thread at a time.
  */
 final class RecordingClient implements AutoCloseable {
@@ -31,15 +33,24 @@ final class RecordingClient implements AutoCloseable {
   /** Gives the small tables of the workload plans with shuffles and many tasks. */
   private static final String SESSION_SETTINGS = "SET size_estimate_factor = 100";
 
-  private record Master(String address, SqlClient client) {}
+  private final class Master {
+ final String address;
+ final SqlClient client;
+ long connectedNanos;
+
+ Master(String address, String url) {
+  this.address = address;
+  client = new SqlClient(() -> { connectedNanos = history.readNanos(); return openConnection(url); });
+ }
+}
 
   private final List<Master> masters = new ArrayList<>();
   private final History history;
   private final String namePrefix;
-  private int statementCount;
+  
 
   /** Each "$" in a statement is replaced by {@code namePrefix}. */
-  RecordingClient(String jdbcUrl, String namePrefix, History history) {
+  RecordingClient(String jdbcUrl, Set<String> excludedAddresses, String namePrefix, History history) {
     this.history = history;
     this.namePrefix = namePrefix;
     Matcher url = URL_PATTERN.matcher(jdbcUrl);
@@ -47,14 +58,13 @@ final class RecordingClient implements AutoCloseable {
       throw new IllegalArgumentException("jdbcUrl must match " + URL_PATTERN);
     }
     for (String address : url.group(2).split(",", -1)) {
-      String masterUrl = url.group(1) + address + url.group(3);
-      masters.add(new Master(address, new SqlClient(() -> openConnection(masterUrl))));
+      if (!excludedAddresses.contains(address)) { masters.add(new Master(address, url.group(1) + address + url.group(3))); }
     }
   }
 
   /** Runs {@code sql} once. A failure is part of the returned operation. */
   Operation executeSql(Kind kind, Object subject, String sql) {
-    Master master = masters.get(statementCount++ % masters.size());
+    Master master = masters.get(ThreadLocalRandom.current().nextInt(masters.size()));
     String resolvedSql = sql.replace("$", namePrefix);
     List<String> rows = List.of();
     Failure failure = null;
@@ -62,23 +72,23 @@ final class RecordingClient implements AutoCloseable {
     try {
       rows =
           kind == Kind.QUERY || kind == Kind.BASELINE
-              ? readQueryResult(master.client(), resolvedSql)
-              : readRows(master.client(), resolvedSql);
+              ? readQueryResult(master.client, resolvedSql)
+              : readRows(master.client, resolvedSql);
     } catch (SQLException exception) {
       failure =
           new Failure(
               requireNonNullElse(exception.getSQLState(), "08000"),
               String.valueOf(exception.getMessage()));
       // Discards a failed transaction.
-      master.client().close();
+      master.client.close();
     }
     Operation operation =
         new Operation(
             kind,
-            subject.toString(),
+            subject.toString(), master.connectedNanos,
             startNanos,
             history.readNanos(),
-            master.address(),
+            master.address,
             resolvedSql,
             rows,
             failure);
@@ -88,7 +98,7 @@ final class RecordingClient implements AutoCloseable {
 
   @Override
   public void close() {
-    masters.forEach(master -> master.client().close());
+    masters.forEach(master -> master.client.close());
   }
 
   private static Connection openConnection(String url) throws SQLException {

@@ -45,7 +45,7 @@ public final class RemoteCheck implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws Exception {
     boolean isValid =
         CheckRun.runCheck(
             jdbcUrl,

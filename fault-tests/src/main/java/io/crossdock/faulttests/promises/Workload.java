@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -122,7 +123,8 @@ final class Workload implements AutoCloseable {
   /** Waits until every client has succeeded again and every output shows new events. */
   void waitForProgress() throws InterruptedException, TimeoutException {
     long startNanos = history.readNanos();
-    waitForStreamProgress();
+    long eventCount = sender.getAcknowledgedCount() + 1;
+waitUntilEmpty("outputs with fewer than " + eventCount + " events per partition", () -> listLaggingOutputs(eventCount));
     waitUntilEmpty(
         "clients without a success",
         () ->
@@ -132,15 +134,16 @@ final class Workload implements AutoCloseable {
                 .toList());
   }
 
-  /** Waits until every output shows an event that was not acknowledged before this call. */
-  void waitForStreamProgress() throws InterruptedException, TimeoutException {
-    long eventCount = sender.getAcknowledgedCount() + 1;
-    waitUntilEmpty(
-        "outputs with fewer than " + eventCount + " events per partition",
-        () ->
-            Stream.of(StreamOutput.values())
-                .filter(output -> visibleEventCounts.getOrDefault(output, 0L) < eventCount)
-                .toList());
+  /**
+   * Waits until the masters other than {@code lostAddresses} run a job and show new events in every
+   * output. Uses its own client, because the others may be blocked on a lost master.
+   */
+  void waitForService(Set<String> lostAddresses) throws InterruptedException, TimeoutException {
+    try (RecordingClient client = new RecordingClient(jdbcUrl, lostAddresses, namePrefix, history)) {
+      waitForEvents(client, sender.getAcknowledgedCount() + 1);
+      runJob(client);
+      readTables(client);
+    }
   }
 
   /** Stops the clients, and reads the final state of every job, table and stream output. */
@@ -151,15 +154,7 @@ final class Workload implements AutoCloseable {
         () -> loops.stream().filter(loop -> !loop.task.isDone()).map(loop -> loop.name).toList());
     sender.recordFinalCount();
     try (RecordingClient client = createClient()) {
-      waitUntilEmpty(
-          "outputs without every event",
-          () ->
-              Stream.of(StreamOutput.values())
-                  .filter(output ->
-                      !readOutput(client, output)
-                          || visibleEventCounts.getOrDefault(output, 0L)
-                              < sender.getAcknowledgedCount())
-                  .toList());
+waitForEvents(client, sender.getAcknowledgedCount());
       waitUntilEmpty(
           "unread jobs",
           () -> {
@@ -189,7 +184,7 @@ final class Workload implements AutoCloseable {
   }
 
   private RecordingClient createClient() {
-    return new RecordingClient(jdbcUrl, namePrefix, history);
+    return new RecordingClient(jdbcUrl, Set.of(), namePrefix, history);
   }
 
   private void startLoop(String name, Duration delay, Step step) {
@@ -250,7 +245,7 @@ final class Workload implements AutoCloseable {
         "SELECT state, error FROM system.job_runs WHERE job_name = '$job_" + writeId + "'");
   }
 
-  /** Has four statements, so that each visits all of three masters in turn. */
+  
   private static boolean readTables(RecordingClient client) {
     return Stream.of(
             client.executeSql(Kind.READ_LEDGER, "", BatchStatements.formatTableRead("ledger")),
@@ -275,7 +270,18 @@ final class Workload implements AutoCloseable {
     return read.isSuccessful();
   }
 
-  private static void requireSuccess(Operation operation) {
+  private void waitForEvents(RecordingClient client, long eventCount) throws InterruptedException, TimeoutException {
+ waitUntilEmpty("outputs with fewer than " + eventCount + " events per partition", () -> {
+   Stream.of(StreamOutput.values()).forEach(output -> readOutput(client, output));
+   return listLaggingOutputs(eventCount);
+ });
+}
+
+private List<StreamOutput> listLaggingOutputs(long eventCount) {
+ return Stream.of(StreamOutput.values()).filter(output -> visibleEventCounts.getOrDefault(output, 0L) < eventCount).toList();
+}
+
+private static void requireSuccess(Operation operation) {
     if (!operation.isSuccessful()) {
       throw new IllegalStateException(operation.formatSummary() + " in: " + operation.sql());
     }

@@ -1,0 +1,308 @@
+package io.crossdock.faulttests.promises;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.crossdock.faulttests.TestCluster;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Random;
+import java.util.Set;
+
+/**
+ * Injects one fault at a time. Each method repairs its fault, waits for the recovery, and records
+ * which failures the fault permits. The loss of one node permits none, except on a lost master's own
+ * connections, and the other nodes must resume all work before the repair.
+ */
+final class FaultInjector {
+  /** Longer than the checkpoint interval, and much shorter than the failure detection timeout. */
+  private static final Duration STALL_DURATION = Duration.ofMillis(700);
+
+  /** Longer than the failure detection timeout. */
+  private static final Duration OUTAGE_DURATION = Duration.ofSeconds(7);
+
+  /** The step in which work is blocked when a fault occurs, by pausing the nodes that it needs. */
+  enum Phase {
+    ANY,
+    /** Another worker sends no barrier and no shuffle output. */
+    ALIGNMENT,
+    /** Snapshots, data files and table metadata wait for the blob store. */
+    UPLOAD,
+    /** Checkpoints, table commits and jobs wait for a quorum of the log. */
+    LOG_COMMIT
+  }
+
+  enum Direction {
+    INBOUND,
+    OUTBOUND,
+    BOTH
+  }
+
+  private interface Action {
+    void runAction() throws Exception;
+  }
+
+  private final IsolatedCluster cluster;
+  private final Workload workload;
+  private final History history;
+  private final Random random;
+
+  FaultInjector(IsolatedCluster cluster, Workload workload, History history, long seed) {
+    this.cluster = cluster;
+    this.workload = workload;
+    this.history = history;
+    random = new Random(seed);
+  }
+
+  IsolatedNode chooseWorker() {
+    return chooseNode(cluster.getWorkers());
+  }
+
+  IsolatedNode chooseBroker() {
+    return chooseNode(cluster.getBrokers());
+  }
+
+  IsolatedNode chooseBlobStore() {
+    return chooseNode(cluster.getBlobStores());
+  }
+
+  IsolatedNode findLeader() throws Exception {
+    return cluster.findLeader();
+  }
+
+  IsolatedNode chooseFollower() throws Exception {
+    return chooseNode(excludeNode(cluster.getMasters(), findLeader()));
+  }
+
+  IsolatedNode getMaster(int index) {
+    return cluster.getMasters().get(index);
+  }
+
+  /** Also saves the disk for {@link #restartWithOldDisk}. */
+  void killNode(IsolatedNode node, Phase phase) throws Exception {
+    loseNode("kill", node, phase, node::killProcess, node::saveDisk);
+  }
+
+  void restartWithOldDisk(IsolatedNode node, Phase phase) throws Exception {
+    loseNode("restart with an old disk", node, phase, node::killProcess, node::restoreSavedDisk);
+  }
+
+  void destroyNode(IsolatedNode node, Phase phase) throws Exception {
+    loseNode("kill with the disk lost", node, phase, node::killProcess, node::eraseDisk);
+  }
+
+  void restartWithCorruptLog(IsolatedNode master) throws Exception {
+    loseNode(
+        "restart with a corrupt log",
+        master,
+        Phase.ANY,
+        master::killProcess,
+        () -> master.corruptFiles("glob:**/log_*", random));
+  }
+
+  void pauseNode(IsolatedNode node, Phase phase) throws Exception {
+    loseNode("pause", node, phase, () -> node.sendSignal("STOP"), () -> node.sendSignal("CONT"));
+  }
+
+  /** Clients still reach the node. */
+  void isolateNode(IsolatedNode node, Direction direction, Phase phase) throws Exception {
+    loseNode(
+        "drop packets " + direction,
+        node,
+        phase,
+        () -> dropPackets(node, excludeNode(cluster.getNodes(), node), direction),
+        this::restoreNetwork);
+  }
+
+  /** A master may exit when its log fails, and is then started again. */
+  void fillDisk(IsolatedNode node) throws Exception {
+    loseNode(
+        "fill the disk",
+        node,
+        Phase.ANY,
+        () -> {
+          node.fillDisk();
+          Thread.sleep(OUTAGE_DURATION);
+        },
+        node::freeDisk);
+  }
+
+  /** The second worker is lost after the recovery from the first, which has not been replaced. */
+  void destroyTwoWorkers() throws Exception {
+    IsolatedNode first = chooseWorker();
+    IsolatedNode second = chooseNode(excludeNode(cluster.getWorkers(), first));
+    runFault(
+        "destroy " + first + ", then " + second + " after the recovery",
+        Set.of(),
+        false,
+        () -> {
+          for (IsolatedNode worker : List.of(first, second)) {
+            worker.killProcess();
+            worker.eraseDisk();
+            workload.waitForProgress();
+          }
+        });
+  }
+
+  /** Kills a worker, and kills {@code second} during the recovery. */
+  void killDuringRecovery(IsolatedNode second) throws Exception {
+    IsolatedNode first = chooseNode(excludeNode(cluster.getWorkers(), second));
+    runFault(
+        "kill " + first + ", and " + second + " during the recovery",
+        Set.of(),
+        true,
+        () -> {
+          first.killProcess();
+          Thread.sleep(random.nextInt(50, 500));
+          second.killProcess();
+          workload.waitForService(findLostAddresses(second));
+        });
+  }
+
+  /** Corrupts one worker's segments, then kills another, so that readers need the replicas. */
+  void corruptSegments() throws Exception {
+    IsolatedNode holder = chooseWorker();
+    IsolatedNode peer = chooseNode(excludeNode(cluster.getWorkers(), holder));
+    Action corruption =
+        () -> {
+          AtomicInteger fileCount = new AtomicInteger();
+          TestCluster.waitUntil(
+              holder + " has had 100 corrupt segments",
+              () -> fileCount.addAndGet(holder.corruptFiles("glob:**/segments/**", random)) >= 100);
+        };
+    runFault("corrupt the segments of " + holder, Set.of(), false, corruption);
+    runFault(
+        "corrupt the replicas on " + holder + " and kill " + peer,
+        Set.of(),
+        true,
+        () -> {
+          corruption.runAction();
+          peer.killProcess();
+          workload.waitForService(Set.of());
+        });
+  }
+
+  /** Cuts some links of a node that every other node still reaches. */
+  void cutLinks(IsolatedNode node, IsolatedNode... peers) throws Exception {
+    runFault(
+        "cut " + node + " from " + List.of(peers),
+        Set.of(),
+        true,
+        () -> {
+          dropPackets(node, List.of(peers), Direction.BOTH);
+          Thread.sleep(OUTAGE_DURATION);
+          restoreNetwork();
+        });
+  }
+
+  void cutWorkerLink() throws Exception {
+    IsolatedNode worker = chooseWorker();
+    cutLinks(worker, chooseNode(excludeNode(cluster.getWorkers(), worker)));
+  }
+
+  /** Kills every process. If {@code areDisksLost}, all workers and the leading master lose theirs. */
+  void restartCluster(Phase phase, boolean areDisksLost) throws Exception {
+    IsolatedNode leader = findLeader();
+    runFault(
+        "restart the cluster in phase " + phase + (areDisksLost ? " with disks lost" : ""),
+        Set.of(),
+        true,
+        () -> {
+          stallPhase(phase, leader);
+          cluster.getNodes().parallelStream().forEach(IsolatedNode::killProcess);
+          if (areDisksLost) {
+            cluster.getWorkers().forEach(IsolatedNode::eraseDisk);
+            leader.eraseDisk();
+          }
+        });
+  }
+
+  private void loseNode(
+      String description, IsolatedNode node, Phase phase, Action injection, Action repair)
+      throws Exception {
+    Set<String> lostAddresses = findLostAddresses(node);
+    runFault(
+        node + ": " + description + " in phase " + phase,
+        lostAddresses,
+        false,
+        () -> {
+          List<IsolatedNode> pausedNodes = stallPhase(phase, node);
+          injection.runAction();
+          pausedNodes.forEach(pausedNode -> pausedNode.sendSignal("CONT"));
+          workload.waitForService(lostAddresses);
+          repair.runAction();
+        });
+  }
+
+  private void runFault(
+      String description, Set<String> lostAddresses, boolean isAnyFailurePermitted, Action action)
+      throws Exception {
+    Thread.sleep(random.nextInt(500));
+    long startNanos = history.readNanos();
+    System.out.printf("%.1f s, %s: %s%n", startNanos / 1e9, Instant.now(), description);
+    try {
+      action.runAction();
+      System.out.printf("%.1f s: repairing%n", history.readNanos() / 1e9);
+      for (IsolatedNode node : cluster.getNodes()) {
+        if (!node.isRunning()) {
+          node.startProcess();
+        }
+      }
+      cluster.waitUntilHealthy();
+      cluster.waitUntilBrokersInSync();
+      workload.waitForProgress();
+    } finally {
+      history.addFault(
+          new FaultInterval(
+              description, startNanos, history.readNanos(), lostAddresses, isAnyFailurePermitted));
+    }
+  }
+
+  /** Returns the paused nodes, which never include {@code target}. */
+  private List<IsolatedNode> stallPhase(Phase phase, IsolatedNode target)
+      throws InterruptedException {
+    List<IsolatedNode> pausedNodes =
+        switch (phase) {
+          case ANY -> List.of();
+          case ALIGNMENT -> List.of(chooseNode(excludeNode(cluster.getWorkers(), target)));
+          case UPLOAD -> excludeNode(cluster.getBlobStores(), target);
+          case LOG_COMMIT -> excludeNode(cluster.getMasters(), target);
+        };
+    if (!pausedNodes.isEmpty()) {
+      pausedNodes.forEach(node -> node.sendSignal("STOP"));
+      Thread.sleep(STALL_DURATION);
+    }
+    return pausedNodes;
+  }
+
+  private Set<String> findLostAddresses(IsolatedNode node) {
+    return cluster.getMasters().contains(node)
+        ? Set.of(IsolatedCluster.getSqlAddress(node))
+        : Set.of();
+  }
+
+  private static void dropPackets(IsolatedNode node, List<IsolatedNode> peers, Direction direction) {
+    peers.parallelStream()
+        .forEach(peer -> {
+          if (direction != Direction.INBOUND) {
+            node.dropPacketsTo(peer);
+          }
+          if (direction != Direction.OUTBOUND) {
+            peer.dropPacketsTo(node);
+          }
+        });
+  }
+
+  private void restoreNetwork() {
+    cluster.getNodes().parallelStream().forEach(IsolatedNode::restoreNetwork);
+  }
+
+  private IsolatedNode chooseNode(List<IsolatedNode> candidates) {
+    return candidates.get(random.nextInt(candidates.size()));
+  }
+
+  private static List<IsolatedNode> excludeNode(List<IsolatedNode> nodes, IsolatedNode excluded) {
+    return nodes.stream().filter(node -> !node.equals(excluded)).toList();
+  }
+}
