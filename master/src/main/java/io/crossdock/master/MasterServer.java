@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.exchange.SegmentClient;
 import io.crossdock.master.catalog.GarbageCollector;
@@ -54,6 +55,8 @@ import org.slf4j.LoggerFactory;
 /** One master process: builds its parts, and routes the workers' messages to them. */
 public final class MasterServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MasterServer.class);
+  private static final Duration ELECTION_WAIT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration ELECTION_POLL_INTERVAL = Duration.ofMillis(20);
   private static final int EVENT_LOOP_COUNT = 4;
   private static final int SNAPSHOT_INTERVAL = 10_000;
 
@@ -134,7 +137,7 @@ public final class MasterServer implements AutoCloseable {
             streams,
             segments);
     DurableJobManager durableJobs = new DurableJobManager(services, scheduler, admission);
-    sessionFactory = new MasterSessionFactory(services, this::isReady);
+    sessionFactory = new MasterSessionFactory(services, this::waitForLeader);
 
     new ClusterTables(config, log, masters, workers).addTo(systemCatalog);
     systemCatalog.addTable(
@@ -253,6 +256,21 @@ public final class MasterServer implements AutoCloseable {
   /** Returns whether this master has joined the others and knows a leader. */
   public boolean isReady() {
     return initialization.isDone() && log.findLeaderName().isPresent();
+  }
+
+  /**
+   * Like {@link #isReady}, but waits for an election in progress. Clients reconnect just after the
+   * leader has failed, when no master knows a leader.
+   */
+  public boolean waitForLeader() {
+    long deadlineNanos = System.nanoTime() + ELECTION_WAIT_TIMEOUT.toNanos();
+    while (!isReady()) {
+      if (!initialization.isDone() || System.nanoTime() - deadlineNanos >= 0) {
+        return false;
+      }
+      Uninterruptibles.sleepUninterruptibly(ELECTION_POLL_INTERVAL);
+    }
+    return true;
   }
 
   /** Blocks until this master has joined the others for the first time. */

@@ -137,7 +137,7 @@ public final class MasterCommand implements Callable<Integer> {
             new InetSocketAddress(listenHost, sqlPort),
             tlsContext,
             master.getSessionFactory(),
-            master::isReady,
+            master::waitForLeader,
             maxConnectionCount);
     WebServer webServer =
         WebServer.start(
