@@ -2,7 +2,6 @@ package io.crossdock.faulttests.promises;
 
 import io.crossdock.faulttests.promises.Operation.Failure;
 import io.crossdock.faulttests.promises.Violation.Promise;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +16,7 @@ final class CheckRun {
 
   /** Injects faults, records their intervals, and returns when all nodes are running again. */
   interface FaultSchedule {
-    void injectFaults(Workload workload, History history)
-        throws Exception;
+    void injectFaults(Workload workload, History history) throws Exception;
   }
 
   private CheckRun() {}

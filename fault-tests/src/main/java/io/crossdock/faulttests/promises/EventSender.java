@@ -90,7 +90,9 @@ final class EventSender implements AutoCloseable {
     history.addOperation(
         new Operation(
             kind,
-            Long.toString(acknowledgedCount), startNanos, startNanos,
+            Long.toString(acknowledgedCount),
+            startNanos,
+            startNanos,
             history.readNanos(),
             topic,
             "",

@@ -6,16 +6,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Checks a history against every guarantee. It knows nothing but the history. */
 final class HistoryChecker {
   private static final String DUPLICATE_OBJECT = "42710";
-private static final String UNDEFINED_OBJECT = "42704";
-private static final String CONNECTION_FAILURE = "08006";
+  private static final String UNDEFINED_OBJECT = "42704";
+  private static final String CONNECTION_FAILURE = "08006";
 
   private final List<Operation> operations;
   private final List<FaultInterval> faults;
@@ -32,7 +32,7 @@ private static final String CONNECTION_FAILURE = "08006";
     checker.checkEventLog();
     checker.checkQueries();
     checker.checkJobCreations();
-checker.checkJobs();
+    checker.checkJobs();
     checker.checkSchedule();
     checker.checkFailures();
     checker.violations.addAll(TableChecker.findViolations(operations));
@@ -69,28 +69,34 @@ checker.checkJobs();
   }
 
   /** Unless an earlier attempt can have created it, an existing job means a repeated commit. */
-private void checkJobCreations() {
- Set<String> possiblyCreatedJobs = new HashSet<>();
- for (Operation operation : operations) {
-  Operation.Failure failure = operation.failure();
-  if (operation.kind() != Kind.CREATE_JOB || failure == null) { continue; }
-  if (failure.isOutcomeUnknown()) {
-    possiblyCreatedJobs.add(operation.subject());
-  } else if (operation.hasSqlState(DUPLICATE_OBJECT) && !possiblyCreatedJobs.contains(operation.subject())) {
-    addViolation(Promise.JOB_RUNS_ONCE, operation, "no earlier attempt can have created the job");
+  private void checkJobCreations() {
+    Set<String> possiblyCreatedJobs = new HashSet<>();
+    for (Operation operation : operations) {
+      Operation.Failure failure = operation.failure();
+      if (operation.kind() != Kind.CREATE_JOB || failure == null) {
+        continue;
+      }
+      if (failure.isOutcomeUnknown()) {
+        possiblyCreatedJobs.add(operation.subject());
+      } else if (operation.hasSqlState(DUPLICATE_OBJECT)
+          && !possiblyCreatedJobs.contains(operation.subject())) {
+        addViolation(
+            Promise.JOB_RUNS_ONCE, operation, "no earlier attempt can have created the job");
+      }
+    }
   }
- }
-}
 
-private void checkJobs() {
+  private void checkJobs() {
     Map<String, Operation> acknowledgements = new HashMap<>();
     operations.stream()
         .filter(operation -> operation.kind() == Kind.CREATE_JOB && isJobAcknowledged(operation))
         .forEach(creation -> acknowledgements.put(creation.subject(), creation));
     // A client waits only for a job that was acknowledged.
-operations.stream().filter(wait -> wait.kind() == Kind.WAIT_FOR_JOB && wait.hasSqlState(UNDEFINED_OBJECT))
- .forEach(wait -> addViolation(Promise.JOB_RUNS_ONCE, wait, "the acknowledged job is unknown"));
-for (Operation read : selectSuccessful(Kind.READ_JOB_RUNS).toList()) {
+    operations.stream()
+        .filter(wait -> wait.kind() == Kind.WAIT_FOR_JOB && wait.hasSqlState(UNDEFINED_OBJECT))
+        .forEach(
+            wait -> addViolation(Promise.JOB_RUNS_ONCE, wait, "the acknowledged job is unknown"));
+    for (Operation read : selectSuccessful(Kind.READ_JOB_RUNS).toList()) {
       Operation creation = acknowledgements.get(read.subject());
       if (creation == null || !creation.precedes(read)) {
         continue;
@@ -143,8 +149,12 @@ for (Operation read : selectSuccessful(Kind.READ_JOB_RUNS).toList()) {
         continue;
       }
       // A client notices a closed connection only at its next statement.
-long startNanos = operation.hasSqlState(CONNECTION_FAILURE) ? operation.connectedNanos() : operation.startNanos();
-if (faults.stream().filter(fault -> fault.overlaps(startNanos, operation.endNanos()))
+      long startNanos =
+          operation.hasSqlState(CONNECTION_FAILURE)
+              ? operation.connectedNanos()
+              : operation.startNanos();
+      if (faults.stream()
+          .filter(fault -> fault.overlaps(startNanos, operation.endNanos()))
           .noneMatch(fault ->
               fault.isAnyFailurePermitted()
                   || fault.lostAddresses().contains(operation.address()))) {

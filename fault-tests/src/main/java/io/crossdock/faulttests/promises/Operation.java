@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 record Operation(
     Kind kind,
     String subject,
-    long connectedNanos, long startNanos,
+    long connectedNanos,
+    long startNanos,
     long endNanos,
     String address,
     String sql,

@@ -22,8 +22,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A SQL client that sends each statement to a random master, so that every master
- * coordinates every kind of statement, and records them. For one thread at a time.
+ * A SQL client that sends each statement to a random master, so that every master coordinates every
+ * kind of statement, and records them. For one thread at a time.
  */
 final class RecordingClient implements AutoCloseable {
   private static final Pattern URL_PATTERN = Pattern.compile("(jdbc:postgresql://)([^/]+)(/.*)");
@@ -34,23 +34,27 @@ final class RecordingClient implements AutoCloseable {
   private static final String SESSION_SETTINGS = "SET size_estimate_factor = 100";
 
   private final class Master {
- final String address;
- final SqlClient client;
- long connectedNanos;
+    final String address;
+    final SqlClient client;
+    long connectedNanos;
 
- Master(String address, String url) {
-  this.address = address;
-  client = new SqlClient(() -> { connectedNanos = history.readNanos(); return openConnection(url); });
- }
-}
+    Master(String address, String url) {
+      this.address = address;
+      client =
+          new SqlClient(() -> {
+            connectedNanos = history.readNanos();
+            return openConnection(url);
+          });
+    }
+  }
 
   private final List<Master> masters = new ArrayList<>();
   private final History history;
   private final String namePrefix;
-  
 
   /** Each "$" in a statement is replaced by {@code namePrefix}. */
-  RecordingClient(String jdbcUrl, Set<String> excludedAddresses, String namePrefix, History history) {
+  RecordingClient(
+      String jdbcUrl, Set<String> excludedAddresses, String namePrefix, History history) {
     this.history = history;
     this.namePrefix = namePrefix;
     Matcher url = URL_PATTERN.matcher(jdbcUrl);
@@ -58,7 +62,9 @@ final class RecordingClient implements AutoCloseable {
       throw new IllegalArgumentException("jdbcUrl must match " + URL_PATTERN);
     }
     for (String address : url.group(2).split(",", -1)) {
-      if (!excludedAddresses.contains(address)) { masters.add(new Master(address, url.group(1) + address + url.group(3))); }
+      if (!excludedAddresses.contains(address)) {
+        masters.add(new Master(address, url.group(1) + address + url.group(3)));
+      }
     }
   }
 
@@ -85,7 +91,8 @@ final class RecordingClient implements AutoCloseable {
     Operation operation =
         new Operation(
             kind,
-            subject.toString(), master.connectedNanos,
+            subject.toString(),
+            master.connectedNanos,
             startNanos,
             history.readNanos(),
             master.address,

@@ -124,7 +124,9 @@ final class Workload implements AutoCloseable {
   void waitForProgress() throws InterruptedException, TimeoutException {
     long startNanos = history.readNanos();
     long eventCount = sender.getAcknowledgedCount() + 1;
-waitUntilEmpty("outputs with fewer than " + eventCount + " events per partition", () -> listLaggingOutputs(eventCount));
+    waitUntilEmpty(
+        "outputs with fewer than " + eventCount + " events per partition",
+        () -> listLaggingOutputs(eventCount));
     waitUntilEmpty(
         "clients without a success",
         () ->
@@ -139,7 +141,8 @@ waitUntilEmpty("outputs with fewer than " + eventCount + " events per partition"
    * output. Uses its own client, because the others may be blocked on a lost master.
    */
   void waitForService(Set<String> lostAddresses) throws InterruptedException, TimeoutException {
-    try (RecordingClient client = new RecordingClient(jdbcUrl, lostAddresses, namePrefix, history)) {
+    try (RecordingClient client =
+        new RecordingClient(jdbcUrl, lostAddresses, namePrefix, history)) {
       waitForEvents(client, sender.getAcknowledgedCount() + 1);
       runJob(client);
       readTables(client);
@@ -154,7 +157,7 @@ waitUntilEmpty("outputs with fewer than " + eventCount + " events per partition"
         () -> loops.stream().filter(loop -> !loop.task.isDone()).map(loop -> loop.name).toList());
     sender.recordFinalCount();
     try (RecordingClient client = createClient()) {
-waitForEvents(client, sender.getAcknowledgedCount());
+      waitForEvents(client, sender.getAcknowledgedCount());
       waitUntilEmpty(
           "unread jobs",
           () -> {
@@ -245,7 +248,6 @@ waitForEvents(client, sender.getAcknowledgedCount());
         "SELECT state, error FROM system.job_runs WHERE job_name = '$job_" + writeId + "'");
   }
 
-  
   private static boolean readTables(RecordingClient client) {
     return Stream.of(
             client.executeSql(Kind.READ_LEDGER, "", BatchStatements.formatTableRead("ledger")),
@@ -270,18 +272,23 @@ waitForEvents(client, sender.getAcknowledgedCount());
     return read.isSuccessful();
   }
 
-  private void waitForEvents(RecordingClient client, long eventCount) throws InterruptedException, TimeoutException {
- waitUntilEmpty("outputs with fewer than " + eventCount + " events per partition", () -> {
-   Stream.of(StreamOutput.values()).forEach(output -> readOutput(client, output));
-   return listLaggingOutputs(eventCount);
- });
-}
+  private void waitForEvents(RecordingClient client, long eventCount)
+      throws InterruptedException, TimeoutException {
+    waitUntilEmpty(
+        "outputs with fewer than " + eventCount + " events per partition",
+        () -> {
+          Stream.of(StreamOutput.values()).forEach(output -> readOutput(client, output));
+          return listLaggingOutputs(eventCount);
+        });
+  }
 
-private List<StreamOutput> listLaggingOutputs(long eventCount) {
- return Stream.of(StreamOutput.values()).filter(output -> visibleEventCounts.getOrDefault(output, 0L) < eventCount).toList();
-}
+  private List<StreamOutput> listLaggingOutputs(long eventCount) {
+    return Stream.of(StreamOutput.values())
+        .filter(output -> visibleEventCounts.getOrDefault(output, 0L) < eventCount)
+        .toList();
+  }
 
-private static void requireSuccess(Operation operation) {
+  private static void requireSuccess(Operation operation) {
     if (!operation.isSuccessful()) {
       throw new IllegalStateException(operation.formatSummary() + " in: " + operation.sql());
     }

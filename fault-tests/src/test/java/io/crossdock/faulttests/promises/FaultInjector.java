@@ -1,19 +1,17 @@
 package io.crossdock.faulttests.promises;
 
-import static java.util.stream.Collectors.toSet;
-
 import io.crossdock.faulttests.TestCluster;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Injects one fault at a time. Each method repairs its fault, waits for the recovery, and records
- * which failures the fault permits. The loss of one node permits none, except on a lost master's own
- * connections, and the other nodes must resume all work before the repair.
+ * which failures the fault permits. The loss of one node permits none, except on a lost master's
+ * own connections, and the other nodes must resume all work before the repair.
  */
 final class FaultInjector {
   /** Longer than the checkpoint interval, and much shorter than the failure detection timeout. */
@@ -105,13 +103,18 @@ final class FaultInjector {
     loseNode("pause", node, phase, () -> node.sendSignal("STOP"), () -> node.sendSignal("CONT"));
   }
 
-  /** Clients still reach the node. */
+  /** Clients still reach the node, except a broker: its stale metadata would block the producer. */
   void isolateNode(IsolatedNode node, Direction direction, Phase phase) throws Exception {
     loseNode(
         "drop packets " + direction,
         node,
         phase,
-        () -> dropPackets(node, excludeNode(cluster.getNodes(), node), direction),
+        () -> {
+          dropPackets(node, excludeNode(cluster.getNodes(), node), direction);
+          if (cluster.getBrokers().contains(node)) {
+            node.dropPacketsTo(IsolatedNode.CLIENT_HOST);
+          }
+        },
         this::restoreNetwork);
   }
 
@@ -142,6 +145,28 @@ final class FaultInjector {
             worker.eraseDisk();
             workload.waitForProgress();
           }
+        });
+  }
+
+  /**
+   * Kills two workers at once, and with them both copies of some shuffle output. The third worker's
+   * write tasks have read that output and wait for the blob store, so its rerun must not be
+   * combined with them.
+   */
+  void killTwoWorkersDuringUpload() throws Exception {
+    IsolatedNode survivor = chooseWorker();
+    runFault(
+        "kill all workers but " + survivor + " in phase UPLOAD",
+        Set.of(),
+        true,
+        () -> {
+          List<IsolatedNode> pausedNodes = stallPhase(Phase.UPLOAD, survivor);
+          // Lets more writes reach their last stage.
+          Thread.sleep(STALL_DURATION.multipliedBy(2));
+          excludeNode(cluster.getWorkers(), survivor).parallelStream()
+              .forEach(IsolatedNode::killProcess);
+          pausedNodes.forEach(node -> node.sendSignal("CONT"));
+          workload.waitForService(Set.of());
         });
   }
 
@@ -201,7 +226,9 @@ final class FaultInjector {
     cutLinks(worker, chooseNode(excludeNode(cluster.getWorkers(), worker)));
   }
 
-  /** Kills every process. If {@code areDisksLost}, all workers and the leading master lose theirs. */
+  /**
+   * Kills every process. If {@code areDisksLost}, all workers and the leading master lose theirs.
+   */
   void restartCluster(Phase phase, boolean areDisksLost) throws Exception {
     IsolatedNode leader = findLeader();
     runFault(
@@ -282,14 +309,15 @@ final class FaultInjector {
         : Set.of();
   }
 
-  private static void dropPackets(IsolatedNode node, List<IsolatedNode> peers, Direction direction) {
+  private static void dropPackets(
+      IsolatedNode node, List<IsolatedNode> peers, Direction direction) {
     peers.parallelStream()
         .forEach(peer -> {
           if (direction != Direction.INBOUND) {
-            node.dropPacketsTo(peer);
+            node.dropPacketsTo(peer.getHost());
           }
           if (direction != Direction.OUTBOUND) {
-            peer.dropPacketsTo(node);
+            peer.dropPacketsTo(node.getHost());
           }
         });
   }

@@ -30,6 +30,8 @@ enum FaultScenario {
   WORKER_PARTITIONS(1, 1) {
     @Override
     void injectFaults(FaultInjector faults) throws Exception {
+      faults.killTwoWorkersDuringUpload();
+      faults.killTwoWorkersDuringUpload();
       faults.pauseNode(faults.chooseWorker(), UPLOAD);
       faults.isolateNode(faults.chooseWorker(), BOTH, ALIGNMENT);
       faults.isolateNode(faults.chooseWorker(), INBOUND, ANY);
@@ -82,7 +84,8 @@ enum FaultScenario {
   BLOB_STORE_FAULTS(1, 3) {
     @Override
     void injectFaults(FaultInjector faults) throws Exception {
-      // Garage repairs replicas in the background, so a fault on another node would be a second one.
+      // Garage repairs replicas in the background, so a fault on another node would be a second
+      // one.
       IsolatedNode node = faults.chooseBlobStore();
       faults.killNode(node, UPLOAD);
       faults.pauseNode(node, ANY);

@@ -140,21 +140,21 @@ class HistoryCheckerTest {
   }
 
   @Test
-void detectsJobThatConflictsWithItsOwnCreation() {
- addFailure(CREATE_JOB, 1, "42710");
- assertViolations(Promise.JOB_RUNS_ONCE);
-}
+  void detectsJobThatConflictsWithItsOwnCreation() {
+    addFailure(CREATE_JOB, 1, "42710");
+    assertViolations(Promise.JOB_RUNS_ONCE);
+  }
 
-@Test
-void detectsAcknowledgedJobThatWaitCannotFind() {
- permitAllFailures();
- addSuccess(CREATE_JOB, 1);
- addFailure(Kind.WAIT_FOR_JOB, 1, "42704");
- assertViolations(Promise.JOB_RUNS_ONCE);
-}
+  @Test
+  void detectsAcknowledgedJobThatWaitCannotFind() {
+    permitAllFailures();
+    addSuccess(CREATE_JOB, 1);
+    addFailure(Kind.WAIT_FOR_JOB, 1, "42704");
+    assertViolations(Promise.JOB_RUNS_ONCE);
+  }
 
-@Test
-void detectsSuccessfulJobWithoutOutput() {
+  @Test
+  void detectsSuccessfulJobWithoutOutput() {
     addSuccess(CREATE_JOB, 1);
     addSuccess(READ_JOB_RUNS, 1, "succeeded|null");
     addSuccess(READ_LEDGER, "");

@@ -17,9 +17,9 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Uuid;
 
@@ -34,8 +34,7 @@ final class IsolatedCluster {
   private static final int KAFKA_PORT = 30_003;
   private static final int S3_PORT = 30_004;
   private static final Path DATA_DIRECTORY = Path.of("/run/cluster");
-  private static final String JVM_OPTIONS =
-      "-Xmx384m -XX:ActiveProcessorCount=2 -XX:-UsePerfData";
+  private static final String JVM_OPTIONS = "-Xmx384m -XX:ActiveProcessorCount=2 -XX:-UsePerfData";
 
   /** Saves compilation time. Workers need the optimizing compiler for the Vector API. */
   private static final String QUICK_JVM_OPTIONS = JVM_OPTIONS + " -XX:TieredStopAtLevel=1";
@@ -61,10 +60,12 @@ final class IsolatedCluster {
         mkdir $3
         ip link set lo up
         ip link add $1 address 02:00:00:00:00:01 type bridge
-        ip address add ${2}1/24 dev $1
+        ip address add $2/24 dev $1
         ip link set $1 up
         """,
-        IsolatedNode.BRIDGE, IsolatedNode.SUBNET, DATA_DIRECTORY);
+        IsolatedNode.BRIDGE,
+        IsolatedNode.CLIENT_HOST,
+        DATA_DIRECTORY);
     Files.writeString(secretFile, secret);
     Files.writeString(accessKeyIdFile, accessKeyId);
     masters = createNodes("master", 3);
@@ -140,8 +141,12 @@ final class IsolatedCluster {
           "all Kafka replicas are in sync",
           () -> {
             try {
-              return admin.describeTopics(admin.listTopics().names().get()).allTopicNames().get()
-                  .values().stream()
+              return admin
+                  .describeTopics(admin.listTopics().names().get())
+                  .allTopicNames()
+                  .get()
+                  .values()
+                  .stream()
                   .flatMap(topic -> topic.partitions().stream())
                   .allMatch(partition -> partition.isr().size() == brokers.size());
             } catch (ExecutionException _) {
@@ -295,7 +300,8 @@ final class IsolatedCluster {
     }
     for (int index = 0; index < peers.size(); index++) {
       String nodeId = peers.get(index).substring(0, 16);
-      runGarage(executable, configFile, "layout assign -c 1G -z zone%d %s".formatted(index, nodeId));
+      runGarage(
+          executable, configFile, "layout assign -c 1G -z zone%d %s".formatted(index, nodeId));
     }
     for (String arguments :
         List.of(

@@ -5,12 +5,12 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.crossdock.bench.cluster.CommandResult;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 final class IsolatedNode {
   static final String BRIDGE = "bridge0";
   static final String SUBNET = "10.77.0.";
+  static final String CLIENT_HOST = SUBNET + 1;
   private static final String DISK_SIZE = "2g";
   private static final String UNUSED_MAC_ADDRESS = "02:00:00:00:00:ff";
 
@@ -54,7 +55,11 @@ final class IsolatedNode {
         ip -n $1 link set lo up
         mount -t tmpfs -o size=$4 disk "$5"
         """,
-        name, BRIDGE, host, DISK_SIZE, disk);
+        name,
+        BRIDGE,
+        host,
+        DISK_SIZE,
+        disk);
   }
 
   /** Runs a shell script that must succeed, and returns its output. */
@@ -106,11 +111,13 @@ final class IsolatedNode {
     runScript("kill -s $1 $2", signal, process.pid());
   }
 
-  /** Silently drops the packets from this node to {@code receiver}, and none in the other direction. */
-  void dropPacketsTo(IsolatedNode receiver) {
+  /** Silently drops the packets from this node to {@code receiverHost}, but not the reverse. */
+  void dropPacketsTo(String receiverHost) {
     runScript(
         "ip -n $1 neighbour replace $2 lladdr $3 dev eth0 nud permanent",
-        name, receiver.host, UNUSED_MAC_ADDRESS);
+        name,
+        receiverHost,
+        UNUSED_MAC_ADDRESS);
   }
 
   void restoreNetwork() {
@@ -150,7 +157,11 @@ final class IsolatedNode {
   int corruptFiles(String pattern, Random random) throws IOException {
     List<Path> files;
     try (Stream<Path> paths = Files.walk(getDataDirectory())) {
-      files = paths.filter(disk.getFileSystem().getPathMatcher(pattern)::matches).filter(Files::isRegularFile).toList();
+      files =
+          paths
+              .filter(disk.getFileSystem().getPathMatcher(pattern)::matches)
+              .filter(Files::isRegularFile)
+              .toList();
     } catch (UncheckedIOException _) {
       return 0;
     }
