@@ -50,4 +50,10 @@ Each defect was an uncommitted patch, run once with seed 1, against one scenario
 | No fencing, and so committing twice | A run ignores its lease and its write intent | Pause of each master | **Detected**: 63 violations, among them a job's rows twice |
 | Committing twice | The log does not deduplicate command ids | `MASTER_CRASHES` | **Missed**. It needs a retransmission of an entry that has committed. The checker now also rejects a 42710 that no earlier attempt explains |
 | Committing twice | Offsets are a second log entry after the checkpoint's output | Two kills of the leader | **Missed**: no kill fell between the entries |
-| Mixing attempts | Indeterminate stages are neither replicated first nor rolled back | Four worker kills | **Missed** |
+| Mixing attempts | Indeterminate stages are neither replicated first nor rolled back | Four worker kills | **Missed**, also after a fault was added that kills two workers during uploads: the writes' shuffle output was small enough to travel inline to the master, so it was never lost. With padded rows, that fault **detected** it: a write had 19,995 of 20,000 rows |
+| Mixing attempts | Only the rollback is removed | Two kills during uploads, with padded rows | **Detected**: a write had 19,990 rows |
+
+The two added checker rules have unit tests, but their defects were not run again. The suite has no fault that reliably
+falls between two consecutive log entries, or between an entry's commit and its reply; a fault that delays replies would
+close that gap. No defect was seeded for segment checksums, the fencing of streams or the guard of a master's disk.
+Segments are mostly read from memory in this small workload, so the corruption fault may seldom reach a reader.
