@@ -43,3 +43,8 @@ key, few groups and windows without a partition.
 - `string_agg(... ORDER BY ...)` keeps the values of its groups in memory. With 1,001 groups of 49 MB in total in one task,
   a 256 MB worker fails with 53200.
 - Nested correlated subqueries that need a domain copy their outer plan at each level, so the plan can reach its size limit.
+
+## TPC with the smallest pool
+
+With the workers' memory pool set to its minimum of 32 MB (a temporary patch, because the local cluster derives the pool from
+the heap), at scale 1, all 125 query files equal DuckDB's results, and 10 of them spill.
