@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  */
 final class IsolatedNode {
   static final String BRIDGE = "bridge0";
-  static final String SUBNET = "10.77.0.";
+  static final String SUBNET = "10.201.0.";
   static final String CLIENT_HOST = SUBNET + 1;
   private static final String DISK_SIZE = "2g";
   private static final String UNUSED_MAC_ADDRESS = "02:00:00:00:00:ff";
