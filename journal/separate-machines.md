@@ -44,6 +44,7 @@ suite (`RemoteCheck`). A power loss kills the processes without closing their co
 | --- | --- | --- |
 | 420 s, commit `fd0ffb3` | Power loss on all workers, then all masters, all blob-store nodes, all brokers, and then on all 13 nodes | No violation. 1,268 queries, 296 acknowledged jobs, 186 table writes, 472 reads of stream outputs |
 | 760 s, commit `90a6cb7` | 109 random faults, 2 to 5 s apart: power loss (on workers also with the disk deleted), pauses, full and one-way partitions | No violation. 1,443 queries, 326 acknowledged jobs, 307 table writes, 819 reads of stream outputs |
+| 330 s, commit `cf5b97f` | The power losses of the first run again | No violation. 677 queries, 190 acknowledged jobs, 217 table writes, 373 reads of stream outputs |
 
 The only errors were lost or refused connections, 57P03 from a master without a quorum, and three 40001; the first of
 those came from a master that had been cut off.
