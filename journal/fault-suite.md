@@ -41,19 +41,21 @@ No run of unmodified code returned a wrong result or lost data.
 
 ## Seeded defects
 
-Each defect was an uncommitted patch, run once with seed 1, against one scenario or the named part of it.
+Each defect was an uncommitted patch, run against one scenario or the named faults of one. Each outcome is a single run.
 
-| Defect | Patch | Faults | Outcome |
-| --- | --- | --- | --- |
-| Acknowledging before the replica is durable | A snapshot completes after the local write; its upload starts 2 s later | `WORKER_CRASHES` | **Detected** at the first kill: the streams never recover |
-| The same, in the log | A commit reports success after 400 ms without a quorum | Isolation of the leader | **Missed**: the entry committed after the partition. The history had `WAIT FOR JOB` failing with 42704 after the acknowledgement, which counted as a permitted error of the lost master. The checker now rejects that |
-| No fencing, and so committing twice | A run ignores its lease and its write intent | Pause of each master | **Detected**: 63 violations, among them a job's rows twice |
-| Committing twice | The log does not deduplicate command ids | `MASTER_CRASHES` | **Missed**. It needs a retransmission of an entry that has committed. The checker now also rejects a 42710 that no earlier attempt explains |
-| Committing twice | Offsets are a second log entry after the checkpoint's output | Two kills of the leader | **Missed**: no kill fell between the entries |
-| Mixing attempts | Indeterminate stages are neither replicated first nor rolled back | Four worker kills | **Missed**, also after a fault was added that kills two workers during uploads: the writes' shuffle output was small enough to travel inline to the master, so it was never lost. With padded rows, that fault **detected** it: a write had 19,995 of 20,000 rows |
-| Mixing attempts | Only the rollback is removed | Two kills during uploads, with padded rows | **Detected**: a write had 19,990 rows |
+| Defect | Patch | At first | Change to the suite | Finally |
+| --- | --- | --- | --- | --- |
+| Acknowledging before the replica is durable | A snapshot completes after the local write, and its upload starts 2 s later | Detected at the first worker kill: the streams never recover | | |
+| | A log commit reports success after 400 ms without a quorum | Missed by the leader's isolation, although `WAIT FOR JOB` raised 42704 for an acknowledged job | That error is a violation even on a lost master | Detected by the same fault: an acknowledged insert is missing. One kill of the leader missed it. It depends on a commit being in flight |
+| Committing twice | The log does not deduplicate command ids | Missed by `MASTER_CRASHES` | 300 resets of the leader's connections; an unexplained 42710 is a violation | Detected: writes that failed with 40001 are visible, and jobs conflict with themselves |
+| | Offsets are a second log entry after the checkpoint's output | Missed by two kills of the leader | The same resets | Detected: output is ahead of the committed offsets |
+| Mixing attempts | Indeterminate stages are neither replicated first nor rolled back | Missed by four worker kills | Two workers are killed during uploads. That missed it too, because the writes' small shuffle output travelled inline to the master. The rows are now padded | Detected: a write has 19,995 of 20,000 rows |
+| | Only the rollback is removed | Not run | The same | Detected: a write has 19,990 rows |
+| No fencing | A job's run ignores its lease and its write intent | Detected by the pauses of the masters: a job's rows appear twice | | |
+| | A checkpoint's commit ignores its lease and its id | Missed by the pauses of the masters | None | **Not detected** |
+| No checksum | A block's CRC is not verified | Missed by both corruption faults | None | **Not detected** |
 
-The two added checker rules have unit tests, but their defects were not run again. The suite has no fault that reliably
-falls between two consecutive log entries, or between an entry's commit and its reply; a fault that delays replies would
-close that gap. No defect was seeded for segment checksums, the fencing of streams or the guard of a master's disk.
-Segments are mostly read from memory in this small workload, so the corruption fault may seldom reach a reader.
+The last two are open gaps. The likely reasons are untested. A stale checkpoint needs a master that is paused between its
+last acknowledgement and its commit, but the stall of the blob store holds most checkpoints before their acknowledgements.
+Segments of this small workload are read from memory, so a corrupt file seldom reaches a reader; that needs a query whose
+shuffle exceeds the cache. No defect was seeded in the guard of a master's disk.

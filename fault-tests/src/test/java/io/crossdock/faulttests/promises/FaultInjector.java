@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Injects one fault at a time. Each method repairs its fault, waits for the recovery, and records
@@ -19,6 +20,8 @@ final class FaultInjector {
 
   /** Longer than the failure detection timeout. */
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(7);
+
+  private static final int RESET_COUNT = 300;
 
   /** The step in which work is blocked when a fault occurs, by pausing the nodes that it needs. */
   enum Phase {
@@ -218,6 +221,26 @@ final class FaultInjector {
           dropPackets(node, List.of(peers), Direction.BOTH);
           Thread.sleep(OUTAGE_DURATION);
           restoreNetwork();
+        });
+  }
+
+  /** Loses requests and replies in flight, so that followers send committed log entries again. */
+  void resetLeaderConnections() throws Exception {
+    IsolatedNode leader = findLeader();
+    runFault(
+        "reset the connections of " + leader + " to the other masters",
+        Set.of(),
+        true,
+        () -> {
+          AtomicLong resetCount = new AtomicLong();
+          TestCluster.waitUntil(
+              "connections were reset " + RESET_COUNT + " times",
+              () -> {
+                for (IsolatedNode follower : excludeNode(cluster.getMasters(), leader)) {
+                  resetCount.addAndGet(leader.resetConnectionsTo(follower));
+                }
+                return resetCount.get() >= RESET_COUNT;
+              });
         });
   }
 

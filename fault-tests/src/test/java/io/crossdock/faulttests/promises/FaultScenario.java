@@ -67,6 +67,7 @@ enum FaultScenario {
       faults.isolateNode(faults.findLeader(), INBOUND, ANY);
       faults.isolateNode(faults.chooseFollower(), OUTBOUND, ANY);
       faults.cutLinks(faults.findLeader(), faults.chooseFollower());
+      faults.resetLeaderConnections();
     }
   },
 

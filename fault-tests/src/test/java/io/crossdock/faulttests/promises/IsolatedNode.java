@@ -120,6 +120,13 @@ final class IsolatedNode {
         UNUSED_MAC_ADDRESS);
   }
 
+  /** Aborts this node's TCP connections to {@code peer}, and returns their number. */
+  long resetConnectionsTo(IsolatedNode peer) {
+    return runScript("ip netns exec $1 ss --tcp --kill --no-header dst $2", name, peer.host)
+        .lines()
+        .count();
+  }
+
   void restoreNetwork() {
     runScript("ip -n $1 neighbour flush dev eth0 nud permanent", name);
   }
