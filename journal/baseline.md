@@ -13,3 +13,8 @@ command lines.
   was also compiling and testing, and its one disk was 98% busy.
 - On the commit just before the baseline's last two, all 447 statements succeeded, with a p95 of 18.1 s. Events took up to
   42 s to become visible (limit 30 s), and the nightly join took 2.2 times its time alone (limit 2).
+
+## A frozen worker in the mixed run
+
+With the reference load, shortened to 60 s measured and with a build and the demo running beside it, the next checkpoint
+completed 6.5 s after SIGSTOP. No statement failed, and the slowest query took 4.4 s, waiting for the failure detection.
