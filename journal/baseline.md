@@ -18,3 +18,10 @@ command lines.
 
 With the reference load, shortened to 60 s measured and with a build and the demo running beside it, the next checkpoint
 completed 6.5 s after SIGSTOP. No statement failed, and the slowest query took 4.4 s, waiting for the failure detection.
+
+## A probable regression of the large run
+
+On one machine and seed 1, p95 was 18.1 s on `ff4cd95` beside other work, unbounded (34 statements unfinished) on `bd2fcd2`
+beside other work, and 70.2 s on `e45cf5e`'s code with the machine otherwise idle. `bd35ea6` gave 19.8 s on another machine.
+Spilled bytes rose from about 2.5 GB to 6.1 GB, and the CPUs were half idle with 25% I/O wait. The first suspect is
+`bd2fcd2`, which charges segment indexes to the memory pool. It has not been tested by itself, so it was not reverted.
