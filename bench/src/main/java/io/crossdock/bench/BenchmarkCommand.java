@@ -27,7 +27,7 @@ import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The options and the output that all benchmarks share. */
-abstract class BenchmarkCommand implements Callable<Integer> {
+public abstract class BenchmarkCommand implements Callable<Integer> {
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -58,7 +58,7 @@ abstract class BenchmarkCommand implements Callable<Integer> {
       paramLabel = "N",
       defaultValue = "1",
       description = "Seed of the queries, arrivals and events (default: 1).")
-  int seed;
+  protected int seed;
 
   @Option(names = "--json", description = "Print the report as JSON.")
   private boolean printsJson;
@@ -70,9 +70,9 @@ abstract class BenchmarkCommand implements Callable<Integer> {
           "New or empty directory for the cluster, its logs and the report (default: a temporary one).")
   private @Nullable Path outputDirectoryOption;
 
-  @Mixin ClusterOptions clusterOptions;
+  @Mixin protected ClusterOptions clusterOptions;
 
-  abstract Report runBenchmark(Path outputDirectory)
+  protected abstract Report runBenchmark(Path outputDirectory)
       throws IOException, SQLException, InterruptedException;
 
   /** Returns 0 only if every check holds. */
@@ -118,7 +118,7 @@ abstract class BenchmarkCommand implements Callable<Integer> {
   }
 
   /** Writes one line per statement: name, class, start, latency, error and SQL. */
-  static void writeStatementLog(Path outputDirectory, List<Execution> executions)
+  protected static void writeStatementLog(Path outputDirectory, List<Execution> executions)
       throws IOException {
     Files.write(
         outputDirectory.resolve("statements.tsv"),

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The size of the freight data, and where generated data is kept. */
-final class DataOptions {
+public final class DataOptions {
   @Option(
       names = "--scale",
       paramLabel = "F",

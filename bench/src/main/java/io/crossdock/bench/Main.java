@@ -1,5 +1,6 @@
 package io.crossdock.bench;
 
+import io.crossdock.bench.scenario.ScenarioCommand;
 import java.sql.SQLException;
 import java.util.Locale;
 import picocli.CommandLine;
@@ -13,7 +14,12 @@ public final class Main {
   @Command(
       name = "bench",
       description = "Run a benchmark. The exit code is 0 only if every check holds.",
-      subcommands = {MixedCommand.class, SqlCommand.class, StreamCommand.class})
+      subcommands = {
+        MixedCommand.class,
+        SqlCommand.class,
+        StreamCommand.class,
+        ScenarioCommand.class
+      })
   static final class BenchCommand {}
 
   @Option(

@@ -5,14 +5,11 @@ import io.crossdock.bench.cluster.FaultOptions;
 import io.crossdock.bench.cluster.TargetCluster;
 import io.crossdock.bench.cluster.UsageMonitor;
 import io.crossdock.bench.data.Dataset;
-import io.crossdock.bench.data.FreightGenerator;
-import io.crossdock.bench.data.QueryRenderer;
 import io.crossdock.bench.query.DuckDb;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.NightlyJob;
 import io.crossdock.bench.query.OpenLoopDriver;
 import io.crossdock.bench.query.OpenLoopDriver.Arrival;
-import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
 import io.crossdock.bench.report.Report;
@@ -26,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,10 +36,6 @@ import picocli.CommandLine.Option;
     description =
         "Run analysts' SQL, streaming views and the nightly join together, kill a worker, and verify every result.")
 final class MixedCommand extends BenchmarkCommand {
-  /** The mix is rendered at this length, so that runs of any rate and duration share its start. */
-  private static final int MIN_MIX_LENGTH = 2_000;
-
-  private static final int JIT_SEED_OFFSET = 1_001;
   private static final int DUCKDB_CONCURRENCY = 4;
   private static final double PROGRESS_INTERVAL_SECONDS = 10;
 
@@ -108,14 +100,14 @@ final class MixedCommand extends BenchmarkCommand {
   private boolean comparesDuckDb;
 
   @Override
-  Report runBenchmark(Path outputDirectory) throws IOException, SQLException, InterruptedException {
+  protected Report runBenchmark(Path outputDirectory)
+      throws IOException, SQLException, InterruptedException {
     if (!(queriesPerSecond > 0 && interval.measuredSeconds > 0) || connectionCount < 1) {
       throw new BenchmarkException(
           "--query-rate, --measured-seconds and --connections must be positive");
     }
-    Dataset dataset =
-        FreightGenerator.openDataset(dataOptions.getDataDirectory(), dataOptions.getFreightModel());
-    List<Arrival> arrivals = drawArrivals();
+    FreightWorkload workload = new FreightWorkload(dataOptions, seed);
+    List<Arrival> arrivals = workload.drawArrivals(queriesPerSecond, interval.getEndSeconds());
     List<Execution> setupStatements;
     List<Execution> idleStatements;
     LoadRun run;
@@ -124,8 +116,8 @@ final class MixedCommand extends BenchmarkCommand {
         SqlClient client = cluster.createClient()) {
       faultOptions.checkTarget(cluster);
       cpus = cluster.getCpus();
-      dataset.loadTables(client, dataOptions.serverDataLocation);
-      setupStatements = warmUpCluster(client);
+      workload.loadTables(client);
+      setupStatements = workload.warmUpCluster(client, jitRoundCount);
       run = runLoad(cluster, arrivals);
       idleStatements = runOnIdleCluster(client, run.queries());
     }
@@ -135,11 +127,13 @@ final class MixedCommand extends BenchmarkCommand {
             .toList();
     writeStatementLog(outputDirectory, statements);
     List<Execution> duckDbQueries =
-        comparesDuckDb ? runOnDuckDb(dataset, arrivals, cpus, outputDirectory) : List.of();
+        comparesDuckDb
+            ? runOnDuckDb(workload.getDataset(), arrivals, cpus, outputDirectory)
+            : List.of();
 
     MixedReport.BatchTimes batch =
         MixedReport.BatchTimes.of(run.batchStatements(), idleStatements, interval);
-    List<Check> checks = new ArrayList<>(checkResults(dataset, statements, outputDirectory));
+    List<Check> checks = new ArrayList<>(workload.checkResults(statements, outputDirectory));
     checks.add(Check.checkNoErrors(statements));
     checks.add(run.streams().checkExactlyOnce());
     checks.addAll(run.streams().checkTimeliness());
@@ -154,31 +148,6 @@ final class MixedCommand extends BenchmarkCommand {
         run.streams(),
         run.usage(),
         checks);
-  }
-
-  private List<Arrival> drawArrivals() {
-    List<Double> times =
-        OpenLoopDriver.drawArrivalTimes(seed, queriesPerSecond, interval.getEndSeconds());
-    List<Query> queries =
-        new QueryRenderer(dataOptions.getFreightModel(), seed + 1)
-            .renderMix(Math.max(MIN_MIX_LENGTH, times.size()));
-    return IntStream.range(0, times.size())
-        .mapToObj(index -> new Arrival(times.get(index), queries.get(index)))
-        .toList();
-  }
-
-  private List<Execution> warmUpCluster(SqlClient client) {
-    QueryRenderer renderer =
-        new QueryRenderer(dataOptions.getFreightModel(), seed + JIT_SEED_OFFSET);
-    List<Execution> executions = new ArrayList<>();
-    for (int round = 1; round <= jitRoundCount; round++) {
-      Progress.printStep(
-          "Warming up: round %d of %d of the 16 templates and the nightly join",
-          round, jitRoundCount);
-      renderer.renderRound().forEach(query -> executions.add(Execution.runQuery(client, query)));
-      executions.addAll(NightlyJob.runOnce(client));
-    }
-    return executions;
   }
 
   private LoadRun runLoad(TargetCluster cluster, List<Arrival> staticArrivals)
@@ -280,33 +249,6 @@ final class MixedCommand extends BenchmarkCommand {
       return driver.runArrivals(arrivals, new RunClock(), interval.getEndSeconds());
     } finally {
       CpuAssignment.pinThisProcess(cpus.allCpus());
-    }
-  }
-
-  private static List<Check> checkResults(
-      Dataset dataset, List<Execution> statements, Path outputDirectory)
-      throws SQLException, IOException {
-    List<Execution> answered =
-        statements.stream().filter(execution -> execution.result() != null).toList();
-    List<Execution> queries =
-        answered.stream()
-            .filter(execution ->
-                MixedReport.STATIC_QUERY_CLASSES.contains(execution.query().queryClass()))
-            .toList();
-    List<Execution> batchChecks = NightlyJob.selectChecks(answered);
-    Progress.printStep(
-        "Checking %d answers and %d batch outputs against DuckDB",
-        queries.size(), batchChecks.size());
-    try (DuckDb oracle = new DuckDb(dataset, 0, outputDirectory.resolve("duckdb-spill"))) {
-      return List.of(
-          Check.of(
-              "Every answer equals DuckDB's",
-              queries.size() + " compared",
-              oracle.findWrongResults(queries)),
-          Check.of(
-              "Every batch output equals DuckDB's",
-              batchChecks.size() + " compared",
-              oracle.findWrongResults(batchChecks)));
     }
   }
 

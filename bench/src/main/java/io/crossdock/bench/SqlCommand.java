@@ -124,7 +124,8 @@ final class SqlCommand extends BenchmarkCommand {
   private final List<String> wrongResults = new ArrayList<>();
 
   @Override
-  Report runBenchmark(Path outputDirectory) throws IOException, SQLException, InterruptedException {
+  protected Report runBenchmark(Path outputDirectory)
+      throws IOException, SQLException, InterruptedException {
     Map<Workload, Dataset> datasets = new EnumMap<>(Workload.class);
     for (Workload workload : workloads) {
       datasets.put(

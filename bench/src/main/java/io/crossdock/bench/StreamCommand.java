@@ -56,7 +56,8 @@ final class StreamCommand extends BenchmarkCommand {
   private boolean isUnthrottled;
 
   @Override
-  Report runBenchmark(Path outputDirectory) throws IOException, SQLException, InterruptedException {
+  protected Report runBenchmark(Path outputDirectory)
+      throws IOException, SQLException, InterruptedException {
     try (TargetCluster cluster = TargetCluster.open(clusterOptions, outputDirectory, true);
         StreamWorkload streams = new StreamWorkload(cluster, streamOptions)) {
       if (!isUnthrottled) {

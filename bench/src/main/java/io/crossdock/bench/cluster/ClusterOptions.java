@@ -58,6 +58,13 @@ public final class ClusterOptions {
       description = "Further argument of 'cluster start', such as --master-memory=2GB; repeatable.")
   List<String> additionalOptions = new ArrayList<>();
 
+  @Option(
+      names = "--disable-defences",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Defences that the nodes of a new cluster run without, to measure their gain.")
+  List<String> disabledDefences = new ArrayList<>();
+
   @Option(names = "--keep-cluster", description = "Leave a new cluster running, with its data.")
   boolean keepsCluster;
 
@@ -93,6 +100,10 @@ public final class ClusterOptions {
                 "--service-cpus=" + CpuAssignment.formatCpus(cpus.serviceCpus())));
     if (basePort != null) {
       options.add("--base-port=" + basePort);
+    }
+    if (!disabledDefences.isEmpty()) {
+      options.add(
+          "--jvm-option=-Dcrossdock.disabledDefences=" + String.join(",", disabledDefences));
     }
     options.addAll(additionalOptions);
     return options;

@@ -1,0 +1,105 @@
+package io.crossdock.bench;
+
+import io.crossdock.bench.data.Dataset;
+import io.crossdock.bench.data.FreightGenerator;
+import io.crossdock.bench.data.QueryRenderer;
+import io.crossdock.bench.query.DuckDb;
+import io.crossdock.bench.query.Execution;
+import io.crossdock.bench.query.NightlyJob;
+import io.crossdock.bench.query.OpenLoopDriver;
+import io.crossdock.bench.query.OpenLoopDriver.Arrival;
+import io.crossdock.bench.query.Query;
+import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.report.Check;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The analysts' queries and the nightly join on the freight tables, with their oracle. */
+public final class FreightWorkload {
+  /** The mix is rendered at this length, so that runs of any rate and duration share its start. */
+  private static final int MIN_MIX_LENGTH = 2_000;
+
+  private static final int JIT_SEED_OFFSET = 1_001;
+
+  private final DataOptions dataOptions;
+  private final int seed;
+  private final Dataset dataset;
+
+  /** Generates the data if {@code --data-directory} does not have it. */
+  public FreightWorkload(DataOptions dataOptions, int seed)
+      throws IOException, SQLException, InterruptedException {
+    this.dataOptions = dataOptions;
+    this.seed = seed;
+    this.dataset =
+        FreightGenerator.openDataset(dataOptions.getDataDirectory(), dataOptions.getFreightModel());
+  }
+
+  public Dataset getDataset() {
+    return dataset;
+  }
+
+  public void loadTables(SqlClient client) throws IOException, SQLException {
+    dataset.loadTables(client, dataOptions.serverDataLocation);
+  }
+
+  /** Returns the first {@code queryCount} queries of the analysts' mix. */
+  public List<Query> renderQueries(int queryCount) {
+    return new QueryRenderer(dataOptions.getFreightModel(), seed + 1)
+        .renderMix(Math.max(MIN_MIX_LENGTH, queryCount))
+        .subList(0, queryCount);
+  }
+
+  /** Returns Poisson arrivals of the analysts' mix before {@code endSeconds}. */
+  public List<Arrival> drawArrivals(double queriesPerSecond, double endSeconds) {
+    List<Double> times = OpenLoopDriver.drawArrivalTimes(seed, queriesPerSecond, endSeconds);
+    List<Query> queries = renderQueries(times.size());
+    return IntStream.range(0, times.size())
+        .mapToObj(index -> new Arrival(times.get(index), queries.get(index)))
+        .toList();
+  }
+
+  /** Runs every template and the nightly join serially, {@code roundCount} times. */
+  public List<Execution> warmUpCluster(SqlClient client, int roundCount) {
+    QueryRenderer renderer =
+        new QueryRenderer(dataOptions.getFreightModel(), seed + JIT_SEED_OFFSET);
+    List<Execution> executions = new ArrayList<>();
+    for (int round = 1; round <= roundCount; round++) {
+      Progress.printStep(
+          "Warming up: round %d of %d of the 16 templates and the nightly join", round, roundCount);
+      renderer.renderRound().forEach(query -> executions.add(Execution.runQuery(client, query)));
+      executions.addAll(NightlyJob.runOnce(client));
+    }
+    return executions;
+  }
+
+  /** Compares the answers of the mix and the batch outputs in {@code statements} with DuckDB's. */
+  public List<Check> checkResults(List<Execution> statements, Path outputDirectory)
+      throws SQLException, IOException {
+    List<Execution> answered =
+        statements.stream().filter(execution -> execution.result() != null).toList();
+    List<Execution> queries =
+        answered.stream()
+            .filter(execution ->
+                MixedReport.STATIC_QUERY_CLASSES.contains(execution.query().queryClass()))
+            .toList();
+    List<Execution> batchChecks = NightlyJob.selectChecks(answered);
+    Progress.printStep(
+        "Checking %d answers and %d batch outputs against DuckDB",
+        queries.size(), batchChecks.size());
+    try (DuckDb oracle = new DuckDb(dataset, 0, outputDirectory.resolve("duckdb-spill"))) {
+      return List.of(
+          Check.of(
+              "Every answer equals DuckDB's",
+              queries.size() + " compared",
+              oracle.findWrongResults(queries)),
+          Check.of(
+              "Every batch output equals DuckDB's",
+              batchChecks.size() + " compared",
+              oracle.findWrongResults(batchChecks)));
+    }
+  }
+}

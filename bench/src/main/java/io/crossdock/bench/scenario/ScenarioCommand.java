@@ -1,0 +1,15 @@
+package io.crossdock.bench.scenario;
+
+import picocli.CommandLine.Command;
+
+/**
+ * The list of scenarios. Each is a {@link io.crossdock.bench.BenchmarkCommand} that returns a
+ * {@link ScenarioReport}, with its default options in {@code presets/scenarios/NAME.properties}.
+ */
+@Command(
+    name = ScenarioCommand.NAME,
+    description = "Run a failure or overload scenario, and check its answers and its targets.",
+    subcommands = {})
+public final class ScenarioCommand {
+  public static final String NAME = "scenario";
+}

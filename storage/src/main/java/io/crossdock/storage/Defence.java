@@ -1,0 +1,55 @@
+package io.crossdock.storage;
+
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * A mechanism that protects one workload from another or from a failure. All are enabled by
+ * default. For benchmarks only, the system property {@code crossdock.disabledDefences} disables a
+ * comma-separated list of them in one process, so that a scenario can measure the gain of each.
+ * Disabling one costs time or memory, and never changes a result.
+ */
+public enum Defence {
+  /** The master starts the queued job of the user who has the fewest running jobs. */
+  FAIR_QUEUES,
+
+  /** A join partition that is far larger than the others is divided between several tasks. */
+  PARTITION_SPLITTING,
+
+  /** A task that is far slower than the others of its stage gets a second attempt. */
+  SPECULATION;
+
+  private static final String PROPERTY_NAME = "crossdock.disabledDefences";
+  private static final Set<Defence> DISABLED = parseNames(System.getProperty(PROPERTY_NAME, ""));
+
+  public boolean isEnabled() {
+    return !DISABLED.contains(this);
+  }
+
+  /** Parses names such as {@code fair_queues,speculation}, in any letter case. */
+  static Set<Defence> parseNames(String names) {
+    return Arrays.stream(names.split(","))
+        .filter(name -> !name.isBlank())
+        .map(Defence::parseName)
+        .collect(toUnmodifiableSet());
+  }
+
+  private static Defence parseName(String name) {
+    try {
+      return valueOf(name.strip().toUpperCase(Locale.ROOT));
+    } catch (IllegalArgumentException exception) {
+      throw new IllegalArgumentException(
+          "%s has the unknown name '%s'; the names are %s"
+              .formatted(PROPERTY_NAME, name, Arrays.toString(values())),
+          exception);
+    }
+  }
+
+  /** Returns the disabled defences. A node calls this at its start, to reject an unknown name. */
+  public static Set<Defence> getDisabledDefences() {
+    return DISABLED;
+  }
+}
