@@ -96,8 +96,9 @@ final class ManifestContents {
   private static ColumnBounds decodeBounds(
       DataFile file, NestedField field, @Nullable Long nullCount) {
     Type type = field.type();
-    // An interval is stored as fixed bytes, whose order differs from its own.
-    boolean hasOrder = type.typeId() != Type.TypeID.FIXED;
+    // An interval is stored as fixed bytes, whose order differs from its own. A writer that merges
+    // the UUID bounds of row groups by signed comparison leaves bounds that hold in neither order.
+    boolean hasOrder = type.typeId() != Type.TypeID.FIXED && type.typeId() != Type.TypeID.UUID;
     boolean isFloatingPoint =
         type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE;
     boolean mayHaveNan =
@@ -107,7 +108,7 @@ final class ManifestContents {
     ScalarValue max =
         IcebergTypes.decodeBound(
             type, hasOrder && !mayHaveNan ? findMetric(file.upperBounds(), field) : null);
-    // Old writers store NaN as a bound, and some compare UUIDs as signed numbers.
+    // Old writers store NaN as a bound, and some compare bytes as signed numbers.
     if ((min instanceof ScalarValue.DoubleValue(double number) && Double.isNaN(number))
         || (!min.isNull()
             && !max.isNull()

@@ -46,11 +46,21 @@ class ManifestContentsTest {
         .isEqualTo(new DoubleValue(1));
   }
 
-  /** Java's UUID comparison is signed, so it orders 0xff... before 0x00.... */
   @Test
   void ignoresLowerBoundAboveUpperBound() {
+    assertThat(readLowerBound(DataType.TEXT, ScalarValue.ofText("é"), ScalarValue.ofText("e")))
+        .isEqualTo(ScalarValue.ofNull());
+  }
+
+  /**
+   * Java's UUID comparison is signed. It merges the row groups [0x10.., 0x90..] and [0x20..,
+   * 0x30..] to [0x10.., 0x30..], which looks consistent.
+   */
+  @Test
+  void ignoresUuidBounds() {
     assertThat(
-            readLowerBound(DataType.UUID, new Int128Value(-1, 0), new Int128Value(1, 0)).isNull())
-        .isTrue();
+            readLowerBound(
+                DataType.UUID, new Int128Value(0x10L << 56, 0), new Int128Value(0x30L << 56, 0)))
+        .isEqualTo(ScalarValue.ofNull());
   }
 }

@@ -7,6 +7,7 @@ import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.ScalarValue.Int128Value;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.ValueOrder;
 import io.crossdock.vector.encoding.ByteSink;
@@ -104,9 +105,36 @@ public final class StatisticsDecoder {
         || ValueOrder.compareValues(type, min, max) > 0) {
       return new ColumnBounds(ScalarValue.ofNull(), ScalarValue.ofNull(), mayHaveNulls, true);
     }
+    if (type.kind() == TypeKind.UUID
+        && min instanceof Int128Value least
+        && max instanceof Int128Value greatest) {
+      return widenUuidBounds(least, greatest, mayHaveNulls);
+    }
     // Writers leave NaN out of the bounds, and SQL orders it above every number.
     return new ColumnBounds(
         min, type.isFloatingPoint() && !hasNoNan ? ScalarValue.ofNull() : max, mayHaveNulls, true);
+  }
+
+  /**
+   * Some writers compare the bytes or the halves of UUIDs as signed numbers. Given that {@code min}
+   * is at most {@code max} in unsigned order, all these orders agree up to the first byte in which
+   * the two differ, so only the later bytes are discarded.
+   */
+  private static ColumnBounds widenUuidBounds(
+      Int128Value min, Int128Value max, boolean mayHaveNulls) {
+    long highMask = getSuffixMask(min.high() ^ max.high());
+    long lowMask = min.high() == max.high() ? getSuffixMask(min.low() ^ max.low()) : -1;
+    return new ColumnBounds(
+        new Int128Value(min.high() & ~highMask, min.low() & ~lowMask),
+        new Int128Value(max.high() | highMask, max.low() | lowMask),
+        mayHaveNulls,
+        true);
+  }
+
+  /** Returns the bits below the most significant non-zero byte of {@code difference}. */
+  private static long getSuffixMask(long difference) {
+    int highestBit = Long.SIZE - 1 - Long.numberOfLeadingZeros(difference | 1);
+    return (1L << (highestBit / Byte.SIZE * Byte.SIZE)) - 1;
   }
 
   private static boolean isNan(ScalarValue value) {
