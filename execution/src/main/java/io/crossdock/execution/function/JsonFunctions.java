@@ -145,21 +145,22 @@ final class JsonFunctions {
                   row.getElements(1).stream().anyMatch(ScalarValue::isNull)
                       ? null
                       : convertResult(followPath(readJson(row), readKeys(row).toList()), asText));
+      String name = asText ? "json_extract_path_text" : "json_extract_path";
       table
-          .define(
-              asText
-                  ? "json_extract_path_text, jsonb_extract_path_text"
-                  : "json_extract_path, jsonb_extract_path",
-              "The value at a path" + suffix)
+          .define(name, "The value at a path" + suffix)
+          .addRowFunction("json, text..." + result, row -> extractPath(readJson(row), row, asText));
+      table
+          .define(name.replace("json", "jsonb"), "Like `" + name + "`, in normal form.")
           .addRowFunction(
               "json, text..." + result,
-              row ->
-                  convertResult(
-                      followPath(
-                          readJson(row),
-                          IntStream.range(1, row.getCount()).mapToObj(row::getString).toList()),
-                      asText));
+              row -> extractPath(JsonValue.parseText(readJson(row).normalize()), row, asText));
     }
+  }
+
+  /** Follows the path in the arguments after the first. */
+  private static @Nullable String extractPath(JsonValue value, Arguments row, boolean asText) {
+    List<String> path = IntStream.range(1, row.getCount()).mapToObj(row::getString).toList();
+    return convertResult(followPath(value, path), asText);
   }
 
   private static void defineConstruction(FunctionTable table) {

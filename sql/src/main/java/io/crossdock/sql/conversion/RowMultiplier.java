@@ -68,6 +68,10 @@ public final class RowMultiplier {
     if (name.equals("generate_series") && arguments.size() == 2) {
       arguments.add(Literal.ofLong(DataType.INTEGER, 1));
     }
+    if (name.startsWith("jsonb_") && arguments.size() == 1) {
+      // An untyped argument is read as jsonb, which sorts keys and removes duplicates.
+      arguments.set(0, context.coercions.createCall("jsonb", List.copyOf(arguments)));
+    }
     Expression array =
         ARRAY_FUNCTIONS.containsKey(name)
             ? context.coercions.createCall(ARRAY_FUNCTIONS.get(name), arguments)

@@ -279,10 +279,11 @@ final class FromParser {
               TextParser.parseMacro("substring(unnest($1) FROM '=(.*)')", _ -> call.operand(0)),
               "option_value"));
     } else if (name.matches("jsonb?_each(_text)?")) {
-      items.add(
-          addAlias(
-              createCall(new Construct.Function("json_object_keys"), call.getOperandList()),
-              "key"));
+      List<SqlNode> operands =
+          name.startsWith("jsonb") && call.operandCount() == 1
+              ? List.of(createCall(new Construct.Function("jsonb"), call.getOperandList()))
+              : call.getOperandList();
+      items.add(addAlias(createCall(new Construct.Function("json_object_keys"), operands), "key"));
       items.add(
           addAlias(
               SyntaxNodes.createFunction(
@@ -290,7 +291,7 @@ final class FromParser {
                   createCall(
                       new Construct.Function(
                           name.endsWith("_text") ? "json_values_text_array" : "json_values_array"),
-                      call.getOperandList())),
+                      operands)),
               "value"));
     } else {
       items.add(
