@@ -30,3 +30,8 @@ count of it took 5.4 s, and a `COPY FROM STDIN` with a Garage blob store 17.4 an
 - Skipping rows of only delimiters would drop the all-NULL rows that `COPY TO` writes. `COPY` asks for `empty_rows`
   instead, unless a `NOT NULL` column decides it.
 - A typed JSON column read `01/02/2026` as January, through the shared value parser. It now needs `date_order` too.
+- `read_json` dropped keys that were absent from its sample, and the time of a timestamp in a column inferred as `DATE`. Both
+  are now errors. Sampling every file would double the reads and still miss late keys.
+- `28 km` was inferred as text and a serial date as a number, so `max` and comparisons changed silently. Converting them
+  would guess a unit or an epoch (1900 or 1904), so both are errors. A serial date is recognized by the column's name as well
+  as its range, because the range alone also holds postal codes and salaries.

@@ -44,7 +44,10 @@ public record TextFormat(
     JSON
   }
 
-  /** AUTO is TRUE, but fails if the header looks like data. MATCH requires the columns' names. */
+  /**
+   * AUTO is TRUE, but fails if the header looks like data. MATCH requires the columns' names, and
+   * for JSON a column for every key.
+   */
   public enum Header {
     FALSE,
     TRUE,

@@ -25,7 +25,9 @@ final class JsonReader implements BatchReader {
 
   JsonReader(TextInput input, TextFormat format, List<TableColumn> columns, ZoneId zone) {
     this.input = input;
-    records = new JsonRecords(input, columns, format.dateOrder());
+    records =
+        new JsonRecords(
+            input, columns, format.dateOrder(), format.header() == TextFormat.Header.MATCH);
     decoder =
         new JsonDecoder(
             columns.stream()

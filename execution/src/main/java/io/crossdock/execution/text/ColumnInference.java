@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
@@ -23,12 +22,15 @@ public final class ColumnInference {
   private static final int JSON_SAMPLE_OBJECTS = 20_000;
   private static final long JSON_SAMPLE_BYTES = 8 << 20;
   private static final int MAX_COLUMN_COUNT = 1664;
-  private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  private static final Pattern FULL_YEAR = Pattern.compile("\\d{4}");
   private static final Set<String> NON_FINITE_NUMBERS =
       Set.of("NaN", "nan", "Infinity", "-Infinity", "inf", "-inf");
   private static final Pattern LEADING_ZERO = Pattern.compile("^(?:0\\d|\\+\\d+$)");
   private static final Pattern ZONE =
       Pattern.compile("(?i):\\d\\d(?:\\.\\d+)? ?(?:z|utc|[+-]\\d\\d.*)$");
+
+  private static final Pattern TIME_AFTER_MIDNIGHT =
+      Pattern.compile("[ T](?!0?0:00(?::00)?$)\\d{1,2}:");
 
   private ColumnInference() {}
 
@@ -65,9 +67,7 @@ public final class ColumnInference {
           layout.listSampleValues(i).stream()
               .map(ColumnInference::inferType)
               .reduce(DataType.UNKNOWN, ColumnInference::mergeTypes);
-      if (type.kind() == TypeKind.TEXT) {
-        checkNotMostlyTyped(input, layout, i);
-      }
+      AmbiguousColumns.checkColumn(input, layout, i, type);
       if (types.put(name, type) != null) {
         throw input.createError(
             SqlState.DUPLICATE_COLUMN,
@@ -78,32 +78,8 @@ public final class ColumnInference {
     return types;
   }
 
-  /** A total, a unit or "n/a" must not turn a column of numbers or dates into text unnoticed. */
-  private static void checkNotMostlyTyped(TextInput input, FileLayout layout, int columnIndex) {
-    List<TextRecord> textRows =
-        layout.sampleRows().stream()
-            .filter(row ->
-                isPlainText(Objects.requireNonNullElse(row.findField(columnIndex), "").strip()))
-            .toList();
-    if (!textRows.isEmpty() && textRows.size() * 3 <= layout.listSampleValues(columnIndex).size()) {
-      throw input.createError(
-          SqlState.INVALID_TEXT_REPRESENTATION,
-          textRows.getFirst().line(),
-          "column \"%s\" has mostly numbers or dates, but also \"%s\"; correct the value, or set the option null or columns"
-              .formatted(
-                  FileLayout.getColumnName(layout.header(), columnIndex),
-                  textRows.getFirst().findField(columnIndex)));
-    }
-  }
-
-  private static boolean isPlainText(String value) {
-    return !value.isEmpty()
-        && !ValueSpelling.isNumber(value)
-        && inferType(value).kind() == TypeKind.TEXT;
-  }
-
   /** Codes such as 007 and +4930123, and integers that no BIGINT holds, stay text. */
-  private static DataType inferType(String value) {
+  static DataType inferType(String value) {
     if (value.equalsIgnoreCase("true") || value.equalsIgnoreCase("false")) {
       return DataType.BOOLEAN;
     } else if (NON_FINITE_NUMBERS.contains(value)) {
@@ -114,6 +90,18 @@ public final class ColumnInference {
       return Longs.tryParse(value) != null ? DataType.BIGINT : DataType.TEXT;
     }
     return DataType.DOUBLE;
+  }
+
+  /**
+   * Returns false if the parser of {@code type} would drop a part of {@code value}: the time of a
+   * date, or the zone of a timestamp.
+   */
+  static boolean isReadableAs(String value, DataType type) {
+    return switch (type.kind()) {
+      case DATE -> !TIME_AFTER_MIDNIGHT.matcher(value).find();
+      case TIMESTAMP -> !ZONE.matcher(value).find();
+      default -> true;
+    };
   }
 
   private static DataType inferDateType(String value) {
@@ -144,7 +132,7 @@ public final class ColumnInference {
 
   private static Map<String, DataType> inferJsonTypes(TextInput input) {
     Map<String, DataType> types = new LinkedHashMap<>();
-    JsonRecords records = new JsonRecords(input, List.of(), null);
+    JsonRecords records = new JsonRecords(input, List.of(), null, false);
     long byteCount = 0;
     for (int count = 0; count < JSON_SAMPLE_OBJECTS && byteCount < JSON_SAMPLE_BYTES; count++) {
       byte[] object = records.readObject();
@@ -170,14 +158,12 @@ public final class ColumnInference {
         : mergeTypes(first, second);
   }
 
-  /**
-   * Only a string that starts with an ISO date is a date, because other spellings need an order.
-   */
+  /** A string without a four-digit year, such as the version 1.2.10, is never a date. */
   private static DataType inferJsonType(JsonNode value) {
     if (value.isNull()) {
       return DataType.UNKNOWN;
     } else if (value.isString()) {
-      return ISO_DATE.matcher(value.asString()).lookingAt()
+      return FULL_YEAR.matcher(value.asString()).find()
           ? inferDateType(value.asString())
           : DataType.TEXT;
     }

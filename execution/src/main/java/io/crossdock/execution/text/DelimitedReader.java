@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class DelimitedReader implements BatchReader {
   /** psql sends this line after the data of a script. */
   static final String END_MARKER = "\\.";
-
-  private static final Pattern TIME_AFTER_MIDNIGHT =
-      Pattern.compile("[ T](?!0?0:00(?::00)?$)\\d{1,2}:");
 
   private final TextInput input;
   private final TextFormat format;
@@ -165,12 +161,11 @@ public final class DelimitedReader implements BatchReader {
       vector.appendNull();
       return;
     }
-    if (!format.isCopy()
-        && column.type().kind() == TypeKind.DATE
-        && TIME_AFTER_MIDNIGHT.matcher(field).find()) {
+    if (!format.isCopy() && !ColumnInference.isReadableAs(field, column.type())) {
       throw new QueryException(
           SqlState.INVALID_DATETIME_FORMAT,
-          "the date \"%s\" has a time; set the type with the option columns".formatted(field));
+          "\"%s\" has a time or a zone, which the type %s cannot hold; set the type with the option columns"
+              .formatted(field, column.type()));
     }
     byte[] bytes = spelling.normalizeValue(field, column.type()).getBytes(UTF_8);
     ValueText.appendParsed(bytes, 0, bytes.length, zone, vector);

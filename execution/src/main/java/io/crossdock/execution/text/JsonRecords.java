@@ -2,15 +2,18 @@ package io.crossdock.execution.text;
 
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -24,22 +27,27 @@ public final class JsonRecords {
 
   private final TextInput input;
   private final JsonParser parser;
-  private final Set<String> dateColumnNames;
+  private final Map<String, DataType> typesByName = new HashMap<>();
+  private final Set<String> objectKeys = new HashSet<>();
+  private final boolean hasInferredColumns;
   private final TextFormat.@Nullable DateOrder dateOrder;
   private long line = 1;
 
   /**
    * Rewrites the dates of {@code columns} whose year is last, which need {@code dateOrder} if
    * ambiguous.
+   *
+   * @param hasInferredColumns whether a member that {@code columns} cannot hold is an error
    */
   public JsonRecords(
-      TextInput input, List<TableColumn> columns, TextFormat.@Nullable DateOrder dateOrder) {
+      TextInput input,
+      List<TableColumn> columns,
+      TextFormat.@Nullable DateOrder dateOrder,
+      boolean hasInferredColumns) {
     this.dateOrder = dateOrder;
-    dateColumnNames =
-        columns.stream()
-            .filter(column -> ValueSpelling.isDateType(column.type()))
-            .map(column -> column.name().toLowerCase(Locale.ROOT))
-            .collect(Collectors.toSet());
+    this.hasInferredColumns = hasInferredColumns;
+    columns.forEach(
+        column -> typesByName.putIfAbsent(column.name().toLowerCase(Locale.ROOT), column.type()));
     this.input = input;
     parser = MAPPER.createParser(input);
   }
@@ -84,17 +92,50 @@ public final class JsonRecords {
 
   /** Copies numbers as text, which keeps all their digits. */
   private void copyObject(JsonGenerator generator) {
+    objectKeys.clear();
     do {
-      if (parser.currentToken().isNumeric()) {
+      JsonToken token = parser.currentToken();
+      DataType type =
+          generator.streamWriteContext().getNestingDepth() == 1
+                  && (token.isScalarValue() || token.isStructStart())
+              ? findMemberType()
+              : null;
+      if (token.isNumeric()) {
         generator.writeNumber(parser.getString());
-      } else if (parser.currentToken() == JsonToken.VALUE_STRING
-          && generator.streamWriteContext().getNestingDepth() == 1
-          && dateColumnNames.contains(parser.currentName().toLowerCase(Locale.ROOT))) {
+      } else if (token == JsonToken.VALUE_STRING
+          && type != null
+          && ValueSpelling.isDateType(type)) {
         generator.writeString(normalizeDate(parser.getString()));
       } else {
         generator.copyCurrentEvent(parser);
       }
     } while (!generator.streamWriteContext().inRoot() && parser.nextToken() != null);
+  }
+
+  /** Returns the type of the column of the current value, or null if it has no column. */
+  private @Nullable DataType findMemberType() {
+    String name = parser.currentName().toLowerCase(Locale.ROOT);
+    DataType type = typesByName.get(name);
+    if (!hasInferredColumns) {
+      return type;
+    } else if (type == null) {
+      throw createMemberError("is absent from the sample from which the columns were inferred");
+    } else if (!objectKeys.add(name)) {
+      throw createMemberError("occurs twice in the object, ignoring letter case");
+    } else if (parser.currentToken().isScalarValue()
+        && !ColumnInference.isReadableAs(parser.getString(), type)) {
+      throw createMemberError(
+          "has the value %s, which the inferred type %s cannot hold"
+              .formatted(parser.getString(), type));
+    }
+    return type;
+  }
+
+  private QueryException createMemberError(String cause) {
+    return input.createError(
+        SqlState.BAD_COPY_FILE_FORMAT,
+        parser.currentTokenLocation().getLineNr(),
+        "the key \"%s\" %s; set the option columns".formatted(parser.currentName(), cause));
   }
 
   private String normalizeDate(String value) {

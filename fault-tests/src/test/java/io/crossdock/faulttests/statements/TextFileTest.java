@@ -272,4 +272,75 @@ class TextFileTest {
           .hasMessageContaining("line 2");
     }
   }
+
+  @Test
+  void cellFormatsThatChangeAnInferredTypeAreErrors() throws Exception {
+    Map<String, String> errors =
+        Map.of(
+            "id,ship_date\n1,46096\n2,46054\n", "line 2: column \"ship_date\": \"46096\" can be",
+            "id,UpdatedDate\n1,46096.4375\n", "serial date",
+            "id,x\n1,2026-03-15\n2,46054\n", "line 3: column \"x\": \"46054\" is a number among",
+            "id,distance\n1,28 km\n2,\"1,500 km\"\n", "line 2: column \"distance\": \"28 km\"",
+            "id;cost\n1;12,50 €\n", "a currency",
+            "id,cost\n1,$12.50\n2,($3.00)\n", "a currency",
+            "id,share\n1,12%\n", "a unit");
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      for (Map.Entry<String, String> error : errors.entrySet()) {
+        assertSqlState(
+                connection,
+                "SELECT * FROM read_csv('%s')".formatted(writeFile("formats.csv", error.getKey())),
+                "22P02")
+            .hasMessageContaining(error.getValue());
+      }
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT * FROM read_csv('%s', columns => 'distance text, due int')"
+                      .formatted(writeFile("declared.csv", "distance,due\n28 km,46096\n"))))
+          .containsExactly("28 km|46096");
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT * FROM read_csv('%s')"
+                      .formatted(
+                          writeFile(
+                              "clean.csv",
+                              "zip,start_zip,salary,street,gate,date\n46096,46096,46096,5 Main St,4B,20260315\n"))))
+          .containsExactly("46096|46096|46096|5 Main St|4B|20260315");
+    }
+  }
+
+  @Test
+  void jsonThatTheInferredColumnsCannotHoldIsAnError() throws Exception {
+    String sample = "{\"id\": 1, \"due\": \"15.03.2026\"}\n".repeat(20_000);
+    Map<String, String> errors =
+        Map.of(
+            "{\"id\": 2, \"note\": \"x\"}", "line 20001: the key \"note\" is absent",
+            "{\"id\": 2, \"ID\": 3}", "line 20001: the key \"ID\" occurs twice",
+            "{\"due\": \"2026-03-15T10:00:00\"}", "line 20001: the key \"due\" has the value");
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      for (Map.Entry<String, String> error : errors.entrySet()) {
+        assertSqlState(
+                connection,
+                "SELECT sum(id) FROM read_json('%s')"
+                    .formatted(writeFile("a.json", sample + error.getKey())),
+                "22P04")
+            .hasMessageContaining(error.getValue());
+      }
+      writeFile("a.json", sample);
+      writeFile("b.json", "{\"id\": 2, \"note\": \"x\"}");
+      assertSqlState(connection, "SELECT * FROM read_json('%s')".formatted(directory), "22P04")
+          .hasMessageContaining("b.json, line 1");
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT sum(id), max(due) FROM read_json('%s', columns => 'id int, due date')"
+                      .formatted(directory)))
+          .containsExactly("20002|2026-03-15");
+      assertThat(
+              queryRows(
+                  connection, "SELECT max(due) FROM read_json('%s/a.json')".formatted(directory)))
+          .containsExactly("2026-03-15");
+    }
+  }
 }

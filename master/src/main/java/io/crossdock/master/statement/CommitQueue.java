@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * logs a ticket and waits for the earlier tickets of its relations. Tickets give only fairness: the
  * compare-and-swap remains what makes a commit correct, so ignoring a ticket is always safe.
  */
-final class CommitQueue {
+public final class CommitQueue {
   static final Keyspace<Ticket> KEYSPACE = new Keyspace<>("commit_tickets", Ticket.class);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitQueue.class);
@@ -42,7 +43,7 @@ final class CommitQueue {
   /**
    * A live master's ticket is removed after it has delayed one commit for {@code ticketTimeout}.
    */
-  CommitQueue(MetadataLog log, String masterName, Duration ticketTimeout) {
+  public CommitQueue(MetadataLog log, String masterName, Duration ticketTimeout) {
     this.log = log;
     this.masterName = masterName;
     this.ticketTimeout = ticketTimeout;
@@ -80,6 +81,17 @@ final class CommitQueue {
       Thread.startVirtualThread(() -> tryRemoveTicket(ticketId));
       throw failure;
     }
+  }
+
+  /** Like {@link MetadataLog#update}, but in order with the other commits of its relations. */
+  public void updateInOrder(Consumer<MetadataTransaction> body) {
+    Supplier<MetadataTransaction> attempt =
+        () -> {
+          MetadataTransaction transaction = new MetadataTransaction(log.readSnapshot());
+          body.accept(transaction);
+          return transaction;
+        };
+    commitInOrder(attempt.get(), attempt);
   }
 
   private void awaitPredecessors(List<String> relationKeys, long ticketIndex) {

@@ -43,7 +43,7 @@ final class TextFilePlanner {
     try (TextInput input = new TextInput(context.blobStore(), path, path, format.encoding())) {
       return new ScanSource.TextFiles(
           pattern,
-          format.header() == TextFormat.Header.FALSE
+          format.header() == TextFormat.Header.FALSE && format.kind() != TextFormat.Kind.JSON
               ? format
               : format.withHeader(TextFormat.Header.MATCH),
           ColumnInference.inferColumns(input, format),

@@ -1,0 +1,115 @@
+package io.crossdock.execution.text;
+
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Rejects a CSV column whose inferred type probably differs from its type in the spreadsheet,
+ * because of a cell format or a few stray values. The option {@code columns} bypasses these checks.
+ */
+final class AmbiguousColumns {
+  private static final int MAX_FORMATTED_LENGTH = 60;
+  private static final String CURRENCY = "\\p{Sc}|(?:US|R|C|A)\\$|EUR|USD|GBP|CHF|JPY|CNY|PLN|SEK";
+  private static final String UNIT =
+      "%|°[CF]?|(?i:[kcm]?m[23²³]?|mi|miles?|ft|[km]?g|t|lbs?|oz|m?l|ms|s|sec|min|h|hrs?|hours?|days?|km/h|mph|pcs)";
+
+  /** Group 1 is the number. Parentheses and a trailing minus are accounting formats. */
+  private static final Pattern FORMATTED_NUMBER =
+      Pattern.compile(
+          "[(\u2212+-]?(?:(?:%s)\\h?)?[(\u2212+-]?([\\d.,](?:[\\d.,'\u2019\\h]*\\d)?)[)-]?(?:\\h?(?:%s|%s))?\\)?"
+              .formatted(CURRENCY, CURRENCY, UNIT));
+
+  /** The days from 1899-12-30, which spreadsheets count, for the years 1954 to 2091. */
+  private static final Pattern SERIAL_DATE = Pattern.compile("[2-6]\\d{4}(?:[.,]\\d+)?");
+
+  private static final Pattern DATE_NAME =
+      Pattern.compile(
+          "(?:date|datum|timestamp|time)(?:_|$)|(?:^|_)(?:date|fecha|(?:day|ts|dt|due|eta|etd|valid|effective|until|since|start|end|expiry|expires|deadline|departure|arrival|created|updated|modified|shipped|delivered)(?:_|$))|_(?:at|on)$");
+  private static final Pattern NUMBER_NAME =
+      Pattern.compile(
+          "(?:^|_)(?:id|key|sk|no|number|code|zip|postcode|hub|count|amount|cost|price|km|odometer|ms|s|sec|seconds|minutes)$");
+
+  private record Value(long line, String text) {}
+
+  private AmbiguousColumns() {}
+
+  static void checkColumn(TextInput input, FileLayout layout, int columnIndex, DataType type) {
+    String name = FileLayout.getColumnName(layout.header(), columnIndex);
+    List<Value> values =
+        layout.sampleRows().stream()
+            .map(row ->
+                new Value(
+                    row.line(), Objects.requireNonNullElse(row.findField(columnIndex), "").strip()))
+            .filter(value -> !value.text().isEmpty())
+            .toList();
+    if (type.kind() == TypeKind.TEXT) {
+      checkTextColumn(input, name, values);
+    } else if (DATE_NAME.matcher(name).find()
+        && !NUMBER_NAME.matcher(name).find()
+        && filterValues(values, SERIAL_DATE.asMatchPredicate()).size() * 2 > values.size()) {
+      rejectFirst(
+          input,
+          filterValues(values, SERIAL_DATE.asMatchPredicate()),
+          name,
+          "can be a number or a spreadsheet's serial date; save the column as dates, or set the option columns");
+    }
+  }
+
+  private static void checkTextColumn(TextInput input, String name, List<Value> values) {
+    List<Value> numbers = filterValues(values, ValueSpelling::isNumber);
+    List<Value> formattedNumbers = filterValues(values, AmbiguousColumns::isFormattedNumber);
+    if ((numbers.size() + formattedNumbers.size()) * 3 >= values.size() * 2) {
+      rejectFirst(
+          input,
+          formattedNumbers,
+          name,
+          "is a number with a unit, a currency or an accounting format; save plain numbers, or set the option columns to read text");
+    }
+    List<Value> texts = filterValues(values, AmbiguousColumns::isPlainText);
+    if (texts.size() * 3 <= values.size()) {
+      rejectFirst(
+          input,
+          texts,
+          name,
+          "is text among mostly numbers or dates; correct the value, or set the option null or columns");
+    }
+    if (texts.isEmpty() && !filterValues(values, ValueSpelling::isDate).isEmpty()) {
+      rejectFirst(
+          input,
+          numbers,
+          name,
+          "is a number among dates, such as a spreadsheet's serial date; correct the value, or set the option columns");
+    }
+  }
+
+  private static boolean isFormattedNumber(String text) {
+    if (text.length() > MAX_FORMATTED_LENGTH || ValueSpelling.isNumber(text)) {
+      return false;
+    }
+    Matcher matcher = FORMATTED_NUMBER.matcher(text);
+    return matcher.matches() && ValueSpelling.isNumber(matcher.group(1));
+  }
+
+  private static boolean isPlainText(String text) {
+    return !ValueSpelling.isNumber(text) && ColumnInference.inferType(text).kind() == TypeKind.TEXT;
+  }
+
+  private static List<Value> filterValues(List<Value> values, Predicate<String> predicate) {
+    return values.stream().filter(value -> predicate.test(value.text())).toList();
+  }
+
+  private static void rejectFirst(TextInput input, List<Value> values, String name, String cause) {
+    if (!values.isEmpty()) {
+      throw input.createError(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          values.getFirst().line(),
+          "column \"%s\": \"%s\" %s".formatted(name, values.getFirst().text(), cause));
+    }
+  }
+}
