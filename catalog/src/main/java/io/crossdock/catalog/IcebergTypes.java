@@ -1,6 +1,7 @@
 package io.crossdock.catalog;
 
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IcebergTypes {
   private static final String TYPE_PROPERTY_PREFIX = "crossdock.field-type.";
+  private static final String MODIFIER_PROPERTY_PREFIX = "crossdock.type-modifier.";
   private static final int INT128_BYTES = 16;
 
   private IcebergTypes() {}
@@ -138,6 +140,10 @@ final class IcebergTypes {
     for (int i = 0; i < columns.size(); i++) {
       TypeKind kind = columns.get(i).type().kind();
       NestedField field = fields.get(i);
+      TypeModifier modifier = columns.get(i).modifier();
+      if (modifier != null) {
+        properties.put(MODIFIER_PROPERTY_PREFIX + field.fieldId(), modifier.toString());
+      }
       if (field.type().isNestedType()) {
         recordSqlTypes(columns.get(i).children(), field.type().asNestedType().fields(), properties);
       } else if (kind == TypeKind.SMALLINT || kind == TypeKind.JSON || kind == TypeKind.INTERVAL) {
@@ -173,7 +179,14 @@ final class IcebergTypes {
                   ? toSqlType(field.type())
                   : DataType.of(TypeKind.valueOf(recordedKind));
         };
-    return new TableColumn(field.fieldId(), field.name(), type, field.isOptional(), children);
+    String modifier = properties.get(MODIFIER_PROPERTY_PREFIX + field.fieldId());
+    return new TableColumn(
+        field.fieldId(),
+        field.name(),
+        type,
+        field.isOptional(),
+        children,
+        modifier == null ? null : TypeModifier.parseText(modifier));
   }
 
   static DataType toSqlType(Type primitiveType) {

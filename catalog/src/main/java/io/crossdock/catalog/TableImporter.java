@@ -10,7 +10,6 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +18,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
@@ -135,13 +133,10 @@ final class TableImporter {
             .filter(candidate -> candidate.fields().isEmpty())
             .findFirst()
             .orElseThrow();
-    Set<String> existingPaths =
-        base.listDataFiles().stream()
-            .map(file -> normalizePath(file.path()))
-            .collect(Collectors.toSet());
+    ImportedFiles importedFiles = new ImportedFiles(base);
     AppendFiles append = staged.getTable().newAppend();
     for (ParquetFileSet.File file : files.getFiles()) {
-      if (existingPaths.contains(normalizePath(file.info().location()))) {
+      if (!importedFiles.addFile(file.info().location(), file.info().sizeBytes())) {
         throw new QueryException(
             SqlState.DUPLICATE_OBJECT,
             "file %s is already in the table".formatted(file.info().location()));
@@ -170,13 +165,6 @@ final class TableImporter {
     }
     SnapshotWriter.commitUpdate(append);
     return staged;
-  }
-
-  private static String normalizePath(String location) {
-    // In an S3 key, "." and ".." have no special meaning.
-    return location.startsWith("s3://")
-        ? location
-        : Path.of(location.replaceFirst("^file:", "")).toAbsolutePath().normalize().toString();
   }
 
   private static Metrics readMetrics(IcebergTable table, ParquetFileSet.File file) {
@@ -214,6 +202,8 @@ final class TableImporter {
             file.footer().fields(), TableColumn.of(column.name(), column.type()));
     if (field == null) {
       throw createMismatch(file, column, "is missing");
+    } else if (column.modifier() != null) {
+      throw createMismatch(file, column, "cannot be checked against " + column.modifier());
     } else if (!hasSameFieldIds(field, column)) {
       throw createMismatch(file, column, "has the field ids of another table");
     } else if (!field.type().equals(column.type())

@@ -204,6 +204,7 @@ public final class TableStore implements ScanPlanner {
     new SnapshotWriter(base).applyChange(staged.getTable(), change);
     staged.setProperties(
         DistinctCounts.mergeSketches(base.getMetadata().properties(), base.getColumns(), change));
+    staged.setProperties(ImportedFiles.recordReplacements(base, change));
     return staged;
   }
 

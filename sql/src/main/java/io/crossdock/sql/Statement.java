@@ -1,5 +1,7 @@
 package io.crossdock.sql;
 
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.vector.DataType;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +18,12 @@ public sealed interface Statement {
 
   record Explain(Statement statement, boolean isAnalyze) implements Statement {}
 
-  record ColumnDefinition(String name, DataType type, boolean isNotNull) {}
+  record ColumnDefinition(
+      String name, DataType type, boolean isNotNull, @Nullable TypeModifier modifier) {
+    public TableColumn toTableColumn() {
+      return TableColumn.of(name, type, !isNotNull).withModifier(modifier);
+    }
+  }
 
   record CreateTable(
       QualifiedName name,

@@ -3,6 +3,7 @@ package io.crossdock.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import java.util.List;
@@ -36,8 +37,9 @@ class SqlParserTest {
                 new QualifiedName("freight", "s"),
                 false,
                 List.of(
-                    new Statement.ColumnDefinition("id", DataType.BIGINT, true),
-                    new Statement.ColumnDefinition("Time", DataType.TIMESTAMP, false)),
+                    new Statement.ColumnDefinition("id", DataType.BIGINT, true, null),
+                    new Statement.ColumnDefinition(
+                        "Time", DataType.TIMESTAMP, false, new TypeModifier("timestamp", 3))),
                 new Statement.Watermark("Time", 5_000_000),
                 Map.of("connector", "kafka", "properties.x", "3"),
                 Map.of()));

@@ -96,6 +96,11 @@ final class StringFunctions {
             }),
             INFALLIBLE);
     table
+        .define(
+            "check_length",
+            "The text; 22001 if it has more than n characters before its trailing spaces.")
+        .add("text, bigint -> text", sliceRows(StringFunctions::checkLength));
+    table
         .define("right", "The last n characters, or all but the first -n.")
         .add(
             "text, bigint -> text",
@@ -203,6 +208,17 @@ final class StringFunctions {
 
   private static boolean isBinary(Arguments row) {
     return row.getVector(0).getType().kind() == TypeKind.BYTEA;
+  }
+
+  private static long checkLength(Arguments row) {
+    for (int i = skipCharacters(row, row.getStart(0), row.getLong(1)); i < row.getEnd(0); i++) {
+      if (row.getData(0)[i] != ' ') {
+        throw new QueryException(
+            SqlState.STRING_DATA_RIGHT_TRUNCATION,
+            "value too long for a character type of length " + row.getLong(1));
+      }
+    }
+    return packRange(row.getStart(0), row.getEnd(0));
   }
 
   private static int countCharacters(Arguments row) {

@@ -133,7 +133,7 @@ class ExistingDataTest {
   }
 
   @Test
-  void addedFilesAreReadInPlaceAndNeverDeleted() throws Exception {
+  void addedFilesAreReadInPlaceAndNeverDeleted(@TempDir Path linkDirectory) throws Exception {
     for (int start : List.of(0, 10)) {
       writeParquet(
           start + ".parquet",
@@ -168,7 +168,24 @@ class ExistingDataTest {
           .isEqualTo(1);
       assertThat(queryRows(connection, "SELECT count(*), sum(id) FROM history"))
           .containsExactly("21|284");
+      assertSqlState(connection, call.formatted(directory.resolve("0.parquet")), "42710");
+      Path fileLink =
+          Files.createSymbolicLink(linkDirectory.resolve("file"), directory.resolve("10.parquet"));
+      assertSqlState(connection, call.formatted(fileLink), "42710");
+      Path warehouseLink =
+          Files.createSymbolicLink(
+              linkDirectory.resolve("table"),
+              Path.of(metadata.replaceFirst("^file:", "")).getParent().getParent());
+      assertSqlState(connection, call.formatted(warehouseLink.resolve("data")), "22023");
+      assertSqlState(
+          connection, "COPY history TO '%s/new/rows.csv'".formatted(warehouseLink), "22023");
+      assertSqlState(
+          connection,
+          "CALL system.register_table('public', 'linked', '%s')".formatted(warehouseLink),
+          "22023");
       executeSql(connection, "TRUNCATE history");
+      executeSql(connection, call.formatted(directory));
+      assertThat(queryRows(connection, "SELECT count(*) FROM history")).containsExactly("20");
       dropAndWaitForDeletion(connection, "history");
     }
     assertThat(listFiles()).isEqualTo(foreignFiles);

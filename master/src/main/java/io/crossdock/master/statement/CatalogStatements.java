@@ -38,9 +38,7 @@ final class CatalogStatements {
       return;
     }
     List<TableColumn> columns =
-        create.columns().stream()
-            .map(column -> TableColumn.of(column.name(), column.type(), !column.isNotNull()))
-            .toList();
+        create.columns().stream().map(Statement.ColumnDefinition::toTableColumn).toList();
     stageTable(
         createEmptyTable(create.name(), columns, create.options(), scope),
         create.ifNotExists(),
@@ -148,7 +146,8 @@ final class CatalogStatements {
             .tableStore()
             .addColumn(
                 requireNonNull(table.metadataLocation()),
-                TableColumn.of(add.column().name(), add.column().type()));
+                TableColumn.of(add.column().name(), add.column().type())
+                    .withModifier(add.column().modifier()));
     Relations.putRelation(scope.transaction(), table.withMetadataLocation(location));
   }
 

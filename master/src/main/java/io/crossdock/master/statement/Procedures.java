@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.ParquetFileSet;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.master.catalog.Relation;
@@ -8,7 +9,6 @@ import io.crossdock.sql.SqlParser;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
-import java.nio.file.Path;
 import java.util.List;
 
 /** The procedures of CALL, which adopt existing files without copying them. */
@@ -42,8 +42,15 @@ final class Procedures {
         CatalogStatements.createTableEntry(
             name,
             scope,
-            directory ->
-                scope.services().context().tableStore().registerTable(directory, location));
+            directory -> {
+              TableStore store = scope.services().context().tableStore();
+              String metadataLocation = store.registerTable(directory, location);
+              store
+                  .loadTable(metadataLocation)
+                  .listDataFiles()
+                  .forEach(file -> checkOutsideWarehouse(file.path(), scope));
+              return metadataLocation;
+            });
     CatalogStatements.stageTable(table, false, scope, transaction);
   }
 
@@ -62,15 +69,10 @@ final class Procedures {
    * Files in the warehouse belong to a table, which deletes them without regard to other readers.
    */
   static void checkOutsideWarehouse(String location, StatementScope scope) {
-    if (convertToPath(location)
-        .startsWith(convertToPath(scope.services().context().config().warehouseLocation()))) {
+    if (FileLocations.isInside(location, scope.services().context().config().warehouseLocation())) {
       throw new QueryException(
           SqlState.INVALID_PARAMETER_VALUE,
           "'%s' is inside the cluster's warehouse".formatted(location));
     }
-  }
-
-  private static Path convertToPath(String location) {
-    return Path.of(location.replaceFirst("^file:", "")).toAbsolutePath().normalize();
   }
 }

@@ -2,6 +2,7 @@ package io.crossdock.plan.table;
 
 import io.crossdock.vector.DataType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A column of a table or file, or a component of a nested column.
@@ -10,7 +11,12 @@ import java.util.List;
  * @param children the element of an ARRAY, the key and value of a MAP, or the fields of a ROW
  */
 public record TableColumn(
-    int fieldId, String name, DataType type, boolean nullable, List<TableColumn> children) {
+    int fieldId,
+    String name,
+    DataType type,
+    boolean nullable,
+    List<TableColumn> children,
+    @Nullable TypeModifier modifier) {
   public static final int NO_FIELD_ID = -1;
 
   /** A scan can produce this column: the path of the row's data file. */
@@ -20,6 +26,15 @@ public record TableColumn(
   /** A scan can produce this column: the index of the row in its data file. */
   public static final TableColumn ROW_POSITION =
       new TableColumn(Integer.MAX_VALUE - 2, "_pos", DataType.BIGINT, false, List.of());
+
+  public TableColumn(
+      int fieldId, String name, DataType type, boolean nullable, List<TableColumn> children) {
+    this(fieldId, name, type, nullable, children, null);
+  }
+
+  public TableColumn withModifier(@Nullable TypeModifier newModifier) {
+    return new TableColumn(fieldId, name, type, nullable, children, newModifier);
+  }
 
   /** Returns a nullable column without field ids. */
   public static TableColumn of(String name, DataType type) {

@@ -9,6 +9,7 @@ import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.DataType;
@@ -36,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  * the types of its untyped parameters are inferred.
  */
 final class Coercions {
-  private static final int MICROSECOND_DIGITS = 6;
 
   /** PostgreSQL rounds a tie away from 2000-01-01. */
   private static final long ROUNDING_ORIGIN_DAYS = 10_957;
@@ -199,7 +199,7 @@ final class Coercions {
           createCall("left", List.of(value, Literal.ofLong(DataType.INTEGER, typeName.modifier())));
       // The trailing spaces of character(n) are insignificant, and text has no padding.
       return typeName.name().equals("bpchar") ? createCall("rtrim", List.of(prefix)) : prefix;
-    } else if (type.kind() == TypeKind.NUMERIC || typeName.modifier() >= MICROSECOND_DIGITS) {
+    } else if (!typeName.restrictsValues()) {
       return value;
     } else if (type.kind() == TypeKind.INTERVAL) {
       throw QueryException.createUnsupported("intervals with a precision below 6");
@@ -207,9 +207,23 @@ final class Coercions {
     return roundFraction(value, typeName.modifier());
   }
 
+  /** Unlike a cast, storing text in a column does not truncate anything but spaces. */
+  Expression applyModifier(Expression value, @Nullable TypeModifier modifier) {
+    if (modifier == null) {
+      return value;
+    }
+    Expression checked =
+        value.type().equals(DataType.TEXT)
+            ? createCall(
+                "check_length", List.of(value, Literal.ofLong(DataType.INTEGER, modifier.value())))
+            : value;
+    return castExplicitly(
+        checked, new TypeName(modifier.typeName(), value.type(), modifier.value()));
+  }
+
   /** Rounds a time or timestamp to {@code digitCount} digits of a second. */
   private Expression roundFraction(Expression value, int digitCount) {
-    long unitMicros = Math.powExact(10L, MICROSECOND_DIGITS - digitCount);
+    long unitMicros = Math.powExact(10L, TypeName.MICROSECOND_DIGITS - digitCount);
     DataType timestampType = value.type().equals(DataType.TIME) ? DataType.TIMESTAMP : value.type();
     Expression timestamp =
         value.type().equals(DataType.TIME)

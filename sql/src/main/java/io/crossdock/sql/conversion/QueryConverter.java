@@ -73,8 +73,10 @@ public final class QueryConverter {
       values.add(
           index < 0 || index >= valueCount
               ? Expression.Literal.ofNull(column.type())
-              : context.coercions.convertForAssignment(
-                  plan.getUntypedField(index), targets.get(index)));
+              : context.coercions.applyModifier(
+                  context.coercions.convertForAssignment(
+                      plan.getUntypedField(index), targets.get(index)),
+                  column.modifier()));
     }
     return createPlan(plan.node(), tableColumnNames, values);
   }

@@ -1,6 +1,7 @@
 package io.crossdock.sql.parser;
 
 import com.google.common.base.Ascii;
+import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
@@ -9,6 +10,7 @@ import io.crossdock.sql.Statement.ObjectKind;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Durations;
 import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Parses CREATE, DROP and ALTER statements, after their first word. */
 final class DefinitionParser {
@@ -113,7 +116,8 @@ final class DefinitionParser {
     } else if (cursor.acceptTokens("add")) {
       cursor.acceptTokens("column");
       cursor.refuseTokens("if", "not", "exists");
-      return new Statement.AddColumn(kind, name, parseColumn());
+      return new Statement.AddColumn(
+          kind, name, kind == ObjectKind.SOURCE ? parseExternalColumn() : parseColumn());
     } else if (kind == ObjectKind.MATERIALIZED_VIEW && cursor.acceptTokens("swap", "with")) {
       return new Statement.SwapViews(name, cursor.parseQualifiedName());
     }
@@ -171,7 +175,7 @@ final class DefinitionParser {
       if (watermark == null && cursor.acceptTokens("watermark", "for")) {
         watermark = parseWatermark();
       } else {
-        columns.add(parseColumn());
+        columns.add(parseExternalColumn());
       }
     } while (cursor.acceptTokens(","));
     cursor.expectTokens(")");
@@ -214,17 +218,37 @@ final class DefinitionParser {
         name, schedule, timeZone, statementParser.getTextFrom(first), statement);
   }
 
-  List<ColumnDefinition> parseColumns() throws ParseException {
-    return validateColumns(cursor.parseList(this::parseColumn));
+  List<ColumnDefinition> parseExternalColumns() throws ParseException {
+    return validateColumns(cursor.parseList(this::parseExternalColumn));
   }
 
   private ColumnDefinition parseColumn() throws ParseException {
     CONSTRAINT_KEYWORDS.stream().filter(Keywords::isReserved).forEach(this::refuseConstraint);
     String name = cursor.parseIdentifier();
-    DataType type = cursor.expressionParser.typeParser.parseType().type();
+    TypeName type = cursor.expressionParser.typeParser.parseType();
     boolean isNotNull = !cursor.acceptTokens("null") && cursor.acceptTokens("not", "null");
     CONSTRAINT_KEYWORDS.forEach(this::refuseConstraint);
-    return new ColumnDefinition(name, type, isNotNull);
+    return new ColumnDefinition(name, type.type(), isNotNull, findModifier(type));
+  }
+
+  private static @Nullable TypeModifier findModifier(TypeName type) {
+    if (type.type().equals(DataType.TEXT) && type.modifier() == 0) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "length for type %s must be at least 1".formatted(type.name()));
+    }
+    return type.restrictsValues() ? new TypeModifier(type.name(), type.modifier()) : null;
+  }
+
+  /** Parses a column of a source or file, whose values are read but not stored. */
+  private ColumnDefinition parseExternalColumn() throws ParseException {
+    ColumnDefinition column = parseColumn();
+    if (column.modifier() != null && column.type().equals(DataType.TEXT)) {
+      throw QueryException.createUnsupported(
+          "the length of column \"%s\" of a source or file; declare it as TEXT"
+              .formatted(column.name()));
+    }
+    return column;
   }
 
   private void refuseConstraint(String keyword) {

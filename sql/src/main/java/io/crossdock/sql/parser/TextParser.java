@@ -29,7 +29,8 @@ public final class TextParser {
     return parseText(
         text,
         grammar ->
-            new DefinitionParser(grammar, new StatementParser(grammar, text)).parseColumns());
+            new DefinitionParser(grammar, new StatementParser(grammar, text))
+                .parseExternalColumns());
   }
 
   public static SqlNode parseQuery(String text) {

@@ -60,7 +60,18 @@ final class TypeParser {
       cursor.expectTokens("]");
       isArray = true;
     }
-    return isArray ? new TypeName(type.name(), DataType.ofArray(type.type()), NO_MODIFIER) : type;
+    return isArray
+        ? new TypeName(type.name(), DataType.ofArray(getComponentType(type)), NO_MODIFIER)
+        : type;
+  }
+
+  private static DataType getComponentType(TypeName type) {
+    // The catalog queries of clients use the one-byte type "char" in arrays.
+    if (type.restrictsValues() && !(type.name().equals("bpchar") && type.modifier() == 1)) {
+      throw QueryException.createUnsupported(
+          "%s(%d) within an array, map or row type".formatted(type.name(), type.modifier()));
+    }
+    return type.type();
   }
 
   /** Parses the type of a cast of {@code operand}. */
@@ -189,14 +200,16 @@ final class TypeParser {
           createType(
               "row",
               DataType.ofRow(
-                  cursor.parseParenthesizedList(
-                      () -> new DataType.Field(cursor.parseLabel(), parseType().type()))));
+                  cursor.parseParenthesizedList(() ->
+                      new DataType.Field(cursor.parseLabel(), getComponentType(parseType())))));
       case "map" -> {
         List<TypeName> types = cursor.parseParenthesizedList(this::parseType);
         if (types.size() != 2) {
           throw TokenCursor.createSyntaxError("type map requires a key type and a value type");
         }
-        yield createType(name, DataType.ofMap(types.getFirst().type(), types.getLast().type()));
+        yield createType(
+            name,
+            DataType.ofMap(getComponentType(types.getFirst()), getComponentType(types.getLast())));
       }
       default ->
           throw UNSUPPORTED_TYPES.contains(name)

@@ -1,6 +1,7 @@
 package io.crossdock.sql.syntax;
 
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.TypeKind;
 
 /**
  * A type as it is written.
@@ -11,6 +12,7 @@ import io.crossdock.vector.DataType;
  */
 public record TypeName(String name, DataType type, int modifier) {
   public static final int NO_MODIFIER = -1;
+  public static final int MICROSECOND_DIGITS = 6;
 
   /** Stands in for NUMERIC without a precision where no value decides the scale. */
   public static final DataType DEFAULT_NUMERIC = DataType.ofNumeric(DataType.MAX_PRECISION, 15);
@@ -24,6 +26,13 @@ public record TypeName(String name, DataType type, int modifier) {
       case ROW -> "record";
       default -> type.kind().getSqlName();
     };
+  }
+
+  /** Returns whether the modifier excludes values that {@link #type} can hold. */
+  public boolean restrictsValues() {
+    return hasModifier()
+        && (type.equals(DataType.TEXT)
+            || (type.kind() != TypeKind.NUMERIC && modifier < MICROSECOND_DIGITS));
   }
 
   public boolean hasModifier() {

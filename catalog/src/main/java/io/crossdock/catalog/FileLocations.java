@@ -1,0 +1,55 @@
+package io.crossdock.catalog;
+
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Compares locations, of which a local file can have several. */
+public final class FileLocations {
+  private FileLocations() {}
+
+  /** Returns whether the file at {@code location}, or its directory entry, is below a directory. */
+  public static boolean isInside(String location, String directory) {
+    if (isRemote(location) || isRemote(directory)) {
+      return Path.of(location).normalize().startsWith(Path.of(directory).normalize());
+    }
+    Path path = toPath(location);
+    Path parent = path.getParent();
+    Path realDirectory = resolveLinks(toPath(directory));
+    return resolveLinks(path).startsWith(realDirectory)
+        || (parent != null && resolveLinks(parent).startsWith(realDirectory));
+  }
+
+  /** Returns the same text for all paths and symbolic links that lead to one file. */
+  static String canonicalizeLocation(String location) {
+    // In an S3 key, "." and ".." have no special meaning.
+    return isRemote(location) ? location : resolveLinks(toPath(location)).toString();
+  }
+
+  private static boolean isRemote(String location) {
+    return location.startsWith("s3://");
+  }
+
+  private static Path toPath(String location) {
+    return Path.of(location.replaceFirst("^file:", "")).toAbsolutePath();
+  }
+
+  /** Resolves one name at a time, because the last names of {@code path} need not exist. */
+  private static Path resolveLinks(Path path) {
+    Path resolved = path.getRoot();
+    for (Path name : path) {
+      resolved = resolved.resolve(name).normalize();
+      try {
+        resolved = Files.exists(resolved) ? resolved.toRealPath() : resolved;
+      } catch (IOException failure) {
+        throw new QueryException(
+            SqlState.IO_ERROR,
+            "could not resolve the path '%s': %s".formatted(path, failure),
+            failure);
+      }
+    }
+    return resolved;
+  }
+}

@@ -1,0 +1,64 @@
+package io.crossdock.catalog;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Tracks the files outside a table's directory whose rows the table has. When a rewrite replaces
+ * such a file, its rows live on in other files, so a table property keeps its fingerprint until the
+ * table is truncated or overwritten.
+ */
+final class ImportedFiles {
+  private static final String REPLACED_PROPERTY = "crossdock.replaced-imports.v1";
+
+  private final Set<String> currentLocations = new HashSet<>();
+  private final Set<String> replacedFingerprints;
+
+  ImportedFiles(IcebergTable table) {
+    replacedFingerprints = readFingerprints(table);
+    for (DataFileInfo file : table.listDataFiles()) {
+      if (!file.path().startsWith(table.getRootDirectory())) {
+        currentLocations.add(FileLocations.canonicalizeLocation(file.path()));
+      }
+    }
+  }
+
+  /** Records an import, and returns false if the table already has the file's rows. */
+  boolean addFile(String location, long sizeBytes) {
+    return currentLocations.add(FileLocations.canonicalizeLocation(location))
+        && !replacedFingerprints.contains(computeFingerprint(location, sizeBytes));
+  }
+
+  /** Returns the properties to set for {@code change}. */
+  static Map<String, String> recordReplacements(IcebergTable base, TableChange change) {
+    if (change.replacesAllFiles()) {
+      return readFingerprints(base).isEmpty() ? Map.of() : Map.of(REPLACED_PROPERTY, "");
+    }
+    Set<String> removedPaths = new HashSet<>(change.removedFilePaths());
+    removedPaths.removeIf(path -> path.startsWith(base.getRootDirectory()));
+    if (removedPaths.isEmpty()) {
+      return Map.of();
+    }
+    Set<String> fingerprints = readFingerprints(base);
+    base.listDataFiles().stream()
+        .filter(file -> removedPaths.contains(file.path()))
+        .forEach(file -> fingerprints.add(computeFingerprint(file.path(), file.sizeBytes())));
+    return Map.of(REPLACED_PROPERTY, String.join(",", fingerprints));
+  }
+
+  private static Set<String> readFingerprints(IcebergTable table) {
+    String property = table.getMetadata().properties().getOrDefault(REPLACED_PROPERTY, "");
+    return new TreeSet<>(Splitter.on(',').omitEmptyStrings().splitToList(property));
+  }
+
+  /** Includes the size, because the path of a replaced file can be reused for other rows. */
+  private static String computeFingerprint(String location, long sizeBytes) {
+    return Hashing.farmHashFingerprint64()
+        .hashUnencodedChars(FileLocations.canonicalizeLocation(location) + "@" + sizeBytes)
+        .toString();
+  }
+}
