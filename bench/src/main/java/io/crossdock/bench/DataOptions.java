@@ -3,6 +3,7 @@ package io.crossdock.bench;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.bench.data.FreightModel;
+import io.crossdock.bench.data.HistoryParts;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -34,6 +35,18 @@ public final class DataOptions {
       description =
           "The path or s3:// URL at which a remote cluster reads a copy of --data-directory.")
   @Nullable String serverDataLocation;
+
+  @Option(
+      names = "--history-parts",
+      paramLabel = "N",
+      defaultValue = "1",
+      description =
+          "The cluster multiplies the generated history by this (default: 1). Not for 'bench sql'.")
+  private int historyPartCount;
+
+  HistoryParts getHistoryParts() {
+    return new HistoryParts(historyPartCount);
+  }
 
   FreightModel getFreightModel() {
     return new FreightModel(scale, dataSeed);

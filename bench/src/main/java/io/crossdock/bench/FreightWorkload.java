@@ -2,6 +2,7 @@ package io.crossdock.bench;
 
 import io.crossdock.bench.data.Dataset;
 import io.crossdock.bench.data.FreightGenerator;
+import io.crossdock.bench.data.HistoryParts;
 import io.crossdock.bench.data.QueryRenderer;
 import io.crossdock.bench.query.DuckDb;
 import io.crossdock.bench.query.Execution;
@@ -42,8 +43,39 @@ public final class FreightWorkload {
     return dataset;
   }
 
-  public void loadTables(SqlClient client) throws IOException, SQLException {
+  public void loadTables(SqlClient client) throws IOException, SQLException, InterruptedException {
     dataset.loadTables(client, dataOptions.serverDataLocation);
+    dataOptions
+        .getHistoryParts()
+        .appendParts(
+            client::createSibling, dataset.getServerLocation(dataOptions.serverDataLocation));
+  }
+
+  /**
+   * Stores the expected results of the warm-up rounds and the mix's first queries for later runs.
+   */
+  void computeExpectedResults(int queryCount, int roundCount, Path outputDirectory)
+      throws SQLException, IOException {
+    List<Query> queries = new ArrayList<>(renderQueries(queryCount));
+    QueryRenderer renderer = createWarmUpRenderer();
+    for (int round = 0; round < roundCount; round++) {
+      queries.addAll(renderer.renderRound());
+    }
+    queries.add(NightlyJob.CHECK_QUERY);
+    Progress.printStep("Computing %d expected results with DuckDB", queries.size());
+    try (DuckDb oracle = openOracle(outputDirectory)) {
+      for (Query query : queries) {
+        oracle.getExpectedResult(dataOptions.getHistoryParts().formatOracleQuery(query));
+      }
+    }
+  }
+
+  private DuckDb openOracle(Path outputDirectory) throws SQLException, IOException {
+    return new DuckDb(dataset, 0, outputDirectory.resolve("duckdb-spill"));
+  }
+
+  private QueryRenderer createWarmUpRenderer() {
+    return new QueryRenderer(dataOptions.getFreightModel(), seed + JIT_SEED_OFFSET);
   }
 
   /** Returns the first {@code queryCount} queries of the analysts' mix. */
@@ -64,8 +96,7 @@ public final class FreightWorkload {
 
   /** Runs every template and the nightly join serially, {@code roundCount} times. */
   public List<Execution> warmUpCluster(SqlClient client, int roundCount) {
-    QueryRenderer renderer =
-        new QueryRenderer(dataOptions.getFreightModel(), seed + JIT_SEED_OFFSET);
+    QueryRenderer renderer = createWarmUpRenderer();
     List<Execution> executions = new ArrayList<>();
     for (int round = 1; round <= roundCount; round++) {
       Progress.printStep(
@@ -90,16 +121,17 @@ public final class FreightWorkload {
     Progress.printStep(
         "Checking %d answers and %d batch outputs against DuckDB",
         queries.size(), batchChecks.size());
-    try (DuckDb oracle = new DuckDb(dataset, 0, outputDirectory.resolve("duckdb-spill"))) {
+    HistoryParts parts = dataOptions.getHistoryParts();
+    try (DuckDb oracle = openOracle(outputDirectory)) {
       return List.of(
           Check.of(
               "Every answer equals DuckDB's",
               queries.size() + " compared",
-              oracle.findWrongResults(queries)),
+              oracle.findWrongResults(queries, parts::formatOracleQuery)),
           Check.of(
               "Every batch output equals DuckDB's",
               batchChecks.size() + " compared",
-              oracle.findWrongResults(batchChecks)));
+              oracle.findWrongResults(batchChecks, parts::formatOracleQuery)));
     }
   }
 }

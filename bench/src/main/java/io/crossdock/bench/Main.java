@@ -15,6 +15,7 @@ public final class Main {
       name = "bench",
       description = "Run a benchmark. The exit code is 0 only if every check holds.",
       subcommands = {
+        PrepareCommand.class,
         MixedCommand.class,
         SqlCommand.class,
         StreamCommand.class,

@@ -99,12 +99,20 @@ final class MixedCommand extends BenchmarkCommand {
       description = "Also run the analysts' load on DuckDB alone, on the workers' CPUs.")
   private boolean comparesDuckDb;
 
+  @Option(
+      names = "--reuse-tables",
+      description = "Use the tables that 'bench prepare' has loaded with the same data options.")
+  private boolean reusesTables;
+
   @Override
   protected Report runBenchmark(Path outputDirectory)
       throws IOException, SQLException, InterruptedException {
     if (!(queriesPerSecond > 0 && interval.measuredSeconds > 0) || connectionCount < 1) {
       throw new BenchmarkException(
           "--query-rate, --measured-seconds and --connections must be positive");
+    }
+    if (comparesDuckDb && dataOptions.getHistoryParts().partCount() > 1) {
+      throw new BenchmarkException("--duckdb needs --history-parts 1");
     }
     FreightWorkload workload = new FreightWorkload(dataOptions, seed);
     List<Arrival> arrivals = workload.drawArrivals(queriesPerSecond, interval.getEndSeconds());
@@ -116,7 +124,9 @@ final class MixedCommand extends BenchmarkCommand {
         SqlClient client = cluster.createClient()) {
       faultOptions.checkTarget(cluster);
       cpus = cluster.getCpus();
-      workload.loadTables(client);
+      if (!reusesTables) {
+        workload.loadTables(client);
+      }
       setupStatements = workload.warmUpCluster(client, jitRoundCount);
       run = runLoad(cluster, arrivals);
       idleStatements = runOnIdleCluster(client, run.queries());
@@ -160,6 +170,7 @@ final class MixedCommand extends BenchmarkCommand {
           "Running the load: %.0f s of warm-up, then %.0f s measured",
           interval.warmupSeconds, interval.measuredSeconds);
       CpuAssignment.pinThisProcess(cluster.getCpus().driverCpus());
+      faultOptions.waitForStartTime();
       RunClock clock = new RunClock();
       double endSeconds = interval.getEndSeconds();
       streams.startEvents(clock, seed, endSeconds, true);

@@ -126,6 +126,9 @@ final class SqlCommand extends BenchmarkCommand {
   @Override
   protected Report runBenchmark(Path outputDirectory)
       throws IOException, SQLException, InterruptedException {
+    if (dataOptions.getHistoryParts().partCount() > 1) {
+      throw new BenchmarkException("'bench sql' needs --history-parts 1");
+    }
     Map<Workload, Dataset> datasets = new EnumMap<>(Workload.class);
     for (Workload workload : workloads) {
       datasets.put(

@@ -65,6 +65,7 @@ final class StreamCommand extends BenchmarkCommand {
       }
       Progress.printStep("Writing %.0f s of events", interval.getEndSeconds());
       CpuAssignment.pinThisProcess(cluster.getCpus().driverCpus());
+      faultOptions.waitForStartTime();
       RunClock clock = new RunClock();
       double beginSeconds = isUnthrottled ? 0 : interval.warmupSeconds;
       streams.startEvents(clock, seed, interval.getEndSeconds(), !isUnthrottled);

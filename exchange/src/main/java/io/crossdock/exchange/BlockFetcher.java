@@ -29,6 +29,7 @@ final class BlockFetcher {
   /** A page stays below half of G1's smallest region, so that it is not a humongous object. */
   private static final int MAX_PAGE_BYTES = 448 * 1024;
 
+  private static final int MIN_FIRST_PAGE_BYTES = 64 * 1024;
   private static final int MAX_SEGMENTS_PER_REQUEST = 256;
 
   /** The progress in one segment. */
@@ -47,12 +48,16 @@ final class BlockFetcher {
   private final ReadOptions options;
   private final int pageBytes;
 
+  /** Many holders each have little, so the first requests are smaller and more of them overlap. */
+  private final int firstPageBytes;
+
   /** Each queue has at most one request in flight, during which it is not in this list. */
   private final Deque<Deque<Cursor>> idleQueues = new ArrayDeque<>();
 
   private final Deque<Block> readyBlocks = new ArrayDeque<>();
   private long readyBytes;
-  private int requestCount;
+  private long requestedBytes;
+  private int unrequestedQueueCount;
   private @Nullable CompletableFuture<Void> blockingFuture;
   private @Nullable RuntimeException failure;
   private boolean isClosed;
@@ -79,6 +84,11 @@ final class BlockFetcher {
     List<Deque<Cursor>> shuffledQueues = new ArrayList<>(queues.values());
     Collections.shuffle(shuffledQueues, ThreadLocalRandom.current());
     idleQueues.addAll(shuffledQueues);
+    unrequestedQueueCount = queues.size();
+    firstPageBytes =
+        Math.min(
+            pageBytes,
+            Math.max(MIN_FIRST_PAGE_BYTES, options.prefetchBytes() / Math.max(1, queues.size())));
     startRequests();
   }
 
@@ -95,7 +105,7 @@ final class BlockFetcher {
   }
 
   synchronized boolean isFinished() {
-    return failure == null && readyBlocks.isEmpty() && idleQueues.isEmpty() && requestCount == 0;
+    return failure == null && readyBlocks.isEmpty() && idleQueues.isEmpty() && requestedBytes == 0;
   }
 
   synchronized @Nullable CompletableFuture<?> getBlockingFuture() {
@@ -109,13 +119,17 @@ final class BlockFetcher {
   }
 
   private boolean isBlocked() {
-    return failure == null && !isClosed && readyBlocks.isEmpty() && requestCount > 0;
+    return failure == null && !isClosed && readyBlocks.isEmpty() && requestedBytes > 0;
+  }
+
+  private int getNextPageBytes() {
+    return unrequestedQueueCount > 0 ? firstPageBytes : pageBytes;
   }
 
   private synchronized void startRequests() {
     while (!idleQueues.isEmpty()
         && failure == null
-        && readyBytes + (requestCount + 1L) * pageBytes <= options.prefetchBytes()) {
+        && readyBytes + requestedBytes + getNextPageBytes() <= options.prefetchBytes()) {
       Deque<Cursor> queue = idleQueues.remove();
       BlockSource source = queue.element().sources.element();
       List<Cursor> cursors =
@@ -129,28 +143,30 @@ final class BlockFetcher {
               cursors.stream().mapToInt(cursor -> cursor.frameCount).toArray(),
               options.firstPartition(),
               options.endPartition(),
-              pageBytes,
+              getNextPageBytes(),
               options.ioClass());
-      requestCount++;
+      requestedBytes += request.maxBytes();
+      unrequestedQueueCount = Math.max(0, unrequestedQueueCount - 1);
       CompletableFuture<BlockPage> page = source.readPage(request);
       if (page.state() == Future.State.SUCCESS) {
-        finishRequest(queue, cursors, page.resultNow(), null);
+        finishRequest(request, queue, cursors, page.resultNow(), null);
       } else if (page.state() == Future.State.FAILED) {
-        finishRequest(queue, cursors, null, page.exceptionNow());
+        finishRequest(request, queue, cursors, null, page.exceptionNow());
       } else {
-        page.whenComplete((result, cause) -> handleReply(queue, cursors, result, cause));
+        page.whenComplete((result, cause) -> handleReply(request, queue, cursors, result, cause));
       }
     }
   }
 
   private void handleReply(
+      ReadBlocks request,
       Deque<Cursor> queue,
       List<Cursor> cursors,
       @Nullable BlockPage page,
       @Nullable Throwable cause) {
     synchronized (this) {
       try {
-        finishRequest(queue, cursors, page, cause);
+        finishRequest(request, queue, cursors, page, cause);
         startRequests();
       } catch (RuntimeException e) {
         failure = e;
@@ -172,11 +188,12 @@ final class BlockFetcher {
   }
 
   private void finishRequest(
+      ReadBlocks request,
       Deque<Cursor> queue,
       List<Cursor> cursors,
       @Nullable BlockPage page,
       @Nullable Throwable cause) {
-    requestCount--;
+    requestedBytes -= request.maxBytes();
     if (isClosed) {
       return;
     }

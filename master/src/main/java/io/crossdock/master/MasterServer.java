@@ -153,9 +153,11 @@ public final class MasterServer implements AutoCloseable {
 
     OverloadController overload = new OverloadController(masters, streams, admission, scheduler);
     PeriodicTask supervisor = new PeriodicTask();
+    PeriodicTask schedulerTimer = new PeriodicTask();
     resources.addAll(
         List.of(
             supervisor,
+            schedulerTimer,
             overload,
             durableJobs,
             streams,
@@ -175,6 +177,7 @@ public final class MasterServer implements AutoCloseable {
     collector.start();
     durableJobs.start();
     overload.start();
+    schedulerTimer.start("scheduler-timer", QueryScheduler.TICK_INTERVAL, scheduler::handleTick);
     supervisor.start(
         "master-supervisor",
         Duration.ofMillis(500),

@@ -7,6 +7,7 @@ import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.vector.WorkloadClass;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,12 +21,28 @@ import java.util.Set;
  */
 public sealed interface MasterMessage {
   /**
-   * The live workers, sent after a registration and after each change. The first one accepts the
-   * registration. A worker fails its pending reads from a worker that leaves the list.
+   * The live workers, which accepts a registration. {@link WorkerListChange} keeps it current. A
+   * worker fails its pending reads from a worker that leaves the list.
    *
    * @param drainingNames workers that must not receive new replicas
    */
-  record WorkerList(List<WorkerInfo> workers, Set<String> drainingNames) implements MasterMessage {}
+  record WorkerList(List<WorkerInfo> workers, Set<String> drainingNames) implements MasterMessage {
+    /** Returns the list after {@code change}. A worker that joins replaces one of the same name. */
+    public WorkerList applyChange(WorkerListChange change) {
+      Map<String, WorkerInfo> byName = new LinkedHashMap<>();
+      workers.forEach(worker -> byName.put(worker.name(), worker));
+      change.lostNames().forEach(byName::remove);
+      change.joinedWorkers().forEach(worker -> byName.put(worker.name(), worker));
+      return new WorkerList(List.copyOf(byName.values()), change.drainingNames());
+    }
+  }
+
+  /**
+   * The difference from the previous list on this connection. {@code drainingNames} is complete.
+   */
+  record WorkerListChange(
+      List<WorkerInfo> joinedWorkers, List<String> lostNames, Set<String> drainingNames)
+      implements MasterMessage {}
 
   /**
    * Precedes a stage's first task on a worker. Sending it again replaces {@code inputs} for the

@@ -16,7 +16,8 @@ record Envelope(Kind kind, long requestId, String typeName, byte[] body) {
     ONE_WAY,
     REQUEST,
     RESPONSE,
-    FAILURE
+    FAILURE,
+    COMPRESSED_ONE_WAY
   }
 
   private static final int HEADER_BYTES = 11;

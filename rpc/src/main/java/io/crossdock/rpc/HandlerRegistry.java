@@ -26,7 +26,11 @@ final class HandlerRegistry {
     if (registration == null) {
       throw new IllegalStateException("no handler for message type " + envelope.typeName());
     }
-    registration.dispatch(envelope.body(), context);
+    registration.dispatch(
+        envelope.kind() == Envelope.Kind.COMPRESSED_ONE_WAY
+            ? EncodedMessage.decompressBytes(envelope.body())
+            : envelope.body(),
+        context);
   }
 
   private record Registration<M>(Class<? extends M> type, MessageHandler<? super M> handler) {

@@ -75,7 +75,11 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     EncodedMessage encoded = EncodedMessage.of(message);
     enqueue(
         lane,
-        new Envelope(Kind.ONE_WAY, 0, encoded.message().getClass().getName(), encoded.bytes()),
+        new Envelope(
+            encoded.isCompressed() ? Kind.COMPRESSED_ONE_WAY : Kind.ONE_WAY,
+            0,
+            encoded.message().getClass().getName(),
+            encoded.bytes()),
         payload);
   }
 
@@ -248,7 +252,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private void handleMessage(Lane lane, Envelope envelope, byte[] payload) {
     switch (envelope.kind()) {
       // An exception closes the connection, so both sides notice that the message had no effect.
-      case ONE_WAY -> handlers.dispatch(envelope, new ReceivedMessage(lane, envelope, payload));
+      case ONE_WAY, COMPRESSED_ONE_WAY ->
+          handlers.dispatch(envelope, new ReceivedMessage(lane, envelope, payload));
       case REQUEST -> {
         ReceivedMessage context = new ReceivedMessage(lane, envelope, payload);
         try {

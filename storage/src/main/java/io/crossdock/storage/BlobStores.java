@@ -18,9 +18,14 @@ public final class BlobStores {
         : new RoutingBlobStore(new DirectoryBlobStore(), new S3BlobStore(s3Config));
   }
 
+  /** Returns whether {@code location} is in an object store, and not a file path. */
+  public static boolean isRemote(String location) {
+    return location.startsWith(S3BlobStore.SCHEME);
+  }
+
   private record RoutingBlobStore(BlobStore fileStore, BlobStore s3Store) implements BlobStore {
     private BlobStore selectStore(String location) {
-      return location.startsWith(S3BlobStore.SCHEME) ? s3Store : fileStore;
+      return isRemote(location) ? s3Store : fileStore;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.crossdock.worker;
 
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.protocol.MasterMessage.WorkerList;
+import io.crossdock.protocol.MasterMessage.WorkerListChange;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.NodeAddress;
@@ -25,6 +26,13 @@ final class PeerDirectory {
   PeerDirectory(WorkerInfo localWorker, SegmentStore store) {
     this.localWorker = localWorker;
     this.store = store;
+  }
+
+  synchronized void applyChange(Connection master, WorkerListChange change) {
+    WorkerList previous = lists.get(master);
+    if (previous != null) {
+      applyList(master, previous.applyChange(change));
+    }
   }
 
   synchronized void applyList(Connection master, WorkerList list) {

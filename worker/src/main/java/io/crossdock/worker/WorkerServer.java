@@ -15,6 +15,7 @@ import io.crossdock.protocol.MasterMessage.RunningTasks;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.MasterMessage.StartTasks;
 import io.crossdock.protocol.MasterMessage.WorkerList;
+import io.crossdock.protocol.MasterMessage.WorkerListChange;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
@@ -197,6 +198,7 @@ public final class WorkerServer implements AutoCloseable {
         masterLinks.forEach(link -> link.markAccepted(master));
         peers.applyList(master, list);
       }
+      case WorkerListChange change -> peers.applyChange(master, change);
       case StartStage stage -> tasks.startStage(stage, master);
       case StartTasks(List<TaskAssignment> assignments) -> tasks.startTasks(assignments, master);
       case CancelTask(AttemptId attempt) -> tasks.cancelTask(attempt, master);

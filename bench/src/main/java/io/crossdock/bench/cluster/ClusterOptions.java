@@ -86,6 +86,18 @@ public final class ClusterOptions {
       description = "Kafka of the remote cluster.")
   @Nullable String bootstrapServers;
 
+  @Option(
+      names = "--resubmissions",
+      paramLabel = "N",
+      defaultValue = "0",
+      description =
+          "Times that a statement is sent again after it loses its connection to an existing cluster (default: 0).")
+  int maxResubmissionCount;
+
+  public boolean namesExistingCluster() {
+    return jdbcUrl != null || clusterDirectory != null;
+  }
+
   List<String> buildStartOptions(CpuAssignment cpus, boolean needsBrokers) {
     List<String> options =
         new ArrayList<>(

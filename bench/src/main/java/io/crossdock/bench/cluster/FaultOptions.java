@@ -4,6 +4,8 @@ import io.crossdock.bench.BenchmarkException;
 import io.crossdock.bench.Progress;
 import io.crossdock.bench.RunClock;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -41,6 +43,25 @@ public final class FaultOptions {
       paramLabel = "COMMAND",
       description = "Shell command that starts its replacement.")
   private @Nullable String replaceCommand;
+
+  @Option(
+      names = "--start-time",
+      paramLabel = "INSTANT",
+      description =
+          "Start the load at this time, such as 2027-01-06T12:00:00Z, so that other machines can schedule faults.")
+  private @Nullable Instant startTime;
+
+  /** Blocks until {@code --start-time}, and fails if it has passed. */
+  public void waitForStartTime() throws InterruptedException {
+    if (startTime != null) {
+      Duration delay = Duration.between(Instant.now(), startTime);
+      if (delay.isNegative()) {
+        throw new BenchmarkException(
+            "the setup ended %d ms after --start-time".formatted(-delay.toMillis()));
+      }
+      Thread.sleep(delay);
+    }
+  }
 
   /** Fails before a run starts if its fault could not be injected. */
   public void checkTarget(TargetCluster cluster) {

@@ -27,6 +27,7 @@ public final class TargetCluster implements AutoCloseable {
   private final @Nullable LocalCluster localCluster;
   private final CpuAssignment cpus;
   private final boolean isShared;
+  private final int maxResubmissionCount;
   private final @Nullable Thread cleanupHook;
 
   private TargetCluster(
@@ -34,12 +35,14 @@ public final class TargetCluster implements AutoCloseable {
       @Nullable LocalCluster localCluster,
       CpuAssignment cpus,
       boolean isShared,
+      int maxResubmissionCount,
       @Nullable Thread cleanupHook) {
     this.jdbcUrl = requireNonNull(environment.get("CROSSDOCK_JDBC_URL"));
     this.bootstrapServers = environment.getOrDefault("KAFKA_BOOTSTRAP_SERVERS", "");
     this.localCluster = localCluster;
     this.cpus = cpus;
     this.isShared = isShared;
+    this.maxResubmissionCount = maxResubmissionCount;
     this.cleanupHook = cleanupHook;
   }
 
@@ -49,7 +52,7 @@ public final class TargetCluster implements AutoCloseable {
   public static TargetCluster open(
       ClusterOptions options, Path outputDirectory, boolean needsBrokers)
       throws IOException, SQLException {
-    if (options.jdbcUrl == null && options.clusterDirectory == null) {
+    if (!options.namesExistingCluster()) {
       return startCluster(options, outputDirectory.resolve("cluster"), needsBrokers);
     }
     if (options.jdbcUrl != null && options.clusterDirectory != null) {
@@ -66,7 +69,13 @@ public final class TargetCluster implements AutoCloseable {
                 "KAFKA_BOOTSTRAP_SERVERS",
                 requireNonNullElse(options.bootstrapServers, ""));
     TargetCluster cluster =
-        new TargetCluster(environment, localCluster, CpuAssignment.UNPINNED, true, null);
+        new TargetCluster(
+            environment,
+            localCluster,
+            CpuAssignment.UNPINNED,
+            true,
+            options.maxResubmissionCount,
+            null);
     if (needsBrokers && cluster.bootstrapServers.isEmpty()) {
       throw new BenchmarkException(
           "this benchmark needs Kafka: pass --bootstrap-servers, or use a cluster with brokers");
@@ -94,7 +103,7 @@ public final class TargetCluster implements AutoCloseable {
     }
     localCluster.startCluster(options.buildStartOptions(cpus, needsBrokers));
     return new TargetCluster(
-        localCluster.readEnvironment(), localCluster, cpus, false, cleanupHook);
+        localCluster.readEnvironment(), localCluster, cpus, false, 0, cleanupHook);
   }
 
   private static void removeCluster(LocalCluster localCluster) {
@@ -117,7 +126,8 @@ public final class TargetCluster implements AutoCloseable {
     if (isShared) {
       properties.setProperty("currentSchema", SHARED_CLUSTER_SCHEMA);
     }
-    return new SqlClient(() -> DriverManager.getConnection(jdbcUrl, properties));
+    return new SqlClient(
+        () -> DriverManager.getConnection(jdbcUrl, properties), maxResubmissionCount);
   }
 
   public String getBootstrapServers() {

@@ -60,14 +60,18 @@ public record Dataset(Path directory, Map<String, String> tableDefinitions) {
     return "read_parquet(" + SqlResources.quoteLiteral(location + "/" + table + "/*.parquet") + ")";
   }
 
+  /** See {@link #loadTables}. */
+  public String getServerLocation(@Nullable String serverRoot) {
+    return serverRoot == null ? directory.toString() : serverRoot + "/" + directory.getFileName();
+  }
+
   /**
    * Replaces the dataset's tables on a cluster.
    *
    * @param serverRoot where the workers see the parent of the directory, if not at the same path
    */
   public void loadTables(SqlClient client, @Nullable String serverRoot) throws SQLException {
-    String location =
-        serverRoot == null ? directory.toString() : serverRoot + "/" + directory.getFileName();
+    String location = getServerLocation(serverRoot);
     for (Map.Entry<String, String> entry : tableDefinitions.entrySet()) {
       String table = entry.getKey();
       Progress.printStep("Loading %s", table);

@@ -3,12 +3,15 @@ package io.crossdock.bench.data;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,6 +27,16 @@ public final class SqlResources {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  static Map<String, String> readProperties(String resourceName) {
+    Properties properties = new Properties();
+    try {
+      properties.load(new StringReader(readText(resourceName)));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return Maps.fromProperties(properties);
   }
 
   /** Returns the statements of a file in which no literal contains a semicolon or two dashes. */

@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.function.Function;
 import org.duckdb.DuckDBConnection;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -92,15 +93,21 @@ public final class DuckDb implements AutoCloseable {
    */
   public List<String> findWrongResults(List<Execution> executions)
       throws SQLException, IOException {
+    return findWrongResults(executions, NightlyJob::formatOracleQuery);
+  }
+
+  /** {@code oracleQueries} returns the SQL that computes a query's expected result. */
+  public List<String> findWrongResults(
+      List<Execution> executions, Function<Query, String> oracleQueries)
+      throws SQLException, IOException {
     List<String> failures = new ArrayList<>();
     for (Execution execution : executions) {
       Query query = execution.query();
       if (execution.result() != null) {
-        String sql =
-            query.equals(NightlyJob.CHECK_QUERY) ? NightlyJob.formatOracleQuery() : query.sql();
+
         execution
             .result()
-            .findDifference(getExpectedResult(sql))
+            .findDifference(getExpectedResult(oracleQueries.apply(query)))
             .ifPresent(difference ->
                 failures.add(query.name() + ": " + difference + "; SQL: " + query.sql()));
       }

@@ -21,9 +21,11 @@ public final class NightlyJob {
     return JOB_QUERY.sql().substring(JOB_QUERY.sql().indexOf("SELECT"));
   }
 
-  /** Returns the check as one query on the input tables. */
-  static String formatOracleQuery() {
-    return "WITH enriched_events AS (" + getSelectSql() + ") " + CHECK_QUERY.sql();
+  /** Returns the check as one query on the input tables, and any other query as it is. */
+  public static String formatOracleQuery(Query query) {
+    return query.equals(CHECK_QUERY)
+        ? "WITH enriched_events AS (" + getSelectSql() + ") " + query.sql()
+        : query.sql();
   }
 
   /** Drops the output, runs the job and reads its summary, up to the first failure. */

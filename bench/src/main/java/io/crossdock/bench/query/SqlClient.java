@@ -17,6 +17,7 @@ public final class SqlClient implements AutoCloseable {
   private static final int DEFAULT_TIMEOUT_SECONDS = 3_600;
 
   private static final int FETCH_ROW_COUNT = 20_000;
+  private static final String CONNECTION_ERROR_CLASS = "08";
 
   /** Opens a connection. */
   public interface Connector {
@@ -34,10 +35,25 @@ public final class SqlClient implements AutoCloseable {
   }
 
   private final Connector connector;
+  private final int maxResubmissionCount;
   private @Nullable Connection connection;
 
   public SqlClient(Connector connector) {
+    this(connector, 0);
+  }
+
+  /**
+   * {@code executeSql} sends a statement again up to {@code maxResubmissionCount} times if it loses
+   * its master.
+   */
+  public SqlClient(Connector connector, int maxResubmissionCount) {
     this.connector = connector;
+    this.maxResubmissionCount = maxResubmissionCount;
+  }
+
+  /** Returns a client with its own connection to the same database. */
+  public SqlClient createSibling() {
+    return new SqlClient(connector, maxResubmissionCount);
   }
 
   public Connection getConnection() throws SQLException {
@@ -49,6 +65,20 @@ public final class SqlClient implements AutoCloseable {
 
   /** Runs a statement. One without a result set gives no rows. */
   public QueryResult executeSql(String sql, double timeoutSeconds) throws SQLException {
+    for (int resubmissionCount = 0; ; resubmissionCount++) {
+      try {
+        return executeOnce(sql, timeoutSeconds);
+      } catch (SQLException exception) {
+        if (resubmissionCount == maxResubmissionCount
+            || !String.valueOf(exception.getSQLState()).startsWith(CONNECTION_ERROR_CLASS)) {
+          throw exception;
+        }
+        Progress.printStep("Resubmitting after a lost connection: %.60s", sql);
+      }
+    }
+  }
+
+  private QueryResult executeOnce(String sql, double timeoutSeconds) throws SQLException {
     try (Statement statement = getConnection().createStatement()) {
       statement.setQueryTimeout(
           (int) Math.clamp(Math.ceil(timeoutSeconds), 1, DEFAULT_TIMEOUT_SECONDS));

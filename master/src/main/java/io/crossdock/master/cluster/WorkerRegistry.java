@@ -13,10 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +63,7 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
   private final List<Listener> listeners = new ArrayList<>();
   private final PeriodicTask checker = new PeriodicTask();
   private volatile List<LiveWorker> liveWorkers = List.of();
-  private boolean hasUnsentJoins;
+  private final List<WorkerInfo> unsentJoins = new ArrayList<>();
 
   public void start() {
     checker.start("worker-checker", CHECK_INTERVAL, this::checkWorkers);
@@ -117,13 +119,15 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
     byConnection.put(connection, registration);
     updateLiveWorkers();
     LOGGER.info("Worker {} joined at {}", info.name(), info.address());
+    connection.send(
+        Lane.CONTROL,
+        new MasterMessage.WorkerList(
+            streamLiveRegistrations().map(live -> live.info).toList(), listDrainingNames()));
+    unsentJoins.add(info);
     // In a large cluster the others learn of it at the next check, so that n joins do not cost
     // n * n messages.
     if (liveWorkers.size() <= MAX_WORKERS_FOR_IMMEDIATE_BROADCAST) {
-      broadcastWorkerList();
-    } else {
-      connection.send(Lane.CONTROL, buildWorkerList());
-      hasUnsentJoins = true;
+      broadcastChange(List.of());
     }
     listeners.forEach(listener -> listener.onWorkerJoined(registration.worker));
     connection
@@ -147,7 +151,7 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
   private synchronized void markDraining(Registration registration) {
     if (!registration.isDraining && isLive(registration)) {
       registration.isDraining = true;
-      broadcastWorkerList();
+      broadcastChange(List.of());
       listeners.forEach(listener -> listener.onWorkerDraining(registration.worker));
     }
   }
@@ -162,8 +166,8 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
                 + " s");
       }
     }
-    if (hasUnsentJoins) {
-      broadcastWorkerList();
+    if (!unsentJoins.isEmpty()) {
+      broadcastChange(List.of());
     }
   }
 
@@ -172,7 +176,8 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
       LOGGER.warn("Worker {} is lost: {}", registration.info.name(), reason);
       registration.worker.connection().close();
       updateLiveWorkers();
-      broadcastWorkerList();
+      unsentJoins.remove(registration.info);
+      broadcastChange(List.of(registration.info.name()));
       listeners.forEach(listener -> listener.onWorkerLost(registration.worker));
     }
   }
@@ -181,28 +186,29 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
     return byConnection.get(registration.worker.connection()) == registration;
   }
 
+  private Stream<Registration> streamLiveRegistrations() {
+    return latestByName.values().stream().filter(this::isLive);
+  }
+
   private void updateLiveWorkers() {
-    liveWorkers =
-        latestByName.values().stream()
-            .filter(this::isLive)
-            .map(registration -> registration.worker)
-            .toList();
+    liveWorkers = streamLiveRegistrations().map(registration -> registration.worker).toList();
   }
 
-  private void broadcastWorkerList() {
-    hasUnsentJoins = false;
-    EncodedMessage list = EncodedMessage.of(buildWorkerList());
-    liveWorkers.forEach(worker -> worker.connection().send(Lane.CONTROL, list));
+  private Set<String> listDrainingNames() {
+    return streamLiveRegistrations()
+        .filter(registration -> registration.isDraining)
+        .map(registration -> registration.info.name())
+        .collect(Collectors.toSet());
   }
 
-  private MasterMessage.WorkerList buildWorkerList() {
-    List<Registration> live = latestByName.values().stream().filter(this::isLive).toList();
-    return new MasterMessage.WorkerList(
-        live.stream().map(registration -> registration.info).toList(),
-        live.stream()
-            .filter(registration -> registration.isDraining)
-            .map(registration -> registration.info.name())
-            .collect(Collectors.toSet()));
+  /** Sends only the difference: whole lists would be 80 MB per change at 1,000 workers. */
+  private void broadcastChange(List<String> lostNames) {
+    EncodedMessage change =
+        EncodedMessage.of(
+            new MasterMessage.WorkerListChange(
+                List.copyOf(unsentJoins), lostNames, listDrainingNames()));
+    unsentJoins.clear();
+    liveWorkers.forEach(worker -> worker.connection().send(Lane.CONTROL, change));
   }
 
   @Override

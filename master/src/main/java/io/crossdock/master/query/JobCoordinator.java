@@ -315,6 +315,12 @@ final class JobCoordinator {
     }
   }
 
+  void handleTick() {
+    for (StageRun stage : runnableStages) {
+      needsDispatch |= stage.getPendingTasks().handleTick();
+    }
+  }
+
   void handleSegmentReplicated(SegmentReplicated report) {
     Task task = findTask(report.attempt());
     if (task != null

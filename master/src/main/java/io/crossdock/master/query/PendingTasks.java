@@ -7,17 +7,38 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The tasks of a stage that wait for a slot, in index order per preferred worker. */
+/**
+ * The tasks of a stage that wait for a slot, in index order per preferred worker. Other workers
+ * take from a worker's queue only after it has taken none for {@code localityWaitTicks}.
+ */
 final class PendingTasks {
-  private final Map<String, TreeMap<Integer, Task>> byPreferredWorker = new LinkedHashMap<>();
+  private static final class WorkerQueue {
+    final TreeMap<Integer, Task> tasks = new TreeMap<>();
+    int idleTickCount;
+  }
+
+  private final int localityWaitTicks;
+  private final Map<String, WorkerQueue> byPreferredWorker = new LinkedHashMap<>();
+
+  /** The subset of {@link #byPreferredWorker} whose wait has expired. */
+  private final Map<String, WorkerQueue> expiredQueues = new LinkedHashMap<>();
+
   private final TreeMap<Integer, Task> withoutPreference = new TreeMap<>();
+
+  PendingTasks(int localityWaitTicks) {
+    this.localityWaitTicks = localityWaitTicks;
+  }
 
   void addTask(Task task) {
     String worker = task.input.preferredWorker();
     if (worker == null || !task.avoidedWorkers.isEmpty()) {
       withoutPreference.put(task.index, task);
-    } else {
-      byPreferredWorker.computeIfAbsent(worker, _ -> new TreeMap<>()).put(task.index, task);
+      return;
+    }
+    WorkerQueue queue = byPreferredWorker.computeIfAbsent(worker, _ -> new WorkerQueue());
+    queue.tasks.put(task.index, task);
+    if (localityWaitTicks == 0) {
+      expiredQueues.put(worker, queue);
     }
   }
 
@@ -25,22 +46,33 @@ final class PendingTasks {
     return withoutPreference.isEmpty() && byPreferredWorker.isEmpty();
   }
 
+  /** Returns whether the tick ended the wait of a queue. */
+  boolean handleTick() {
+    int previousCount = expiredQueues.size();
+    byPreferredWorker.forEach((worker, queue) -> {
+      if (++queue.idleTickCount >= localityWaitTicks) {
+        expiredQueues.put(worker, queue);
+      }
+    });
+    return expiredQueues.size() > previousCount;
+  }
+
   /** Removes the first task below {@code endIndex} that prefers {@code workerName}. */
   @Nullable Task pollPreferred(String workerName, int endIndex) {
-    TreeMap<Integer, Task> queue = byPreferredWorker.get(workerName);
-    if (queue == null || queue.firstKey() >= endIndex) {
+    WorkerQueue queue = byPreferredWorker.get(workerName);
+    if (queue == null || queue.tasks.firstKey() >= endIndex) {
       return null;
     }
-    Task task = queue.pollFirstEntry().getValue();
-    if (queue.isEmpty()) {
-      byPreferredWorker.remove(workerName);
+    queue.idleTickCount = 0;
+    if (localityWaitTicks > 0) {
+      expiredQueues.remove(workerName);
     }
-    return task;
+    return pollQueue(workerName, queue);
   }
 
   /**
    * Removes a task below {@code endIndex}: one without a preference that {@code isEligible}
-   * accepts, or else one from the longest queue of another worker.
+   * accepts, or else one from the longest queue whose wait has expired.
    */
   @Nullable Task pollAny(int endIndex, Predicate<Task> isEligible) {
     for (Task task : withoutPreference.headMap(endIndex).values()) {
@@ -48,10 +80,19 @@ final class PendingTasks {
         return withoutPreference.remove(task.index);
       }
     }
-    return byPreferredWorker.entrySet().stream()
-        .filter(entry -> entry.getValue().firstKey() < endIndex)
-        .max(Comparator.comparingInt(entry -> entry.getValue().size()))
-        .map(entry -> pollPreferred(entry.getKey(), endIndex))
+    return expiredQueues.entrySet().stream()
+        .filter(entry -> entry.getValue().tasks.firstKey() < endIndex)
+        .max(Comparator.comparingInt(entry -> entry.getValue().tasks.size()))
+        .map(entry -> pollQueue(entry.getKey(), entry.getValue()))
         .orElse(null);
+  }
+
+  private Task pollQueue(String workerName, WorkerQueue queue) {
+    Task task = queue.tasks.pollFirstEntry().getValue();
+    if (queue.tasks.isEmpty()) {
+      byPreferredWorker.remove(workerName);
+      expiredQueues.remove(workerName);
+    }
+    return task;
   }
 }

@@ -19,6 +19,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,6 +42,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class QueryScheduler implements Membership.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryScheduler.class);
+
+  /** The interval at which the owner calls {@link #handleTick}. */
+  public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
   /** While streams lag, the batch jobs together run one task per this many cores. */
   private static final int CORES_PER_THROTTLED_TASK = 4;
@@ -102,6 +106,11 @@ public final class QueryScheduler implements Membership.Listener {
             job.endJob(
                 new QueryException(SqlState.ADMIN_SHUTDOWN, "the job moves to a new epoch"),
                 false));
+  }
+
+  /** Advances the time for which tasks have waited for their preferred workers. */
+  public synchronized void handleTick() {
+    List.copyOf(jobs.values()).forEach(job -> handleJobEvent(job, null, job::handleTick));
   }
 
   /** Returns the stages of the jobs that have not been released. */

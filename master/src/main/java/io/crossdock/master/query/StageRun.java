@@ -9,6 +9,7 @@ import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.table.FileSplit;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.StartStage;
@@ -18,6 +19,7 @@ import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.BlobStores;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -40,6 +42,14 @@ final class StageRun {
 
   private static final int INLINE_RESULT_BYTES_PER_STAGE = 8 << 20;
   private static final int MAX_INLINE_BYTES_PER_TASK = 512 << 10;
+
+  /** An output with one reader passes the master once, and saves that reader a request. */
+  private static final int MIN_INLINE_BYTES_FOR_ONE_READER = 16 << 10;
+
+  private static final int MIN_TASK_COUNT_FOR_COMPRESSION = 64;
+
+  /** About the time that a task loses by reading its columns from the blob store. */
+  private static final int LOCALITY_WAIT_TICKS = 3;
 
   final Stage stage;
   final List<StageRun> inputs = new ArrayList<>();
@@ -69,7 +79,8 @@ final class StageRun {
 
   private final OutputSizes outputSizes;
 
-  private PendingTasks pending = new PendingTasks();
+  private final boolean needsCacheAffinity;
+  private PendingTasks pending = new PendingTasks(0);
   private @Nullable EncodedMessage startMessage;
   private long startMessageVersion;
   private int committedCount;
@@ -83,6 +94,20 @@ final class StageRun {
     this.job = job;
     this.stage = stage;
     outputSizes = new OutputSizes(stage.partitionCount());
+    needsCacheAffinity =
+        !isRoot()
+            && listDividedScanIds().stream()
+                .flatMap(scanId -> job.plan().getSplits(scanId).stream().limit(1))
+                .anyMatch(split ->
+                    split instanceof Split.File(FileSplit file)
+                        && BlobStores.isRemote(file.path()));
+  }
+
+  private List<Integer> listDividedScanIds() {
+    return stage.getScans().stream()
+        .filter(scan -> !scan.isReplicated())
+        .map(PlanNode.TableScan::scanId)
+        .toList();
   }
 
   boolean isRoot() {
@@ -144,13 +169,11 @@ final class StageRun {
 
   /** Requires complete inputs. */
   StageLayout chooseLayout(TaskSizer sizer, Map<NodeAddress, WorkerSlots> workers) {
-    List<Integer> scanIds =
-        stage.getScans().stream()
-            .filter(scan -> !scan.isReplicated())
-            .map(PlanNode.TableScan::scanId)
-            .toList();
+    List<Integer> scanIds = listDividedScanIds();
     if (!scanIds.isEmpty()) {
-      return sizer.divideSplits(job.plan(), scanIds, isRoot());
+      return needsCacheAffinity
+          ? sizer.divideSplitsByWorker(job.plan(), scanIds)
+          : sizer.divideSplits(job.plan(), scanIds, isRoot());
     }
     Set<Integer> dividedStageIds =
         stage.getExchangeReads().stream()
@@ -177,12 +200,13 @@ final class StageRun {
             .max(Map.Entry.comparingByValue())
             .map(Map.Entry::getKey)
             .orElse(null);
-    long taskCount = sizer.choosePartitionTaskCount(Arrays.stream(partitionBytes).sum());
+    long taskCount =
+        sizer.choosePartitionTaskCount(Arrays.stream(partitionBytes).sum(), bytesByWorker.size());
     return SkewSplitter.findProbeStageId(stage)
         .flatMap(stageId ->
             SkewSplitter.splitHotPartitions(
                 stageId, getInput(stageId).outputSizes, partitionBytes, taskCount))
-        .orElseGet(() -> sizer.dividePartitions(partitionBytes, inputHolder));
+        .orElseGet(() -> TaskSizer.dividePartitions(partitionBytes, taskCount, inputHolder));
   }
 
   private StageRun getInput(int stageId) {
@@ -215,7 +239,7 @@ final class StageRun {
   }
 
   void rebuildPendingTasks() {
-    pending = new PendingTasks();
+    pending = new PendingTasks(needsCacheAffinity ? LOCALITY_WAIT_TICKS : 0);
     tasks.stream()
         .filter(task -> task.attempts.isEmpty() && task.committed == null)
         .forEach(pending::addTask);
@@ -444,24 +468,37 @@ final class StageRun {
           input.stage.id(),
           input.tasks.stream().map(task -> task.output).filter(Objects::nonNull).toList());
     }
-    int inlineBytes = isRoot() ? INLINE_RESULT_BYTES_PER_STAGE : INLINE_SHUFFLE_BYTES_PER_STAGE;
+    StartStage message =
+        new StartStage(
+            job.jobId(),
+            job.getEpoch(),
+            job.durability() != null,
+            job.workloadClass(),
+            stage,
+            job.plan().plan().context(),
+            replicatedSplits,
+            commitLists,
+            // A rerun can reorder rows, so a partly delivered result needs its replica too.
+            stage.isIndeterminate() || isRoot() ? Replication.AWAITED : Replication.BACKGROUND,
+            getInlineLimitBytes());
     startMessageVersion = inputVersion;
     startMessage =
-        EncodedMessage.of(
-            new StartStage(
-                job.jobId(),
-                job.getEpoch(),
-                job.durability() != null,
-                job.workloadClass(),
-                stage,
-                job.plan().plan().context(),
-                replicatedSplits,
-                commitLists,
-                // A rerun can order rows differently, so a partly delivered result needs its
-                // replica
-                // too.
-                stage.isIndeterminate() || isRoot() ? Replication.AWAITED : Replication.BACKGROUND,
-                Math.min(MAX_INLINE_BYTES_PER_TASK, inlineBytes / tasks.size())));
+        tasks.size() >= MIN_TASK_COUNT_FOR_COMPRESSION && !inputs.isEmpty()
+            ? EncodedMessage.compressMessage(message)
+            : EncodedMessage.of(message);
     return startMessage;
+  }
+
+  private int getInlineLimitBytes() {
+    int stageBytes = isRoot() ? INLINE_RESULT_BYTES_PER_STAGE : INLINE_SHUFFLE_BYTES_PER_STAGE;
+    boolean hasOneReader =
+        stage.partitionCount() == 1
+            && consumers.size() == 1
+            && consumers.getFirst().stage.getExchangeReads().stream()
+                .noneMatch(read -> read.stageId() == stage.id() && read.isReplicated());
+    return Math.clamp(
+        stageBytes / tasks.size(),
+        hasOneReader ? MIN_INLINE_BYTES_FOR_ONE_READER : 0,
+        MAX_INLINE_BYTES_PER_TASK);
   }
 }

@@ -11,6 +11,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,9 @@ final class TaskSizer {
   static final long MAX_TASK_ROWS = 4_000_000;
   static final long MIN_TASK_BYTES = 96 << 10;
   static final long MAX_TASK_BYTES = 256 << 20;
+
+  /** Keeps the requests of a shuffle proportional to its bytes, not to the workers squared. */
+  private static final long MIN_BYTES_PER_REQUEST = 24 << 10;
 
   /** A second wave of scan tasks lets idle workers take over from slow ones. */
   private static final int SCAN_WAVE_COUNT = 2;
@@ -58,6 +64,38 @@ final class TaskSizer {
    *     preferred worker
    */
   StageLayout divideSplits(JobPlan plan, List<Integer> scanIds, boolean keepsOrder) {
+    List<SizedSplit> splits = listSplits(plan, scanIds);
+    if (!keepsOrder) {
+      splits.sort(
+          Comparator.comparing(
+              SizedSplit::preferredWorker, Comparator.nullsFirst(Comparator.naturalOrder())));
+    }
+    return new StageLayout(cutSplits(splits, coreCount));
+  }
+
+  /**
+   * Like {@link #divideSplits}, but all splits of a task prefer the same worker. The tasks are less
+   * even, which costs less than reading a split from a remote blob store.
+   */
+  StageLayout divideSplitsByWorker(JobPlan plan, List<Integer> scanIds) {
+    Map<Optional<String>, List<SizedSplit>> byWorker =
+        listSplits(plan, scanIds).stream()
+            .collect(Collectors.groupingBy(split -> Optional.ofNullable(split.preferredWorker())));
+    List<TaskInput> tasks = new ArrayList<>();
+    for (LiveWorker worker : workers) {
+      List<SizedSplit> splits = byWorker.get(Optional.of(worker.name()));
+      if (splits != null) {
+        tasks.addAll(cutSplits(splits, worker.coreCount()));
+      }
+    }
+    List<SizedSplit> unplacedSplits = byWorker.get(Optional.<String>empty());
+    if (unplacedSplits != null) {
+      tasks.addAll(cutSplits(unplacedSplits, coreCount));
+    }
+    return new StageLayout(tasks);
+  }
+
+  private List<SizedSplit> listSplits(JobPlan plan, List<Integer> scanIds) {
     List<SizedSplit> splits = new ArrayList<>();
     for (int scanId : scanIds) {
       List<Split> scanSplits = plan.getSplits(scanId);
@@ -70,18 +108,21 @@ final class TaskSizer {
                 findPreferredWorker(split)));
       }
     }
-    if (!keepsOrder) {
-      splits.sort(
-          Comparator.comparing(
-              SizedSplit::preferredWorker, Comparator.nullsFirst(Comparator.naturalOrder())));
-    }
+    return splits;
+  }
+
+  private List<TaskInput> cutSplits(List<SizedSplit> splits, long slotCount) {
     long[] rowCounts = splits.stream().mapToLong(SizedSplit::rowCount).toArray();
-    long totalRows = Arrays.stream(rowCounts).sum();
+    long taskCount =
+        chooseTaskCount(
+            Arrays.stream(rowCounts).sum(),
+            MIN_TASK_ROWS,
+            MAX_TASK_ROWS,
+            SCAN_WAVE_COUNT,
+            slotCount);
     List<TaskInput> tasks = new ArrayList<>();
     int start = 0;
-    for (int end :
-        cutEvenly(
-            rowCounts, chooseTaskCount(totalRows, MIN_TASK_ROWS, MAX_TASK_ROWS, SCAN_WAVE_COUNT))) {
+    for (int end : cutEvenly(rowCounts, taskCount)) {
       List<SizedSplit> run = splits.subList(start, end);
       tasks.add(
           new TaskInput(
@@ -92,7 +133,7 @@ final class TaskSizer {
               null));
       start = end;
     }
-    return new StageLayout(tasks);
+    return tasks;
   }
 
   /**
@@ -100,9 +141,9 @@ final class TaskSizer {
    *
    * @param inputHolder the worker with the most input, where a stage of one task runs
    */
-  StageLayout dividePartitions(long[] partitionBytes, @Nullable String inputHolder) {
-    int[] ends =
-        cutEvenly(partitionBytes, choosePartitionTaskCount(Arrays.stream(partitionBytes).sum()));
+  static StageLayout dividePartitions(
+      long[] partitionBytes, long taskCount, @Nullable String inputHolder) {
+    int[] ends = cutEvenly(partitionBytes, taskCount);
     List<TaskInput> tasks = new ArrayList<>();
     int start = 0;
     for (int end : ends) {
@@ -112,7 +153,8 @@ final class TaskSizer {
     return new StageLayout(tasks);
   }
 
-  long choosePartitionTaskCount(long totalBytes) {
+  /** {@code holderCount} workers store the input, and each task sends a request to each of them. */
+  long choosePartitionTaskCount(long totalBytes, int holderCount) {
     long memoryPerCore =
         workers.stream()
             .mapToLong(worker -> worker.memoryBytes() / worker.coreCount())
@@ -120,20 +162,22 @@ final class TaskSizer {
             .orElseThrow();
     long maxBytes =
         Math.clamp(memoryPerCore / MEMORY_EXPANSION_FACTOR, MIN_TASK_BYTES, MAX_TASK_BYTES);
-    return chooseTaskCount(totalBytes, MIN_TASK_BYTES, maxBytes, 1);
+    long minBytes =
+        Math.max(MIN_TASK_BYTES, Math.min(holderCount * MIN_BYTES_PER_REQUEST, maxBytes / 2));
+    return chooseTaskCount(totalBytes, minBytes, maxBytes, 1, coreCount);
   }
 
   /**
-   * Beyond one task per core, the count is whole waves, so that no core idles during the last one.
+   * Beyond one task per slot, the count is whole waves, so that no slot idles during the last one.
    */
   private long chooseTaskCount(
-      long totalSize, long minTaskSize, long maxTaskSize, int minWaveCount) {
+      long totalSize, long minTaskSize, long maxTaskSize, int minWaveCount, long slotCount) {
     long maxTaskCount = totalSize / Math.ceilDiv(minTaskSize, sizeFactor);
-    if (maxTaskCount < coreCount) {
+    if (maxTaskCount < slotCount) {
       return maxTaskCount;
     }
-    long waveCount = Math.max(minWaveCount, Math.ceilDiv(totalSize, maxTaskSize * coreCount));
-    return Math.min(waveCount, maxTaskCount / coreCount) * coreCount;
+    long waveCount = Math.max(minWaveCount, Math.ceilDiv(totalSize, maxTaskSize * slotCount));
+    return Math.min(waveCount, maxTaskCount / slotCount) * slotCount;
   }
 
   /** Returns the end indexes of one to {@code runCount} contiguous runs of about equal weight. */

@@ -61,7 +61,14 @@ final class RandomPlans {
           IntStream.range(0, 1 + random.nextInt(20))
               .<Split>mapToObj(i ->
                   new Split.File(
-                      new FileSplit("file-" + id, 100, 0, i, i + 1, random.nextInt(300_000), null)))
+                      new FileSplit(
+                          (id % 2 == 0 ? "s3://bucket/file-" : "file-") + id,
+                          100,
+                          0,
+                          i,
+                          i + 1,
+                          random.nextInt(300_000),
+                          null)))
               .toList());
     }
     PlanNode root =

@@ -36,6 +36,8 @@ import java.util.stream.IntStream;
  */
 final class Simulation {
   private static final int MAX_STEPS = 200_000;
+  private static final int STEPS_PER_TICK = 20;
+  private static final int TICKS_PER_HEARTBEAT = 5;
 
   /** Fewer than a stall needs to time out, so that one hang must be resolved by speculation. */
   private static final int MAX_IDLE_HEARTBEATS_AFTER_ONE_HANG = 3;
@@ -104,7 +106,14 @@ final class Simulation {
     int meanFaultGap = 5 + random.nextInt(100);
     for (int stepCount = 0; ; stepCount++) {
       assertThat(stepCount).as("step count").isLessThan(MAX_STEPS);
+      if (stepCount % STEPS_PER_TICK == 0) {
+        scheduler.handleTick();
+      }
       List<Runnable> steps = collectSteps();
+      if (steps.isEmpty()) {
+        IntStream.range(0, TICKS_PER_HEARTBEAT).forEach(_ -> scheduler.handleTick());
+        steps = collectSteps();
+      }
       if (steps.isEmpty()) {
         if (clients.stream().allMatch(client -> client.isDone)) {
           break;

@@ -24,11 +24,31 @@ class TaskSizerTest {
   @Test
   void sizesPartitionRangesForCoresAndMemory() {
     TaskSizer sizer = new TaskSizer(createWorkers(4), 1);
-    assertThat(sizer.dividePartitions(fillPartitions(100), "worker-2").tasks())
+    assertThat(
+            TaskSizer.dividePartitions(
+                    fillPartitions(100), sizer.choosePartitionTaskCount(25_600, 4), "worker-2")
+                .tasks())
         .singleElement()
         .isEqualTo(new StageLayout.TaskInput(List.of(), 0, 256, "worker-2", null));
-    assertThat(sizer.dividePartitions(fillPartitions(1 << 20), null).tasks()).hasSize(16);
-    assertThat(sizer.dividePartitions(fillPartitions(8 << 20), null).tasks()).hasSize(64);
+    assertThat(sizer.choosePartitionTaskCount(256 << 20, 4)).isEqualTo(16);
+    assertThat(sizer.choosePartitionTaskCount(2L << 30, 4)).isEqualTo(64);
+  }
+
+  @Test
+  void narrowsAShuffleWhoseRequestsWouldBeSmall() {
+    TaskSizer sizer = new TaskSizer(createWorkers(1000), 1);
+    assertThat(sizer.choosePartitionTaskCount(256 << 20, 4)).isGreaterThan(2000);
+    assertThat(sizer.choosePartitionTaskCount(256 << 20, 1000)).isBetween(8L, 32L);
+  }
+
+  @Test
+  void placesASplitIndependentlyOfTheOtherSplits() {
+    TaskSizer sizer = new TaskSizer(createWorkers(20), 1);
+    Map<Integer, String> placement =
+        getPlacement(sizer.divideSplitsByWorker(createPlan(1000), List.of(0)));
+    assertThat(placement)
+        .hasSize(1000)
+        .containsAllEntriesOf(getPlacement(sizer.divideSplitsByWorker(createPlan(30), List.of(0))));
   }
 
   @Test
@@ -44,13 +64,21 @@ class TaskSizerTest {
   }
 
   private static Map<Integer, String> placeSplits(List<LiveWorker> workers) {
+    return getPlacement(
+        new TaskSizer(workers, 1).divideSplits(createPlan(1000), List.of(0), false));
+  }
+
+  private static JobPlan createPlan(int splitCount) {
     List<Split> splits =
-        IntStream.range(0, 1000)
+        IntStream.range(0, splitCount)
             .<Split>mapToObj(i -> new Split.File(FileSplit.ofFile("file-" + i, 1, 100_000, null)))
             .toList();
+    return new JobPlan(null, Map.of(0, splits), 1);
+  }
+
+  private static Map<Integer, String> getPlacement(StageLayout layout) {
     Map<Integer, String> placement = new HashMap<>();
-    new TaskSizer(workers, 1)
-        .divideSplits(new JobPlan(null, Map.of(0, splits), 1), List.of(0), false)
+    layout
         .tasks()
         .forEach(task ->
             task.splits()

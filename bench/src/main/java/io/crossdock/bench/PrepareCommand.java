@@ -1,0 +1,60 @@
+package io.crossdock.bench;
+
+import io.crossdock.bench.cluster.TargetCluster;
+import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.report.Check;
+import io.crossdock.bench.report.Report;
+import io.crossdock.bench.report.ReportText;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Does the slow steps of {@code bench mixed} in advance, so that a large cluster does not idle. */
+@Command(
+    name = "prepare",
+    description =
+        "Generate the freight data and its expected results. With --url or --cluster-directory, also load the tables.")
+final class PrepareCommand extends BenchmarkCommand {
+  private record PrepareReport(double elapsedSeconds, List<Check> checks) implements Report {
+    @Override
+    public void appendText(ReportText text) {
+      text.addValue("Preparation", ReportText.formatNumber(elapsedSeconds) + " s");
+    }
+  }
+
+  @Mixin private DataOptions dataOptions;
+
+  @Option(
+      names = "--queries",
+      paramLabel = "N",
+      defaultValue = "0",
+      description = "Compute the expected results of this many queries of the mix (default: 0).")
+  private int queryCount;
+
+  @Option(
+      names = "--jit-rounds",
+      paramLabel = "N",
+      description = "Warm-up rounds whose expected results are computed with --queries.")
+  private int jitRoundCount;
+
+  @Override
+  protected Report runBenchmark(Path outputDirectory)
+      throws IOException, SQLException, InterruptedException {
+    RunClock clock = new RunClock();
+    FreightWorkload workload = new FreightWorkload(dataOptions, seed);
+    if (clusterOptions.namesExistingCluster()) {
+      try (TargetCluster cluster = TargetCluster.open(clusterOptions, outputDirectory, false);
+          SqlClient client = cluster.createClient()) {
+        workload.loadTables(client);
+      }
+    }
+    if (queryCount > 0) {
+      workload.computeExpectedResults(queryCount, jitRoundCount, outputDirectory);
+    }
+    return new PrepareReport(clock.getSeconds(), List.of());
+  }
+}
