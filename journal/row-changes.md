@@ -28,3 +28,7 @@ A retry alone does not get past compaction: a rewrite that takes longer than the
 time. An intent in the log names the table, and a checkpoint drops a finished compaction of that table. The intent was
 first written after planning, which left the whole first query unprotected; it now precedes the snapshot. A checkpoint
 that is already committing can still conflict, and a session's statement then starts again.
+
+Checkpoints first bypassed the commit queue. A transaction whose commit takes longer to prepare than the checkpoint
+interval then lost every compare-and-swap on a sink's table. A checkpoint now takes its turn in the queue, but waits at
+most 10 s for one statement, against 60 s between statements, to keep output visible within 30 s.

@@ -8,10 +8,12 @@ import io.crossdock.master.MasterConfig;
 import io.crossdock.master.MasterConfig.AdmissionLimits;
 import io.crossdock.master.MasterConfig.StartupMode;
 import io.crossdock.master.MasterServer;
+import io.crossdock.master.catalog.ExternalCatalog;
 import io.crossdock.rpc.NodeAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -104,6 +106,13 @@ public final class MasterCommand implements Callable<Integer> {
       description = "Jobs that wait before more are refused.")
   private int maxQueuedJobs = AdmissionLimits.DEFAULT.maxQueuedJobs();
 
+  @Option(
+      names = "--iceberg-reader-lease-seconds",
+      paramLabel = "N",
+      description =
+          "How long files are kept for an engine that has loaded a table from the REST catalog.")
+  private int readerLeaseSeconds = 900;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Logger logger = LoggerFactory.getLogger(MasterCommand.class);
@@ -139,16 +148,20 @@ public final class MasterCommand implements Callable<Integer> {
             master.getSessionFactory(),
             master::waitForLeader,
             maxConnectionCount);
+    ExternalCatalog externalCatalog =
+        master.getSessionFactory().openExternalCatalog(Duration.ofSeconds(readerLeaseSeconds));
     WebServer webServer =
         WebServer.start(
             new InetSocketAddress(listenHost, httpPort),
             tlsContext,
             master.getSessionFactory(),
+            externalCatalog,
             healthSupplier);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> {
               webServer.close();
+              externalCatalog.close();
               postgresServer.close();
               master.close();
             }));

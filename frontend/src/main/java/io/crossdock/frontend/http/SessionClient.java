@@ -32,10 +32,16 @@ import org.jspecify.annotations.Nullable;
 final class SessionClient implements AutoCloseable {
   private static final String BASIC_PREFIX = "Basic ";
 
+  private final String userName;
   private final Session session;
 
-  private SessionClient(Session session) {
+  private SessionClient(String userName, Session session) {
+    this.userName = userName;
     this.session = session;
+  }
+
+  String getUserName() {
+    return userName;
   }
 
   /** Returns nothing unless {@code authorization} is a Basic header with a valid password. */
@@ -55,6 +61,7 @@ final class SessionClient implements AutoCloseable {
           .filter(verifier -> credentials.length == 2 && matchesPassword(verifier, credentials[1]))
           .map(_ ->
               new SessionClient(
+                  credentials[0],
                   sessionFactory.openSession(
                       credentials[0], Map.of("application_name", "crossdock http"))));
     } catch (IllegalArgumentException exception) {

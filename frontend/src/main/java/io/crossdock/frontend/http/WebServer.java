@@ -3,12 +3,12 @@ package io.crossdock.frontend.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.Resources;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.crossdock.master.catalog.ExternalCatalog;
 import io.crossdock.master.session.SessionFactory;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -27,12 +28,13 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.json.JsonMapper;
 
-/** Serves health, metrics, the web UI and its API. All but health need a SQL user's password. */
+/**
+ * Serves health, metrics, the web UI, its API and the Iceberg REST catalog. All but health need a
+ * SQL user's password.
+ */
 public final class WebServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WebServer.class);
-  private static final JsonMapper JSON = new JsonMapper();
   private static final int MAX_BODY_BYTES = 1_024;
   private static final int MAX_FINISHED_JOB_COUNT = 100;
   private static final String CANCEL_PATH = "/api/cancel";
@@ -40,29 +42,17 @@ public final class WebServer implements AutoCloseable {
   /** A browser sends this header only from the UI's own origin, which prevents request forgery. */
   private static final String FORGERY_GUARD_HEADER = "X-Requested-With";
 
-  private record Reply(int status, String contentType, byte[] body) {
-    static Reply ofJson(int status, Object value) {
-      return new Reply(status, "application/json", JSON.writeValueAsBytes(value));
-    }
-
-    static Reply ofError(int status, String message) {
-      return ofJson(status, Map.of("error", message));
-    }
-
-    static Reply ofResource(String fileName, String contentType) throws IOException {
-      return new Reply(
-          200,
-          contentType + "; charset=utf-8",
-          Resources.toByteArray(Resources.getResource("web/" + fileName)));
-    }
-  }
-
   private final HttpServer server;
   private final SessionFactory sessionFactory;
+  private final IcebergRestCatalog restCatalog;
   private final Supplier<MasterHealth> healthSupplier;
 
   private WebServer(
-      HttpServer server, SessionFactory sessionFactory, Supplier<MasterHealth> healthSupplier) {
+      HttpServer server,
+      SessionFactory sessionFactory,
+      ExternalCatalog catalog,
+      Supplier<MasterHealth> healthSupplier) {
+    restCatalog = new IcebergRestCatalog(catalog);
     this.server = server;
     this.sessionFactory = sessionFactory;
     this.healthSupplier = healthSupplier;
@@ -73,6 +63,7 @@ public final class WebServer implements AutoCloseable {
       InetSocketAddress address,
       @Nullable SSLContext tlsContext,
       SessionFactory sessionFactory,
+      ExternalCatalog catalog,
       Supplier<MasterHealth> healthSupplier)
       throws IOException {
     HttpServer server =
@@ -80,7 +71,7 @@ public final class WebServer implements AutoCloseable {
     if (server instanceof HttpsServer httpsServer) {
       httpsServer.setHttpsConfigurator(new HttpsConfigurator(tlsContext));
     }
-    WebServer webServer = new WebServer(server, sessionFactory, healthSupplier);
+    WebServer webServer = new WebServer(server, sessionFactory, catalog, healthSupplier);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/", webServer::handleExchange);
     server.start();
@@ -98,7 +89,7 @@ public final class WebServer implements AutoCloseable {
       if (reply.status() == 401) {
         headers.set("WWW-Authenticate", "Basic realm=\"Crossdock\", charset=\"UTF-8\"");
       }
-      boolean hasBody = !exchange.getRequestMethod().equals("HEAD");
+      boolean hasBody = !exchange.getRequestMethod().equals("HEAD") && reply.body().length > 0;
       exchange.sendResponseHeaders(reply.status(), hasBody ? reply.body().length : -1);
       if (hasBody) {
         exchange.getResponseBody().write(reply.body());
@@ -109,7 +100,11 @@ public final class WebServer implements AutoCloseable {
   private Reply createReply(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
     Set<String> allowedMethods = path.equals(CANCEL_PATH) ? Set.of("POST") : Set.of("GET", "HEAD");
-    if (!allowedMethods.contains(exchange.getRequestMethod())) {
+    boolean isCatalogRequest =
+        exchange.getRequestURI().getRawPath().startsWith(IcebergRestCatalog.PATH_PREFIX);
+    BiFunction<Integer, String, Reply> errorFactory =
+        isCatalogRequest ? IcebergRestCatalog::createError : Reply::ofError;
+    if (!isCatalogRequest && !allowedMethods.contains(exchange.getRequestMethod())) {
       exchange.getResponseHeaders().set("Allow", String.join(", ", allowedMethods));
       return Reply.ofError(405, "method not allowed");
     }
@@ -126,8 +121,13 @@ public final class WebServer implements AutoCloseable {
     try (SessionClient client =
         SessionClient.logIn(sessionFactory, exchange.getRequestHeaders().getFirst("Authorization"))
             .orElse(null)) {
-      return client == null
-          ? Reply.ofError(401, "log in with the name and password of a SQL user")
+      if (client == null) {
+        return errorFactory.apply(
+            401, "log in with the name and password of a SQL user (HTTP Basic authentication)");
+      }
+      return isCatalogRequest
+          ? restCatalog.createReply(
+              exchange.getRequestMethod(), exchange.getRequestURI(), client.getUserName())
           : routeRequest(path, exchange, client);
     } catch (RuntimeException exception) {
       QueryException error = QueryException.from(exception);
@@ -142,7 +142,7 @@ public final class WebServer implements AutoCloseable {
             case INTERNAL_ERROR -> 500;
             default -> 503;
           };
-      return Reply.ofError(status, error.getMessage());
+      return errorFactory.apply(status, error.getMessage());
     }
   }
 

@@ -3,6 +3,7 @@ package io.crossdock.frontend.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.master.catalog.ExternalCatalog;
 import io.crossdock.master.session.ScramVerifier;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.session.SessionFactory;
@@ -13,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -44,6 +46,11 @@ class PostgresServerTest {
           @Override
           public Session openSession(String userName, Map<String, String> startupParameters) {
             throw new AssertionError("no session is permitted");
+          }
+
+          @Override
+          public ExternalCatalog openExternalCatalog(Duration leaseDuration) {
+            throw new AssertionError("the PostgreSQL protocol uses no external catalog");
           }
         };
     server =

@@ -1,9 +1,11 @@
 package io.crossdock.master.session;
 
+import io.crossdock.master.catalog.ExternalCatalog;
 import io.crossdock.master.catalog.Role;
 import io.crossdock.master.statement.StatementServices;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -46,5 +48,10 @@ public final class MasterSessionFactory implements SessionFactory {
     }
     return new MasterSession(
         services, userName, SessionSettings.fromStartupParameters(startupParameters));
+  }
+
+  @Override
+  public ExternalCatalog openExternalCatalog(Duration leaseDuration) {
+    return new ExternalCatalog(services.context(), leaseDuration);
   }
 }

@@ -1,5 +1,7 @@
 package io.crossdock.master.session;
 
+import io.crossdock.master.catalog.ExternalCatalog;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 
@@ -18,4 +20,7 @@ public interface SessionFactory {
    *     {@code user} and {@code database} may be among them
    */
   Session openSession(String userName, Map<String, String> startupParameters);
+
+  /** Returns the catalog for other engines, which the caller closes. */
+  ExternalCatalog openExternalCatalog(Duration leaseDuration);
 }

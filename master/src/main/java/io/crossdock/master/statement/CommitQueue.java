@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,11 +40,15 @@ public final class CommitQueue {
   private final MetadataLog log;
   private final String masterName;
   private final Duration ticketTimeout;
+  private final Executor executor;
 
   /**
    * A live master's ticket is removed after it has delayed one commit for {@code ticketTimeout}.
+   * {@code executor} removes the ticket of a failed commit.
    */
-  public CommitQueue(MetadataLog log, String masterName, Duration ticketTimeout) {
+  public CommitQueue(
+      MetadataLog log, String masterName, Duration ticketTimeout, Executor executor) {
+    this.executor = executor;
     this.log = log;
     this.masterName = masterName;
     this.ticketTimeout = ticketTimeout;
@@ -78,7 +83,7 @@ public final class CommitQueue {
         attempt.remove(KEYSPACE, ticketId);
       } while (!log.commit(attempt));
     } catch (RuntimeException failure) {
-      Thread.startVirtualThread(() -> tryRemoveTicket(ticketId));
+      executor.execute(() -> tryRemoveTicket(ticketId));
       throw failure;
     }
   }
@@ -141,7 +146,7 @@ public final class CommitQueue {
     try {
       removeTicket(ticketId);
     } catch (QueryException failure) {
-      LOGGER.warn(
+      LOGGER.info(
           "Commit ticket {} stays until a waiter removes it: {}", ticketId, failure.getMessage());
     }
   }

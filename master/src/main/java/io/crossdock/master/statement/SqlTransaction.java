@@ -48,7 +48,9 @@ public final class SqlTransaction {
   public SqlTransaction(MasterContext context, Instant startTime) {
     log = context.log();
     pins = context.pins();
-    commitQueue = new CommitQueue(log, context.config().name(), COMMIT_TICKET_TIMEOUT);
+    commitQueue =
+        new CommitQueue(
+            log, context.config().name(), COMMIT_TICKET_TIMEOUT, Thread::startVirtualThread);
     this.startTime = startTime;
   }
 

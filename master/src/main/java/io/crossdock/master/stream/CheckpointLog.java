@@ -10,11 +10,13 @@ import io.crossdock.master.job.JobLease;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.statement.CommitQueue;
 import io.crossdock.master.stream.StreamTables.PreparedCommit;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.RangeManifest;
 import io.crossdock.protocol.stream.StreamReport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +37,9 @@ final class CheckpointLog {
   /** A table expires its old snapshots with every tenth commit of this epoch. */
   private static final int EXPIRY_COMMIT_INTERVAL = 10;
 
+  /** The longest that one statement's commit to a sink's table can delay a checkpoint. */
+  private static final Duration COMMIT_TICKET_TIMEOUT = Duration.ofSeconds(10);
+
   /** The job as of its last completed checkpoint. {@code outputs} are the running ones. */
   record EpochStart(
       SourceDefinition source,
@@ -51,6 +56,7 @@ final class CheckpointLog {
       String baseLocation, PreparedCommit commit, boolean includesCompaction) {}
 
   private final MetadataLog log;
+  private final CommitQueue commitQueue;
   private final StreamTables tables;
   private final JobLease lease;
   private final Executor executor;
@@ -59,6 +65,7 @@ final class CheckpointLog {
   /** {@code executor} prepares the commits of several tables concurrently. */
   CheckpointLog(MetadataLog log, StreamTables tables, JobLease lease, Executor executor) {
     this.log = log;
+    commitQueue = new CommitQueue(log, lease.masterName(), COMMIT_TICKET_TIMEOUT, executor);
     this.tables = tables;
     this.lease = lease;
     this.executor = executor;
@@ -120,7 +127,7 @@ final class CheckpointLog {
                 && (compaction == null || !compaction.tableId().equals(update.getKey())));
     updates.keySet().forEach(tableId -> commitCounts.merge(tableId, 1, Integer::sum));
     Map<String, Preparation> preparations = new ConcurrentHashMap<>();
-    log.update(transaction -> {
+    commitQueue.updateInOrder(transaction -> {
       lease.verify(transaction);
       swapTables(transaction, updates, compaction, preparations);
       if (compaction != null

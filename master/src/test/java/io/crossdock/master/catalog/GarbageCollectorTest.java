@@ -2,6 +2,7 @@ package io.crossdock.master.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import io.crossdock.master.cluster.MasterRegistration;
 import io.crossdock.master.metadata.InMemoryMetadataLog;
 import io.crossdock.master.metadata.MetadataLog;
@@ -9,7 +10,9 @@ import io.crossdock.storage.BlobStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,5 +88,34 @@ class GarbageCollectorTest {
   private Path createFile(String name) throws IOException {
     Files.createDirectories(directory.resolve(name).getParent());
     return Files.createFile(directory.resolve(name));
+  }
+
+  @Test
+  void keepsFilesForTheWholeDurationOfEachReaderLease() throws IOException {
+    AtomicLong nowNanos = new AtomicLong();
+    ReaderLeases leases =
+        new ReaderLeases(
+            pins,
+            Duration.ofNanos(1600),
+            new Ticker() {
+              @Override
+              public long read() {
+                return nowNanos.get();
+              }
+            });
+    Path file = createFile("table/a");
+    leases.acquireLease();
+    nowNanos.set(99);
+    leases.acquireLease();
+    log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
+    nowNanos.set(99 + 1600);
+    leases.releaseExpiredLeases();
+    collector.runRound();
+    assertThat(file).exists();
+
+    nowNanos.set(1700);
+    leases.releaseExpiredLeases();
+    collector.runRound();
+    assertThat(file).doesNotExist();
   }
 }

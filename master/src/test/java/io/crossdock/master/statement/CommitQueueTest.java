@@ -26,7 +26,8 @@ class CommitQueueTest {
       new Keyspace<>(Relations.KEYSPACE.name(), History.class);
 
   private final MetadataLog log = new InMemoryMetadataLog();
-  private final CommitQueue queue = new CommitQueue(log, "master-1", Duration.ofDays(1));
+  private final CommitQueue queue =
+      new CommitQueue(log, "master-1", Duration.ofDays(1), Runnable::run);
 
   @BeforeEach
   void registerMaster() {
@@ -74,7 +75,11 @@ class CommitQueueTest {
           MetadataTransaction attempt = prepareAppend("t", "b");
           laterCommit.completeAsync(
               () -> {
-                commitAppend(queue, "t", "c");
+                queue.updateInOrder(transaction ->
+                    transaction.put(
+                        TABLES,
+                        "t",
+                        new History(transaction.get(TABLES, "t").orElseThrow().names() + "c")));
                 return null;
               },
               Thread::startVirtualThread);
@@ -96,7 +101,7 @@ class CommitQueueTest {
     log.update(transaction ->
         transaction.put(
             CommitQueue.KEYSPACE, "leaked", new CommitQueue.Ticket(List.of("t"), "master-1", 7)));
-    commitAppend(new CommitQueue(log, "master-1", Duration.ofMillis(1)), "t", "b");
+    commitAppend(new CommitQueue(log, "master-1", Duration.ofMillis(1), Runnable::run), "t", "b");
     assertThat(getHistory("t")).isEqualTo("ab");
     assertThat(countTickets()).isZero();
   }

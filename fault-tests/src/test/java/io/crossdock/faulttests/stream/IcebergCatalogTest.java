@@ -1,0 +1,122 @@
+package io.crossdock.faulttests.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.bench.cluster.CommandResult;
+import io.crossdock.bench.data.SqlResources;
+import io.crossdock.faulttests.Prerequisites;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Spark and PyIceberg read tables and a running view through the REST catalog. */
+class IcebergCatalogTest {
+  private static final List<String> TABLE_NAMES = List.of("parcels", "per hub+minute", "archive");
+
+  private static StreamFixture fixture;
+
+  @BeforeAll
+  static void createTables() throws Exception {
+    fixture = new StreamFixture("iceberg-catalog", "--masters=1");
+    fixture.createSource("scans", 1, "hub_id INTEGER");
+    fixture.executeSql(
+        "CREATE SCHEMA lake",
+        """
+        CREATE TABLE lake.parcels WITH (partitioning = 'day(scanned_at)') AS
+        SELECT i::bigint AS id, (i % 7)::smallint AS priority, 'code-' || i * 7919 AS code, nullif('hub ' || i % 5, 'hub 0') AS hub,
+               (i / 100.0)::numeric(12, 2) AS charge, (i * 1e20)::numeric(30, 1) AS volume, i + 0.5::float8 AS weight,
+               DATE '2026-03-01' + i % 40 AS due, TIMESTAMP '2026-03-15' + i * INTERVAL '10 s' AS scanned_at, ARRAY[i, i + 1] AS stops
+        FROM generate_series(1, 20000) t(i)
+        """,
+        "DELETE FROM lake.parcels WHERE id % 10 = 0",
+        "ALTER TABLE lake.parcels ADD COLUMN note text",
+        "UPDATE lake.parcels SET note = 'late' WHERE id < 100",
+        """
+        CREATE MATERIALIZED VIEW lake."per hub+minute" AS SELECT window_start, hub_id, count(*) AS scan_count
+        FROM TABLE(TUMBLE(TABLE scans, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) GROUP BY window_start, hub_id
+        """,
+        "CREATE TABLE lake.archive (ts timestamp, hub_id integer)",
+        "CREATE SINK archiver INTO lake.archive AS SELECT ts, hub_id FROM scans",
+        "CREATE VIEW lake.plain_view AS SELECT 1 AS one",
+        "CREATE USER reader PASSWORD 'reader password'",
+        "GRANT USAGE ON SCHEMA lake TO reader",
+        "GRANT SELECT ON ALL TABLES IN SCHEMA lake TO reader",
+        "CREATE TABLE lake.restricted (id int)");
+    // The second round updates a few of the view's rows, which gives it a deletion vector.
+    sendScans(500);
+    sendScans(3);
+  }
+
+  private static void sendScans(int hubCount) throws Exception {
+    fixture.sendEvents(
+        "scans",
+        0,
+        IntStream.range(0, hubCount)
+            .mapToObj("{'ts': '2026-03-15 10:00:01', 'hub_id': %d}"::formatted)
+            .toArray(String[]::new));
+    fixture.waitUntilCommitted("per hub+minute", "archiver");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void pyIcebergReadsEqualRowsWithinItsGrants() throws Exception {
+    assertEqualRows("CROSSDOCK_PYICEBERG_PYTHON", "pyiceberg");
+  }
+
+  @Test
+  void sparkReadsEqualRows() throws Exception {
+    assertEqualRows("CROSSDOCK_SPARK_PYTHON", "spark");
+  }
+
+  private static void assertEqualRows(String pythonVariable, String clientName)
+      throws SQLException {
+    Prerequisites.requireProgram(
+        "test -x \"$%s\"".formatted(pythonVariable), clientName + " as .ci/run does");
+    CommandResult result =
+        fixture
+            .getCluster()
+            .runClient(
+                SqlResources.readText("clients/%s_client.py".formatted(clientName)),
+                Stream.concat(Stream.of(System.getenv(pythonVariable), "-"), TABLE_NAMES.stream())
+                    .toArray(String[]::new));
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+    List<String> expectedRows = new ArrayList<>();
+    for (String name : TABLE_NAMES) {
+      expectedRows.addAll(fixture.queryRows("SELECT '%1$s', * FROM lake.\"%1$s\"".formatted(name)));
+    }
+    assertThat(result.output().lines().sorted().toList())
+        .hasSize(18_000 + 500 + 503)
+        .isEqualTo(expectedRows.stream().sorted().toList());
+  }
+
+  @Test
+  void loadedVersionStaysReadableAfterItsFilesAreReplaced() throws Exception {
+    Prerequisites.requireProgram(
+        "test -x \"$CROSSDOCK_PYICEBERG_PYTHON\"", "pyiceberg as .ci/run does");
+    fixture.executeSql("CREATE TABLE leased AS SELECT 1 AS version");
+    String script =
+        """
+        import os, subprocess, time
+        from pyiceberg.catalog.rest import RestCatalog
+        login = {"username": os.environ["PGUSER"], "password": os.environ["PGPASSWORD"]}
+        catalog = RestCatalog("c", uri=os.environ["CROSSDOCK_HTTP_URL"] + "/iceberg", auth={"type": "basic", "basic": login})
+        old_table = catalog.load_table("public.leased")
+        subprocess.run(["psql", "-Xqc", "INSERT OVERWRITE leased SELECT 2"], check=True)
+        time.sleep(3)  # Three rounds of the garbage collector.
+        for table in old_table, catalog.load_table("public.leased"):
+            print(table.scan().to_arrow()["version"][0])
+        """;
+    CommandResult result =
+        fixture.getCluster().runClient(script, System.getenv("CROSSDOCK_PYICEBERG_PYTHON"), "-");
+    assertThat(result.output().lines()).as(result.errorOutput()).containsExactly("1", "2");
+  }
+}
