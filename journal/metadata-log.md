@@ -45,3 +45,19 @@ Three masters and three workers ran queries with known answers, inserts and dura
 random faults: kills, kills with the disk deleted and pauses of masters and workers, a worker's SIGTERM, and two kills of
 every process. No answer was wrong, and each of 898 acknowledged inserts and 647 acknowledged jobs took effect once.
 The only errors were closed connections. A job scheduled every minute ran once per minute throughout its 4 minutes.
+
+## A new cluster that never became ready
+
+One `cluster start` in the test suite timed out after 180 s. First guess: virtual threads that pin all carriers during
+class initialization. Starts with two carriers did not hang (over 20 starts). Three clusters starting at once on 4 cores
+hung in 1 of 3 starts, and the thread dumps showed an idle follower and a leader whose appender for it used ten times the
+CPU of the other.
+
+The first leader had written entry 0 and lost its term before any follower answered. The second leader's heartbeat had no
+previous entry, and Ratis 3.3.0 (`ServerImplUtils.effectiveCommitIndex`) takes that as index 0 instead of -1. So the old
+leader committed its own entry 0, refused to replace it, and the two repeated the same pair of requests for ever. The
+transport now limits such a request's commit index to its last entry; `FollowerTest` replays the three calls.
+
+Reading that code showed a second hazard: Ratis answers an append whose start index is already in flight with the result
+of the earlier one, even from another term. Appends are now serialized on each follower. A leader has one in flight, so
+that costs nothing. The launcher's timeout now prints the end of each node's log.

@@ -125,29 +125,30 @@ final class NodeProcesses {
               return probe.isSatisfied();
             });
     if (!isSatisfied) {
+      StringBuilder logTails = new StringBuilder();
+      for (Node node : startedProcesses.keySet()) {
+        logTails.append('\n').append(formatLogTail(node));
+      }
       throw new CommandException(
-          "timeout after %d s waiting until %s; see the logs in %s"
-              .formatted(
-                  STARTUP_TIMEOUT.toSeconds(), condition, directory.getRoot().resolve("logs")));
+          "timeout after %d s waiting until %s.%s"
+              .formatted(STARTUP_TIMEOUT.toSeconds(), condition, logTails));
     }
   }
 
   private void checkStartedProcesses() throws IOException {
     for (Map.Entry<Node, Process> entry : startedProcesses.entrySet()) {
       if (!entry.getValue().isAlive()) {
-        Path logFile = directory.getLogFile(entry.getKey());
-        List<String> lines = new String(Files.readAllBytes(logFile), UTF_8).lines().toList();
-        List<String> lastLines =
-            lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINE_COUNT), lines.size());
-        throw new CommandException(
-            "%s exited with code %d. The end of %s:\n%s"
-                .formatted(
-                    entry.getKey().getName(),
-                    entry.getValue().exitValue(),
-                    logFile,
-                    String.join("\n", lastLines)));
+        throw new CommandException("%s exited with code %d. %s".formatted(entry.getKey().getName(), entry.getValue().exitValue(), formatLogTail(entry.getKey())));
       }
     }
+  }
+
+  private String formatLogTail(Node node) throws IOException {
+    Path logFile = directory.getLogFile(node);
+    List<String> lines = new String(Files.readAllBytes(logFile), UTF_8).lines().toList();
+    List<String> lastLines =
+        lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINE_COUNT), lines.size());
+    return "The end of %s:\n%s".formatted(logFile, String.join("\n", lastLines));
   }
 
   /** Sends SIGTERM to {@code nodes}, and SIGKILL to those that have not exited after a timeout. */

@@ -72,7 +72,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftMetadataLog.class);
-  private static final RaftGroupId GROUP_ID =
+  static final RaftGroupId GROUP_ID =
       RaftGroupId.valueOf(
           UUID.nameUUIDFromBytes("crossdock-metadata".getBytes(StandardCharsets.UTF_8)));
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
@@ -189,6 +189,9 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotInterval);
     RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+    // Ratis purges whole segments, and caches closed ones on the heap.
+    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(2L * MAX_COMMAND_BYTES));
+    RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
     RaftServerConfigKeys.Log.setPurgeGap(properties, snapshotInterval);
     RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
         properties, SizeInBytes.valueOf(MAX_COMMAND_BYTES + 65_536));

@@ -30,6 +30,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
@@ -42,6 +43,7 @@ final class TransportServerRpc implements RaftServerRpc {
   private record Acknowledgement(long term, long nextIndex) {}
 
   private final Map<String, Acknowledgement> acknowledgements = new ConcurrentHashMap<>();
+  private final Object appendLock = new Object();
   private final Transport transport;
   private final Map<String, NodeAddress> masters;
   private final RecoveryGuard guard;
@@ -61,7 +63,11 @@ final class TransportServerRpc implements RaftServerRpc {
           case APPEND_ENTRIES -> {
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(payload);
             checkLeader(request.getLeaderTerm());
-            yield server.appendEntries(request);
+            // Ratis acknowledges a repeated start index with the result of the earlier call, whose
+            // entries may differ. A call returns once its entries are durable.
+            synchronized (appendLock) {
+              yield server.appendEntries(limitCommitIndex(request));
+            }
           }
           case INSTALL_SNAPSHOT -> {
             InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
@@ -72,6 +78,22 @@ final class TransportServerRpc implements RaftServerRpc {
               server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload));
         };
     return reply.toByteArray();
+  }
+
+  /**
+   * Limits the commit index of a request that starts the log to its last entry. Ratis 3.3 commits
+   * one entry more, which may be a deposed leader's. It then refuses to replace that entry, and the
+   * follower never catches up.
+   */
+  private static AppendEntriesRequestProto limitCommitIndex(AppendEntriesRequestProto request) {
+    if (request.hasPreviousLog()) {
+      return request;
+    }
+    long lastIndex =
+        request.getEntriesCount() == 0
+            ? RaftLog.INVALID_LOG_INDEX
+            : request.getEntriesList().getLast().getIndex();
+    return request.toBuilder().setLeaderCommit(Math.min(request.getLeaderCommit(), lastIndex)).build();
   }
 
   @Override
