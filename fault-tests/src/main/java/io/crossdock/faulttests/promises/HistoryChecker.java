@@ -151,7 +151,7 @@ final class HistoryChecker {
       // A client notices a closed connection only at its next statement.
       long startNanos =
           operation.hasSqlState(CONNECTION_FAILURE)
-              ? operation.connectedNanos()
+              ? operation.lastKnownOpenNanos()
               : operation.startNanos();
       if (faults.stream()
           .filter(fault -> fault.overlaps(startNanos, operation.endNanos()))

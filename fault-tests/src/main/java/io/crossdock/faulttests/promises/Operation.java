@@ -8,14 +8,14 @@ import org.jspecify.annotations.Nullable;
  * One request of a client and its response. Times are nanoseconds since the history's start.
  *
  * @param subject identifies the query, write or stream output within {@code kind}
- * @param connectedNanos when the client opened the connection
+ * @param lastKnownOpenNanos the start of the connection's last successful statement, or of the connection
  * @param address the master's {@code host:port}
  * @param rows each row as its text values joined by "|"
  */
 record Operation(
     Kind kind,
     String subject,
-    long connectedNanos,
+    long lastKnownOpenNanos,
     long startNanos,
     long endNanos,
     String address,

@@ -36,13 +36,13 @@ final class RecordingClient implements AutoCloseable {
   private final class Master {
     final String address;
     final SqlClient client;
-    long connectedNanos;
+    long lastKnownOpenNanos;
 
     Master(String address, String url) {
       this.address = address;
       client =
           new SqlClient(() -> {
-            connectedNanos = history.readNanos();
+            lastKnownOpenNanos = history.readNanos();
             return openConnection(url);
           });
     }
@@ -92,7 +92,7 @@ final class RecordingClient implements AutoCloseable {
         new Operation(
             kind,
             subject.toString(),
-            master.connectedNanos,
+            master.lastKnownOpenNanos,
             startNanos,
             history.readNanos(),
             master.address,
@@ -100,6 +100,9 @@ final class RecordingClient implements AutoCloseable {
             rows,
             failure);
     history.addOperation(operation);
+    if (failure == null) {
+      master.lastKnownOpenNanos = startNanos;
+    }
     return operation;
   }
 

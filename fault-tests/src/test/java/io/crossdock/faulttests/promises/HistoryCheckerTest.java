@@ -197,6 +197,15 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void permitsClosedConnectionOnlyForFaultAfterItsLastUse() {
+    operations.add(new Operation(QUERY, "0", 30, 60, 65, ADDRESS, "", List.of(), new Failure("08006", "message")));
+    faults.add(new FaultInterval("before the last use", 10, 20, Set.of(), true));
+    assertViolations(Promise.AVAILABILITY);
+    faults.add(new FaultInterval("while idle", 40, 50, Set.of(), true));
+    assertViolations();
+  }
+
+  @Test
   void computesRowsOfShortPrefix() {
     // Partition 0 starts with the parcels 0, 7919, 15838 and 0, which have the hubs 0, 3, 2 and 0.
     assertThat(new StreamModel(StreamOutput.PARCEL_TOTALS, 0).computeRows(4))
