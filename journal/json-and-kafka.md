@@ -33,5 +33,7 @@ protocol ourselves would avoid the consumer's objects per record, but would also
 epochs and authentication. It was not tried.
 
 With `auto.offset.reset=none` and the leader epoch in each position, the client itself reports deleted offsets and truncation. It does
-not report a topic that was deleted and created again, so the reader compares the topic id once a second. Records of a new topic that
-has grown past the old position within that second can be read before the error is raised.
+not report a topic that was deleted and created again, so the reader compares the topic id itself. Once a second was not
+enough: a new topic that grew past the old position within that second could be read before the error. The consumer fetches by topic
+id and changes to a new id only with a metadata update, so the reader now also confirms the id after each such update, before it
+publishes any record. That costs one round trip about every five minutes.

@@ -138,7 +138,12 @@ final class NodeProcesses {
   private void checkStartedProcesses() throws IOException {
     for (Map.Entry<Node, Process> entry : startedProcesses.entrySet()) {
       if (!entry.getValue().isAlive()) {
-        throw new CommandException("%s exited with code %d. %s".formatted(entry.getKey().getName(), entry.getValue().exitValue(), formatLogTail(entry.getKey())));
+        throw new CommandException(
+            "%s exited with code %d. %s"
+                .formatted(
+                    entry.getKey().getName(),
+                    entry.getValue().exitValue(),
+                    formatLogTail(entry.getKey())));
       }
     }
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -21,6 +22,8 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.ClusterResource;
+import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
@@ -30,23 +33,41 @@ final class TopicFetcher implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
   private static final long PROGRESS_REPORT_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** The consumer reports its metadata updates only to plug-ins, such as a deserializer. */
+  private static final class MetadataObserver extends ByteBufferDeserializer
+      implements ClusterResourceListener {
+    final AtomicBoolean isUpdated = new AtomicBoolean();
+
+    @Override
+    public void onUpdate(ClusterResource cluster) {
+      isUpdated.set(true);
+    }
+  }
+
   private final String topic;
   private final TopicReader.Assignment assignment;
   private final ChunkQueue queue;
   private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
   // The position after the last published chunk of each partition.
   private final Map<TopicPartition, LogPosition> positions = new HashMap<>();
+  private final MetadataObserver metadataObserver = new MetadataObserver();
+  private final TopicWatcher watcher;
   private int knownPartitionCount;
   private long nextReportNanos = System.nanoTime();
 
-  TopicFetcher(SourceDefinition source, TopicReader.Assignment assignment, ChunkQueue queue) {
+  TopicFetcher(
+      SourceDefinition source,
+      TopicReader.Assignment assignment,
+      TopicWatcher watcher,
+      ChunkQueue queue) {
+    this.watcher = watcher;
     topic = KafkaSettings.getTopic(source);
     this.assignment = assignment;
     this.queue = queue;
     consumer =
         new KafkaConsumer<>(
             KafkaSettings.createConsumerProperties(source),
-            new ByteBufferDeserializer(),
+            metadataObserver,
             new ByteBufferDeserializer());
   }
 
@@ -59,6 +80,10 @@ final class TopicFetcher implements AutoCloseable {
     }
     try {
       ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(POLL_TIMEOUT);
+      // The consumer fetches by topic id, and changes to another id only with a metadata update.
+      if (!records.nextOffsets().isEmpty() && metadataObserver.isUpdated.getAndSet(false)) {
+        watcher.verifyTopicId();
+      }
       for (Map.Entry<TopicPartition, OffsetAndMetadata> entry : records.nextOffsets().entrySet()) {
         OffsetAndMetadata next = entry.getValue();
         publishRecords(

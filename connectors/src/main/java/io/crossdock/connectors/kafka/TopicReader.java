@@ -84,7 +84,7 @@ public final class TopicReader implements AutoCloseable {
   private void fetchUntilInterrupted(
       SourceDefinition source, @Nullable String expectedTopicId, Assignment assignment) {
     try (TopicWatcher watcher = new TopicWatcher(source, expectedTopicId);
-        TopicFetcher fetcher = new TopicFetcher(source, assignment, queue)) {
+        TopicFetcher fetcher = new TopicFetcher(source, assignment, watcher, queue)) {
       while (!Thread.interrupted()) {
         int partitionCount = watcher.refreshPartitionCount();
         topicId = watcher.getTopicId();

@@ -47,7 +47,7 @@ final class TopicWatcher implements AutoCloseable {
       TimeUnit.NANOSECONDS.sleep(nextRequestNanos - System.nanoTime());
     }
     if (request == null && System.nanoTime() - nextRequestNanos >= 0) {
-      request = requireNonNull(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
+      request = describeTopic();
       nextRequestNanos = System.nanoTime() + REFRESH_NANOS;
     }
     if (request != null && (partitionCount == 0 || request.isDone())) {
@@ -55,6 +55,13 @@ final class TopicWatcher implements AutoCloseable {
       request = null;
     }
     return partitionCount;
+  }
+
+  /** Blocks until a request that is sent after this call has confirmed the topic's id. */
+  void verifyTopicId() throws InterruptedException {
+    while (!readReply(describeTopic())) {
+      TimeUnit.NANOSECONDS.sleep(REFRESH_NANOS);
+    }
   }
 
   @Nullable String getTopicId() {
@@ -66,7 +73,12 @@ final class TopicWatcher implements AutoCloseable {
     admin.close(Duration.ZERO);
   }
 
-  private void readReply(KafkaFuture<TopicDescription> reply) throws InterruptedException {
+  private KafkaFuture<TopicDescription> describeTopic() {
+    return requireNonNull(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
+  }
+
+  /** Returns false if the request failed and can be repeated. */
+  private boolean readReply(KafkaFuture<TopicDescription> reply) throws InterruptedException {
     try {
       TopicDescription description = reply.get();
       String currentId = description.topicId().toString();
@@ -79,6 +91,7 @@ final class TopicWatcher implements AutoCloseable {
       topicId = currentId;
       partitionCount = Math.max(partitionCount, description.partitions().size());
       unknownTopicCount = 0;
+      return true;
     } catch (ExecutionException e) {
       if (e.getCause() instanceof UnknownTopicOrPartitionException
           && ++unknownTopicCount >= MAX_UNKNOWN_TOPIC_REPLIES) {
@@ -91,6 +104,7 @@ final class TopicWatcher implements AutoCloseable {
             "cannot describe topic \"%s\": %s".formatted(topic, e.getMessage()),
             e);
       }
+      return false;
     }
   }
 }

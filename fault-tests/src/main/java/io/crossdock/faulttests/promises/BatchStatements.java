@@ -77,7 +77,10 @@ final class BatchStatements {
     return "SELECT write_id, count(*), sum(id) FROM $" + table + " GROUP BY 1";
   }
 
-  /** The rows pass through a shuffle on a random key. Three writes in four are padded, so that workers store its output; that of the others travels in messages. */
+  /**
+   * The rows pass through a shuffle on a random key. Three writes in four are padded, so that
+   * workers store its output; that of the others travels in messages.
+   */
   private static String formatRowSource(long writeId, String predicate) {
     return "SELECT %d, id FROM (SELECT id, floor(random() * 1000) AS bucket, repeat(md5(CAST(random() AS TEXT)), %d) AS padding FROM $facts WHERE id <= %d AND %s) r GROUP BY id, bucket, padding"
         .formatted(writeId, writeId % 4 == 3 ? 0 : 4, WRITE_ROW_COUNT, predicate);

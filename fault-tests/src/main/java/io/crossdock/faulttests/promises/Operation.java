@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * One request of a client and its response. Times are nanoseconds since the history's start.
  *
  * @param subject identifies the query, write or stream output within {@code kind}
- * @param lastKnownOpenNanos the start of the connection's last successful statement, or of the connection
+ * @param lastKnownOpenNanos the start of the connection's last successful statement, or of the
+ *     connection
  * @param address the master's {@code host:port}
  * @param rows each row as its text values joined by "|"
  */

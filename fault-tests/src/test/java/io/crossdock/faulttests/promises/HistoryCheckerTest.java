@@ -198,7 +198,9 @@ class HistoryCheckerTest {
 
   @Test
   void permitsClosedConnectionOnlyForFaultAfterItsLastUse() {
-    operations.add(new Operation(QUERY, "0", 30, 60, 65, ADDRESS, "", List.of(), new Failure("08006", "message")));
+    operations.add(
+        new Operation(
+            QUERY, "0", 30, 60, 65, ADDRESS, "", List.of(), new Failure("08006", "message")));
     faults.add(new FaultInterval("before the last use", 10, 20, Set.of(), true));
     assertViolations(Promise.AVAILABILITY);
     faults.add(new FaultInterval("while idle", 40, 50, Set.of(), true));

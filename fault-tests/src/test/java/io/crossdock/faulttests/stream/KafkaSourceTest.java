@@ -47,6 +47,30 @@ class KafkaSourceTest {
 
       assertThat(fixture.waitForFailure("totals")).contains("partition 1", "truncated to offset 0");
       assertThat(fixture.queryRows("SELECT total FROM totals")).containsExactly("10003");
+
+      checkTopicRecreatedWhileRunning(fixture);
+    }
+  }
+
+  private static void checkTopicRecreatedWhileRunning(StreamFixture fixture) throws Exception {
+    for (int round = 0; round < 3; round++) {
+      String topic = "recreated_" + round;
+      fixture.createSource(topic, 1, "v INTEGER, note TEXT");
+      fixture.executeSql(
+          "CREATE MATERIALIZED VIEW %s_total AS SELECT sum(v) AS total FROM %s"
+              .formatted(topic, topic));
+      fixture.sendEvents(topic, 0, createEvents(1, 0));
+      fixture.waitUntilCommitted(topic + "_total");
+      fixture.getAdmin().deleteTopics(List.of(topic)).all().get();
+      fixture.createTopic(topic, 1);
+      try (var producer = fixture.createProducer(Map.of())) {
+        for (String event : createEvents(20, 0)) {
+          var _ = producer.send(StreamFixture.createRecord(topic, 0, event));
+        }
+      }
+      assertThat(fixture.waitForFailure(topic + "_total")).contains(topic);
+      assertThat(fixture.queryRows("SELECT total FROM %s_total".formatted(topic)))
+          .containsExactly("1");
     }
   }
 

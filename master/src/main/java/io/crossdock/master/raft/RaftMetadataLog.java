@@ -190,7 +190,8 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
     // Ratis purges whole segments, and caches closed ones on the heap.
-    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(2L * MAX_COMMAND_BYTES));
+    RaftServerConfigKeys.Log.setSegmentSizeMax(
+        properties, SizeInBytes.valueOf(2L * MAX_COMMAND_BYTES));
     RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
     RaftServerConfigKeys.Log.setPurgeGap(properties, snapshotInterval);
     RaftServerConfigKeys.Log.Appender.setBufferByteLimit(

@@ -93,7 +93,9 @@ final class TransportServerRpc implements RaftServerRpc {
         request.getEntriesCount() == 0
             ? RaftLog.INVALID_LOG_INDEX
             : request.getEntriesList().getLast().getIndex();
-    return request.toBuilder().setLeaderCommit(Math.min(request.getLeaderCommit(), lastIndex)).build();
+    return request.toBuilder()
+        .setLeaderCommit(Math.min(request.getLeaderCommit(), lastIndex))
+        .build();
   }
 
   @Override

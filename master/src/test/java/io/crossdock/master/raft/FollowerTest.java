@@ -7,7 +7,6 @@ import io.crossdock.master.MasterConfig.StartupMode;
 import io.crossdock.master.TestConfigs;
 import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataSnapshot;
-import io.crossdock.master.metadata.MetadataStore;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.raft.RaftMessage.Method;
 import io.crossdock.master.raft.RaftMessage.RaftCall;
@@ -28,11 +27,11 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.MetadataProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.proto.RaftProtos.MetadataProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,8 +47,11 @@ class FollowerTest {
   @Test
   void replacesTheFirstEntryOfADeposedLeader(@TempDir Path directory) throws Exception {
     Map<String, NodeAddress> addresses = TestConfigs.allocateAddresses(List.of("a", "b", "c"));
-    MasterConfig config = TestConfigs.buildConfig("c", addresses, directory, StartupMode.TRUST_LOCAL_LOG);
-    try (NettyTransport transport = NettyTransport.bind(new TransportConfig(config.getLocalAddress(), config.nodeSecret(), 1));
+    MasterConfig config =
+        TestConfigs.buildConfig("c", addresses, directory, StartupMode.TRUST_LOCAL_LOG);
+    try (NettyTransport transport =
+            NettyTransport.bind(
+                new TransportConfig(config.getLocalAddress(), config.nodeSecret(), 1));
         RaftMetadataLog log = new RaftMetadataLog(config, transport, 100)) {
       CompletableFuture<MetadataSnapshot> firstState = new CompletableFuture<>();
       log.addListener(firstState::complete);
@@ -65,7 +67,10 @@ class FollowerTest {
   }
 
   private static LogEntryProto createFirstEntry(long term) {
-    return LogEntryProto.newBuilder().setTerm(term).setMetadataEntry(MetadataProto.getDefaultInstance()).build();
+    return LogEntryProto.newBuilder()
+        .setTerm(term)
+        .setMetadataEntry(MetadataProto.getDefaultInstance())
+        .build();
   }
 
   private static LogEntryProto createSecondEntry(String leaderName, long term) {
@@ -77,24 +82,42 @@ class FollowerTest {
         .setStateMachineLogEntry(
             StateMachineLogEntryProto.newBuilder()
                 .setClientId(ClientId.randomId().toByteString())
-                .setLogData(ByteString.copyFrom(RecordCodec.encode(transaction.buildCommand(leaderName)))))
+                .setLogData(
+                    ByteString.copyFrom(RecordCodec.encode(transaction.buildCommand(leaderName)))))
         .build();
   }
 
-  private static void appendEntries(Connection follower, String leaderName, long term, long commitIndex, List<LogEntryProto> entries) throws IOException {
+  private static void appendEntries(
+      Connection follower,
+      String leaderName,
+      long term,
+      long commitIndex,
+      List<LogEntryProto> entries)
+      throws IOException {
     AppendEntriesRequestProto request =
         AppendEntriesRequestProto.newBuilder()
             .setServerRequest(
                 RaftRpcRequestProto.newBuilder()
                     .setRequestorId(ByteString.copyFromUtf8(leaderName))
                     .setReplyId(ByteString.copyFromUtf8("c"))
-                    .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(RaftMetadataLog.GROUP_ID.toByteString())))
+                    .setRaftGroupId(
+                        RaftGroupIdProto.newBuilder()
+                            .setId(RaftMetadataLog.GROUP_ID.toByteString())))
             .setLeaderTerm(term)
             .setLeaderCommit(commitIndex)
             .addAllEntries(entries)
             .build();
     byte[] reply =
-        follower.request(Lane.CONTROL, new RaftCall(Method.APPEND_ENTRIES), RaftCall.class, Duration.ofMinutes(1), ByteBuffer.wrap(request.toByteArray())).join().payload();
-    assertThat(AppendEntriesReplyProto.parseFrom(reply).getResult()).isEqualTo(AppendResult.SUCCESS);
+        follower
+            .request(
+                Lane.CONTROL,
+                new RaftCall(Method.APPEND_ENTRIES),
+                RaftCall.class,
+                Duration.ofMinutes(1),
+                ByteBuffer.wrap(request.toByteArray()))
+            .join()
+            .payload();
+    assertThat(AppendEntriesReplyProto.parseFrom(reply).getResult())
+        .isEqualTo(AppendResult.SUCCESS);
   }
 }
