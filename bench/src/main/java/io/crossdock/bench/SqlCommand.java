@@ -1,103 +1,103 @@
 package io.crossdock.bench;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.Closer;
 import io.crossdock.bench.cluster.CpuAssignment;
 import io.crossdock.bench.cluster.TargetCluster;
 import io.crossdock.bench.data.Dataset;
 import io.crossdock.bench.data.FreightGenerator;
+import io.crossdock.bench.data.FreightModel;
 import io.crossdock.bench.data.QueryRenderer;
+import io.crossdock.bench.data.TpcdsGenerator;
 import io.crossdock.bench.data.TpchGenerator;
-import io.crossdock.bench.query.DuckDb;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.NightlyJob;
 import io.crossdock.bench.query.Query;
-import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
-import io.crossdock.bench.report.Distribution;
 import io.crossdock.bench.report.Report;
 import io.crossdock.bench.report.ReportText;
+import io.crossdock.bench.serial.ClusterEngine;
+import io.crossdock.bench.serial.DuckDbEngine;
+import io.crossdock.bench.serial.Engine;
+import io.crossdock.bench.serial.Timings;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
-import java.util.stream.DoubleStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Times serial statements on the cluster and on DuckDB, alternately and on the same CPUs. */
+/** Times serial statements on clusters and on DuckDB, alternately and on the same CPUs. */
 @Command(
     name = "sql",
-    description = "Time the freight templates, the nightly join and TPC-H serially, beside DuckDB.")
+    description = "Time the freight queries, the nightly join, TPC-H and TPC-DS beside DuckDB.")
 final class SqlCommand extends BenchmarkCommand {
   enum Workload {
     FREIGHT,
     NIGHTLY,
-    TPCH
+    TPCH,
+    TPCDS,
+    SHORT
   }
 
-  /** The times of one statement, or the sums of a workload's medians and maximums. */
-  record Timing(
-      String name,
-      double medianSeconds,
-      double maxSeconds,
-      double duckdbMedianSeconds,
-      double duckdbMaxSeconds) {}
+  /** Short queries vary more with their parameters, and cost little. */
+  private static final int SHORT_ROUND_FACTOR = 10;
 
-  record WorkloadTimings(Workload workload, List<Timing> statements, Timing total) {}
-
-  record Result(List<WorkloadTimings> workloads, List<Check> checks) implements Report {
+  record Result(List<Timings> workloads, List<Check> checks) implements Report {
     @Override
     public void appendText(ReportText text) {
-      for (WorkloadTimings timings : workloads) {
-        text.addHeading(
-            timings.workload().name().toLowerCase(Locale.ROOT) + " (s)",
-            "median",
-            "max",
-            "DuckDB",
-            "max",
-            "ratio");
-        Stream.concat(timings.statements().stream(), Stream.of(timings.total()))
-            .forEach(timing ->
-                text.addRow(
-                    timing.name(),
-                    DoubleStream.of(
-                            timing.medianSeconds(),
-                            timing.maxSeconds(),
-                            timing.duckdbMedianSeconds(),
-                            timing.duckdbMaxSeconds(),
-                            timing.medianSeconds() / timing.duckdbMedianSeconds())
-                        .mapToObj(ReportText::formatNumber)
-                        .toList()));
-      }
+      workloads.forEach(timings -> timings.appendText(text));
     }
   }
-
-  /** One statement on both engines. */
-  private record Pair(Execution actual, Execution duckDb) {}
 
   @Mixin private DataOptions dataOptions;
 
   @Option(
       names = "--workloads",
       split = ",",
-      paramLabel = "freight|nightly|tpch",
+      paramLabel = "freight|nightly|tpch|tpcds|short",
       defaultValue = "freight,nightly,tpch",
-      description = "Default: all three.")
+      description = "Default: freight,nightly,tpch.")
   private Set<Workload> workloads;
 
   @Option(names = "--tpch-scale", paramLabel = "F", description = "TPC-H scale factor.")
   private double tpchScale;
+
+  @Option(
+      names = "--tpcds-scale",
+      paramLabel = "F",
+      defaultValue = "1",
+      description = "TPC-DS scale factor (default: 1).")
+  private double tpcdsScale;
+
+  @Option(
+      names = "--short-scale",
+      paramLabel = "F",
+      defaultValue = "5",
+      description = "Size of the freight data of the workload 'short' (default: 5).")
+  private double shortScale;
+
+  @Option(names = "--uncached", description = "Also time a cluster without the column cache.")
+  private boolean includesUncached;
+
+  @Option(names = "--duckdb-native", description = "Also time DuckDB on its own storage format.")
+  private boolean includesNative;
+
+  @Option(
+      names = "--baseline",
+      paramLabel = "DIRECTORY",
+      description = "Also time a cluster of this other checkout of Crossdock.")
+  private @Nullable Path baselineDirectory;
 
   @Option(
       names = "--rounds",
@@ -120,8 +120,10 @@ final class SqlCommand extends BenchmarkCommand {
       description = "Run only the queries whose name contains a match.")
   private Pattern namePattern;
 
+  private final Map<Engine.Kind, Engine> engines = new EnumMap<>(Engine.Kind.class);
   private final List<Execution> executions = new ArrayList<>();
   private final List<String> wrongResults = new ArrayList<>();
+  private int answerCount;
 
   @Override
   protected Report runBenchmark(Path outputDirectory)
@@ -129,39 +131,28 @@ final class SqlCommand extends BenchmarkCommand {
     if (dataOptions.getHistoryParts().partCount() > 1) {
       throw new BenchmarkException("'bench sql' needs --history-parts 1");
     }
-    Map<Workload, Dataset> datasets = new EnumMap<>(Workload.class);
-    for (Workload workload : workloads) {
-      datasets.put(
-          workload,
-          workload == Workload.TPCH
-              ? TpchGenerator.openDataset(dataOptions.getDataDirectory(), tpchScale)
-              : FreightGenerator.openDataset(
-                  dataOptions.getDataDirectory(), dataOptions.getFreightModel()));
+    if (roundCount < 1) {
+      throw new BenchmarkException("--rounds is %d, but must be at least 1".formatted(roundCount));
     }
-    List<WorkloadTimings> timings = new ArrayList<>();
-    try (TargetCluster cluster = TargetCluster.open(clusterOptions, outputDirectory, false);
-        SqlClient client = cluster.createClient()) {
-      List<Integer> engineCpus = cluster.getCpus().engineCpus();
-      CpuAssignment.pinThisProcess(engineCpus);
-      Set<Dataset> loadedDatasets = new HashSet<>();
+    Map<Workload, Dataset> datasets = new EnumMap<>(Workload.class);
+    for (Workload workload : EnumSet.copyOf(workloads)) {
+      datasets.put(workload, openDataset(workload));
+    }
+    List<Timings> timings = new ArrayList<>();
+    try (Closer closer = Closer.create()) {
+      DuckDbEngine oracle = startEngines(outputDirectory, closer);
+      Dataset loadedDataset = null;
       for (Map.Entry<Workload, Dataset> entry : datasets.entrySet()) {
-        if (loadedDatasets.add(entry.getValue())) {
-          entry.getValue().loadTables(client, dataOptions.serverDataLocation);
+        if (!entry.getValue().equals(loadedDataset)) {
+          loadedDataset = entry.getValue();
+          for (Engine engine : engines.values()) {
+            engine.loadDataset(loadedDataset);
+          }
         }
-        try (DuckDb duckDb =
-            new DuckDb(
-                entry.getValue(), engineCpus.size(), outputDirectory.resolve("duckdb-spill"))) {
-          timings.add(runWorkload(entry.getKey(), client, duckDb, outputDirectory));
-        }
+        timings.add(runWorkload(entry.getKey(), oracle));
       }
     }
     writeStatementLog(outputDirectory, executions);
-    long answerCount =
-        executions.stream()
-            .filter(execution ->
-                execution.result() != null
-                    && execution.query().sql().matches("(?i)(select|with).*"))
-            .count();
     return new Result(
         timings,
         List.of(
@@ -169,96 +160,146 @@ final class SqlCommand extends BenchmarkCommand {
             Check.checkNoErrors(executions)));
   }
 
-  private WorkloadTimings runWorkload(
-      Workload workload, SqlClient client, DuckDb duckDb, Path outputDirectory)
+  private Dataset openDataset(Workload workload)
+      throws IOException, SQLException, InterruptedException {
+    Path dataRoot = dataOptions.getDataDirectory();
+    return switch (workload) {
+      case TPCH -> TpchGenerator.openDataset(dataRoot, tpchScale);
+      case TPCDS -> TpcdsGenerator.openDataset(dataRoot, tpcdsScale);
+      case FREIGHT, NIGHTLY, SHORT -> FreightGenerator.openDataset(dataRoot, getModel(workload));
+    };
+  }
+
+  private FreightModel getModel(Workload workload) {
+    FreightModel model = dataOptions.getFreightModel();
+    return workload == Workload.SHORT ? new FreightModel(shortScale, model.seed()) : model;
+  }
+
+  /** Returns the oracle. All clusters run at once, on the same CPUs, and one at a time is busy. */
+  private DuckDbEngine startEngines(Path outputDirectory, Closer closer)
+      throws IOException, SQLException {
+    TargetCluster cluster = TargetCluster.open(clusterOptions, outputDirectory, false);
+    addCluster(Engine.Kind.CACHED, cluster, closer);
+    if (includesUncached) {
+      addCluster(
+          Engine.Kind.UNCACHED,
+          TargetCluster.startVariant(
+              clusterOptions, outputDirectory.resolve("uncached-cluster"), false, null),
+          closer);
+    }
+    if (baselineDirectory != null) {
+      addCluster(
+          Engine.Kind.BASELINE,
+          TargetCluster.startVariant(
+              clusterOptions, outputDirectory.resolve("baseline-cluster"), true, baselineDirectory),
+          closer);
+    }
+    List<Integer> engineCpus = cluster.getCpus().engineCpus();
+    CpuAssignment.pinThisProcess(engineCpus);
+    DuckDbEngine oracle =
+        closer.register(
+            new DuckDbEngine(false, engineCpus.size(), outputDirectory.resolve("duckdb")));
+    engines.put(Engine.Kind.DUCKDB, oracle);
+    if (includesNative) {
+      engines.put(
+          Engine.Kind.NATIVE,
+          closer.register(
+              new DuckDbEngine(true, engineCpus.size(), outputDirectory.resolve("duckdb-native"))));
+    }
+    return oracle;
+  }
+
+  private void addCluster(Engine.Kind kind, TargetCluster cluster, Closer closer) {
+    engines.put(kind, closer.register(new ClusterEngine(cluster, dataOptions.serverDataLocation)));
+  }
+
+  private Timings runWorkload(Workload workload, DuckDbEngine oracle)
       throws SQLException, IOException {
-    QueryRenderer renderer = new QueryRenderer(dataOptions.getFreightModel(), seed);
-    Map<String, List<Pair>> pairsByName = new LinkedHashMap<>();
-    try (SqlClient duckDbClient = duckDb.createClient()) {
-      for (int round = 0; round < warmupRoundCount + roundCount; round++) {
-        Progress.printStep(
-            "%s: round %d of %d",
-            workload.name().toLowerCase(Locale.ROOT), round + 1, warmupRoundCount + roundCount);
-        List<Pair> pairs =
-            switch (workload) {
-              case FREIGHT -> runQueries(renderer.renderRound(), client, duckDbClient);
-              case TPCH -> runQueries(TpchGenerator.listQueries(tpchScale), client, duckDbClient);
-              case NIGHTLY ->
-                  runNightlyJob(client, duckDb, outputDirectory.resolve("enriched_events.parquet"));
-            };
-        if (round >= warmupRoundCount) {
-          pairs.forEach(pair ->
-              pairsByName
-                  .computeIfAbsent(pair.actual().query().name(), _ -> new ArrayList<>())
-                  .add(pair));
+    String name = workload.name().toLowerCase(Locale.ROOT);
+    QueryRenderer renderer = new QueryRenderer(getModel(workload), seed);
+    int factor = workload == Workload.SHORT ? SHORT_ROUND_FACTOR : 1;
+    int totalRoundCount = factor * (warmupRoundCount + roundCount);
+    Map<Engine.Kind, List<List<Execution>>> rounds = new EnumMap<>(Engine.Kind.class);
+    for (int round = 0; round < totalRoundCount; round++) {
+      if (round % factor == 0) {
+        Progress.printStep("%s: round %d of %d", name, round + 1, totalRoundCount);
+      }
+      Map<Engine.Kind, List<Execution>> results =
+          workload == Workload.NIGHTLY
+              ? runNightlyJob(oracle)
+              : runQueries(listQueries(workload, renderer, oracle));
+      if (round >= factor * warmupRoundCount) {
+        results.forEach(
+            (kind, result) -> rounds.computeIfAbsent(kind, _ -> new ArrayList<>()).add(result));
+      }
+    }
+    return Timings.summarizeRounds(name, rounds);
+  }
+
+  private List<Query> listQueries(Workload workload, QueryRenderer renderer, DuckDbEngine oracle)
+      throws IOException, SQLException {
+    List<Query> queries =
+        switch (workload) {
+          case TPCH -> TpchGenerator.listQueries(tpchScale);
+          case TPCDS -> {
+            List<Query> ordered = new ArrayList<>();
+            for (Query query : TpcdsGenerator.listQueries()) {
+              ordered.add(oracle.completeOrder(query));
+            }
+            yield ordered;
+          }
+          case FREIGHT, SHORT, NIGHTLY -> renderer.renderRound();
+        };
+    return queries.stream()
+        .filter(query -> workload != Workload.SHORT || query.queryClass().equals("short"))
+        .filter(query -> namePattern.matcher(query.name()).find())
+        .toList();
+  }
+
+  private Map<Engine.Kind, List<Execution>> runQueries(List<Query> queries) {
+    Map<Engine.Kind, List<Execution>> results = new EnumMap<>(Engine.Kind.class);
+    engines.forEach(
+        (kind, engine) -> results.put(kind, queries.stream().map(engine::runQuery).toList()));
+    List<Execution> expectedRuns = requireNonNull(results.get(Engine.Kind.DUCKDB));
+    results.forEach((kind, actualRuns) -> {
+      if (engines.get(kind) instanceof ClusterEngine) {
+        executions.addAll(actualRuns);
+        for (int i = 0; i < queries.size(); i++) {
+          compareResults(kind, actualRuns.get(i), expectedRuns.get(i));
         }
       }
-    }
-    return summarizePairs(workload, pairsByName);
-  }
-
-  private List<Pair> runQueries(List<Query> allQueries, SqlClient client, SqlClient duckDbClient) {
-    List<Query> queries =
-        allQueries.stream().filter(query -> namePattern.matcher(query.name()).find()).toList();
-    List<Execution> actualRuns =
-        queries.stream().map(query -> Execution.runQuery(client, query)).toList();
-    executions.addAll(actualRuns);
-    List<Pair> pairs = new ArrayList<>();
-    for (Execution actual : actualRuns) {
-      Execution expected = Execution.runQuery(duckDbClient, actual.query());
-      if (expected.result() == null) {
-        throw new BenchmarkException(
-            "DuckDB cannot run " + actual.query().name() + ": " + expected.error());
-      }
-      if (actual.result() != null) {
-        actual
-            .result()
-            .findDifference(expected.result())
-            .ifPresent(difference -> wrongResults.add(actual.query().name() + ": " + difference));
-      }
-      pairs.add(new Pair(actual, expected));
-    }
-    return pairs;
-  }
-
-  /** DuckDB writes the same rows to one Parquet file, without a table commit. */
-  private List<Pair> runNightlyJob(SqlClient client, DuckDb duckDb, Path outputFile)
-      throws SQLException, IOException {
-    List<Execution> statements = NightlyJob.runOnce(client);
-    executions.addAll(statements);
-    wrongResults.addAll(duckDb.findWrongResults(NightlyJob.selectChecks(statements)));
-    try (SqlClient duckDbClient = duckDb.createClient()) {
-      Execution copy =
-          Execution.runQuery(
-              duckDbClient,
-              new Query(
-                  "nightly", "batch", DuckDb.formatCopy(NightlyJob.getSelectSql(), outputFile)));
-      return NightlyJob.selectJobRuns(statements).stream()
-          .map(actual -> new Pair(actual, copy))
-          .toList();
-    } finally {
-      Files.deleteIfExists(outputFile);
-    }
-  }
-
-  private static WorkloadTimings summarizePairs(
-      Workload workload, Map<String, List<Pair>> pairsByName) {
-    List<Timing> timings = new ArrayList<>();
-    pairsByName.forEach((name, pairs) -> {
-      Distribution actual = Distribution.ofLatencies(pairs.stream().map(Pair::actual));
-      Distribution duckDb = Distribution.ofLatencies(pairs.stream().map(Pair::duckDb));
-      timings.add(new Timing(name, actual.p50(), actual.max(), duckDb.p50(), duckDb.max()));
     });
-    ToDoubleFunction<ToDoubleFunction<Timing>> sum =
-        component -> timings.stream().mapToDouble(component).sum();
-    return new WorkloadTimings(
-        workload,
-        timings,
-        new Timing(
-            "total",
-            sum.applyAsDouble(Timing::medianSeconds),
-            sum.applyAsDouble(Timing::maxSeconds),
-            sum.applyAsDouble(Timing::duckdbMedianSeconds),
-            sum.applyAsDouble(Timing::duckdbMaxSeconds)));
+    return results;
+  }
+
+  private void compareResults(Engine.Kind kind, Execution actual, Execution expected) {
+    String name = actual.query().name();
+    if (expected.result() == null) {
+      throw new BenchmarkException("DuckDB cannot run " + name + ": " + expected.error());
+    }
+    if (actual.result() != null) {
+      answerCount++;
+      actual
+          .result()
+          .findDifference(expected.result())
+          .ifPresent(
+              difference -> wrongResults.add("%s, %s: %s".formatted(name, kind, difference)));
+    }
+  }
+
+  private Map<Engine.Kind, List<Execution>> runNightlyJob(DuckDbEngine oracle)
+      throws SQLException, IOException {
+    Map<Engine.Kind, List<Execution>> results = new EnumMap<>(Engine.Kind.class);
+    for (Map.Entry<Engine.Kind, Engine> entry : engines.entrySet()) {
+      List<Execution> statements = entry.getValue().runNightlyJob();
+      if (entry.getValue() instanceof ClusterEngine) {
+        executions.addAll(statements);
+        answerCount += NightlyJob.selectChecks(statements).size();
+        wrongResults.addAll(oracle.findWrongResults(NightlyJob.selectChecks(statements)));
+        statements = NightlyJob.selectJobRuns(statements);
+      }
+      results.put(entry.getKey(), statements);
+    }
+    return results;
   }
 }

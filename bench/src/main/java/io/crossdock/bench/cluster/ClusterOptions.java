@@ -98,6 +98,19 @@ public final class ClusterOptions {
     return jdbcUrl != null || clusterDirectory != null;
   }
 
+  /** Returns the options of a cluster of the same size, on free ports. */
+  ClusterOptions createVariant(boolean hasColumnCache) {
+    ClusterOptions variant = new ClusterOptions();
+    variant.workerCount = workerCount;
+    variant.workerCores = workerCores;
+    variant.workerMemory = workerMemory;
+    variant.blobStore = blobStore;
+    variant.pinning = pinning;
+    variant.additionalOptions = additionalOptions;
+    variant.isColumnCacheEnabled = hasColumnCache;
+    return variant;
+  }
+
   List<String> buildStartOptions(CpuAssignment cpus, boolean needsBrokers) {
     List<String> options =
         new ArrayList<>(

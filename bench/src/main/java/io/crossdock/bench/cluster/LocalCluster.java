@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -25,9 +26,24 @@ public final class LocalCluster {
   private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final Path directory;
+  private final List<String> launchCommand;
 
   public LocalCluster(Path directory) {
+    this(directory, null);
+  }
+
+  /** Runs the code of {@code checkoutDirectory}, or this program's own if that is null. */
+  LocalCluster(Path directory, @Nullable Path checkoutDirectory) {
     this.directory = directory.toAbsolutePath();
+    // The launcher has exported CROSSDOCK_LIB, which would select this checkout's build.
+    launchCommand =
+        checkoutDirectory == null
+            ? List.of(getLauncher())
+            : List.of(
+                "env",
+                "-u",
+                "CROSSDOCK_LIB",
+                checkoutDirectory.resolve("bin/crossdock").toString());
   }
 
   /** Returns the path of {@code bin/crossdock}, which that script passes as a system property. */
@@ -119,9 +135,8 @@ public final class LocalCluster {
   }
 
   private String runSubcommand(String subcommand, List<String> arguments) {
-    List<String> command =
-        new ArrayList<>(
-            List.of(getLauncher(), "cluster", subcommand, "--directory", directory.toString()));
+    List<String> command = new ArrayList<>(launchCommand);
+    command.addAll(List.of("cluster", subcommand, "--directory", directory.toString()));
     command.addAll(arguments);
     return CommandResult.readOutput(command);
   }

@@ -53,7 +53,7 @@ public final class TargetCluster implements AutoCloseable {
       ClusterOptions options, Path outputDirectory, boolean needsBrokers)
       throws IOException, SQLException {
     if (!options.namesExistingCluster()) {
-      return startCluster(options, outputDirectory.resolve("cluster"), needsBrokers);
+      return startCluster(options, outputDirectory.resolve("cluster"), needsBrokers, null);
     }
     if (options.jdbcUrl != null && options.clusterDirectory != null) {
       throw new BenchmarkException("--url and --cluster-directory exclude each other");
@@ -86,8 +86,30 @@ public final class TargetCluster implements AutoCloseable {
     return cluster;
   }
 
+  /**
+   * Starts a further cluster without brokers on free ports, to compare with the first.
+   *
+   * @param checkoutDirectory the code to run; null for this program's own
+   */
+  public static TargetCluster startVariant(
+      ClusterOptions options,
+      Path directory,
+      boolean hasColumnCache,
+      @Nullable Path checkoutDirectory)
+      throws IOException {
+    if (options.namesExistingCluster()) {
+      throw new BenchmarkException(
+          "--uncached and --baseline exclude --url and --cluster-directory");
+    }
+    return startCluster(options.createVariant(hasColumnCache), directory, false, checkoutDirectory);
+  }
+
   private static TargetCluster startCluster(
-      ClusterOptions options, Path directory, boolean needsBrokers) throws IOException {
+      ClusterOptions options,
+      Path directory,
+      boolean needsBrokers,
+      @Nullable Path checkoutDirectory)
+      throws IOException {
     CpuAssignment cpus =
         options.pinning == ClusterOptions.Pinning.AUTO
             ? CpuAssignment.divideCpus(options.workerCount * options.workerCores)
@@ -95,7 +117,7 @@ public final class TargetCluster implements AutoCloseable {
     Progress.printStep(
         "Starting a cluster in %s (workers: %d, each with %d cores and %s)",
         directory, options.workerCount, options.workerCores, options.workerMemory);
-    LocalCluster localCluster = new LocalCluster(directory);
+    LocalCluster localCluster = new LocalCluster(directory, checkoutDirectory);
     Thread cleanupHook =
         options.keepsCluster ? null : new Thread(() -> removeCluster(localCluster));
     if (cleanupHook != null) {

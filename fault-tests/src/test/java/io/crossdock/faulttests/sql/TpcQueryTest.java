@@ -1,23 +1,20 @@
 package io.crossdock.faulttests.sql;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.data.Dataset;
+import io.crossdock.bench.data.TpcdsGenerator;
 import io.crossdock.bench.data.TpchGenerator;
-import io.crossdock.bench.query.DuckDb;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.QueryResult;
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.serial.DuckDbEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -45,17 +42,16 @@ class TpcQueryTest {
 
   @Test
   void tpcdsResultsEqualThoseOfDuckDb() throws Exception {
-    compareQueries(TpcdsData.openDataset(DATA_ROOT, SCALE_FACTOR), TpcdsData.listQueries());
+    compareQueries(
+        TpcdsGenerator.openDataset(DATA_ROOT, SCALE_FACTOR), TpcdsGenerator.listQueries());
   }
 
   private static void compareQueries(Dataset dataset, List<Query> queries)
       throws IOException, SQLException {
     List<String> failures = new ArrayList<>();
-    try (DuckDb duckDb = new DuckDb(dataset, 2, DATA_ROOT.resolve("spill"));
-        SqlClient oracle = duckDb.createClient();
+    try (DuckDbEngine oracle = new DuckDbEngine(false, 2, DATA_ROOT);
         SqlClient client = new SqlClient(CLUSTER::openConnection)) {
-      oracle.executeSql("SET integer_division = true");
-      oracle.executeSql("SET default_null_order = 'nulls_last_on_asc_first_on_desc'");
+      oracle.loadDataset(dataset);
       SqlCluster.useNewSchema(client.getConnection());
       dataset.loadTables(client, null);
       for (Query query : queries) {
@@ -63,18 +59,11 @@ class TpcQueryTest {
           continue;
         }
         try {
-          String sql =
-              completeOrder(
-                  query.sql(),
-                  oracle
-                      .getConnection()
-                      .prepareStatement(query.sql())
-                      .getMetaData()
-                      .getColumnCount());
-          QueryResult expected = oracle.executeSql(sql);
+          Query ordered = oracle.completeOrder(query);
+          QueryResult expected = requireNonNull(oracle.runQuery(ordered).result(), query.name());
           long startNanos = System.nanoTime();
           client
-              .executeSql(sql, 300)
+              .executeSql(ordered.sql(), 300)
               .findDifference(expected)
               .ifPresent(difference -> failures.add("\n" + query.name() + ": " + difference));
           System.out.printf(
@@ -93,25 +82,5 @@ class TpcQueryTest {
                   .rows());
     }
     assertThat(failures).isEmpty();
-  }
-
-  /** Appends all columns to the final ORDER BY, so that ties have one correct order. */
-  private static String completeOrder(String sql, int columnCount) {
-    Matcher limit = Pattern.compile("(?i)\\s*(LIMIT \\d+)?\\s*\\z").matcher(sql);
-    String body = limit.find() ? sql.substring(0, limit.start()) : sql;
-    int orderIndex = body.toUpperCase(Locale.ROOT).lastIndexOf("ORDER BY");
-    boolean hasOrder =
-        orderIndex >= 0
-            && body.chars()
-                    .skip(orderIndex)
-                    .map(character -> character == '(' ? 1 : character == ')' ? -1 : 0)
-                    .sum()
-                == 0;
-    return body
-        + (hasOrder ? "\n, " : "\nORDER BY ")
-        + IntStream.rangeClosed(1, columnCount)
-            .mapToObj(Integer::toString)
-            .collect(Collectors.joining(", "))
-        + limit.group();
   }
 }

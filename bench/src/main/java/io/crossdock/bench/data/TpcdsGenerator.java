@@ -1,9 +1,9 @@
-package io.crossdock.faulttests.sql;
+package io.crossdock.bench.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
-import io.crossdock.bench.data.Dataset;
+import io.crossdock.bench.Tasks;
 import io.crossdock.bench.query.DuckDb;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.SqlClient;
@@ -21,18 +21,19 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The TPC-DS tables from Trino's generator, and the queries from Spark's test jar. */
-final class TpcdsData {
+public final class TpcdsGenerator {
   private static final Set<Integer> TWO_PART_QUERIES = Set.of(14, 23, 24, 39);
   private static final List<Table> TABLES =
       Table.getBaseTables().stream().filter(table -> table != Table.DBGEN_VERSION).toList();
 
-  private TpcdsData() {}
+  private TpcdsGenerator() {}
 
-  static Dataset openDataset(Path dataRoot, double scaleFactor)
+  public static Dataset openDataset(Path dataRoot, double scaleFactor)
       throws IOException, SQLException, InterruptedException {
     List<String> definitions =
         TABLES.stream()
@@ -42,17 +43,19 @@ final class TpcdsData {
     return Dataset.openOrGenerate(
         dataRoot.resolve("tpcds-scale-" + scaleFactor),
         definitions,
-        outputDirectory -> {
-          for (Table table : TABLES) {
-            writeTable(
-                table,
-                scaleFactor,
-                Files.createDirectory(outputDirectory.resolve(table.getName())));
-          }
-        });
+        outputDirectory ->
+            Tasks.runInParallel(
+                TABLES.stream()
+                    .<Callable<Path>>map(table ->
+                        () ->
+                            writeTable(
+                                table,
+                                scaleFactor,
+                                Files.createDirectory(outputDirectory.resolve(table.getName()))))
+                    .toList()));
   }
 
-  static List<Query> listQueries() throws IOException {
+  public static List<Query> listQueries() throws IOException {
     List<Query> queries = new ArrayList<>();
     for (int number = 1; number <= 99; number++) {
       for (String part : TWO_PART_QUERIES.contains(number) ? List.of("a", "b") : List.of("")) {
@@ -74,7 +77,7 @@ final class TpcdsData {
         .replace("cast(pmc AS", "cast(nullif(pmc, 0) AS");
   }
 
-  private static void writeTable(Table table, double scaleFactor, Path tableDirectory)
+  private static Path writeTable(Table table, double scaleFactor, Path tableDirectory)
       throws IOException, SQLException {
     Path textPath = tableDirectory.resolve("rows.txt");
     try (BufferedWriter writer = Files.newBufferedWriter(textPath)) {
@@ -95,6 +98,7 @@ final class TpcdsData {
               tableDirectory.resolve("part.parquet")));
     }
     Files.delete(textPath);
+    return tableDirectory;
   }
 
   private static String joinColumns(Table table, String format) {
