@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
+import io.crossdock.storage.Defence;
 import io.crossdock.storage.DirectWriter;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.LocalFiles;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +47,8 @@ final class SegmentDisk {
   private final FileStore fileStore;
   private final long limitBytes;
   private final DirectWriter directWriter;
+  private final DiskGate gate = new DiskGate();
+  private final AtomicLongArray writtenBytesByClass = new AtomicLongArray(IoClass.values().length);
   private final BlobStore localFiles = BlobStores.create(null);
   private final AtomicLong nextFileNumber = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
@@ -89,6 +93,10 @@ final class SegmentDisk {
     return usedBytes.get();
   }
 
+  long getWrittenBytes(IoClass ioClass) {
+    return writtenBytesByClass.get(ioClass.ordinal());
+  }
+
   SegmentFile createFile(SegmentId id, IoClass ioClass) {
     return new SegmentFile(
         directory.resolve(id.jobId() + "~" + id.name() + "~" + nextFileNumber.incrementAndGet()),
@@ -98,6 +106,7 @@ final class SegmentDisk {
   /** One file. It exists from its first write. Writes and the deletion exclude each other. */
   final class SegmentFile {
     private final Path path;
+    private final IoClass ioClass;
     private final AtomicLong unsyncedBytes;
     private final long maxUnsyncedBytes;
     private long sizeBytes;
@@ -106,6 +115,7 @@ final class SegmentDisk {
 
     private SegmentFile(Path path, IoClass ioClass) {
       this.path = path;
+      this.ioClass = ioClass;
       unsyncedBytes = ioClass == IoClass.QUERY ? unsyncedQueryBytes : unsyncedOtherBytes;
       maxUnsyncedBytes = ioClass == IoClass.QUERY ? MAX_UNSYNCED_QUERY_BYTES : MAX_UNSYNCED_BYTES;
     }
@@ -120,14 +130,18 @@ final class SegmentDisk {
 
       sizeBytes += length;
       if (needsSync) {
-        DirectWriter.writeBuffered(path, position, chunks, true);
-      } else if (unsyncedBytes.get() + length <= maxUnsyncedBytes) {
+        gate.runSyncedWrite(() -> DirectWriter.writeBuffered(path, position, chunks, true));
+      } else if (unsyncedBytes.get() + length <= maxUnsyncedBytes
+          || !Defence.DIRECT_IO.isEnabled()) {
         unsyncedBytes.addAndGet(length);
         ownUnsyncedBytes += length;
         DirectWriter.writeBuffered(path, position, chunks, false);
-      } else {
+      } else if (ioClass == IoClass.QUERY) {
         directWriter.write(path, position, chunks);
+      } else {
+        gate.runBulkWrite(() -> directWriter.write(path, position, chunks));
       }
+      writtenBytesByClass.addAndGet(ioClass.ordinal(), length);
     }
 
     BlobReader openReader() throws IOException {

@@ -1,6 +1,7 @@
 package io.crossdock.exchange;
 
 import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.IoClass;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,8 @@ sealed interface SegmentMessage {
    * Appends the payload to a replica. Answered by {@link Acknowledgement} once the bytes are on
    * disk.
    */
-  record AppendReplica(SegmentId id, long position, boolean isLast, IoClass ioClass)
+  record AppendReplica(
+      SegmentId id, NodeAddress sender, long position, boolean isLast, IoClass ioClass)
       implements SegmentMessage {}
 
   /** A piece is on the peer's disk, which took {@code writeNanos} for it. */

@@ -9,6 +9,7 @@ import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.RpcException;
 import io.crossdock.rpc.Transport;
+import io.crossdock.storage.Defence;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import java.nio.ByteBuffer;
@@ -45,17 +46,17 @@ final class SegmentReplicator {
   private final Transport transport;
   private final IoScheduler ioScheduler;
   private final PeerSelector peers;
-  private final BiConsumer<SegmentId, NodeAddress> replicaListener;
+  private final BiConsumer<StoredSegment, NodeAddress> replicaListener;
   private final Map<StoredSegment, CompletableFuture<Void>> unfinished = new HashMap<>();
   private final Deque<StoredSegment> backgroundQueue = new ArrayDeque<>();
   private int backgroundTransferCount;
-  private volatile boolean isPaced = true;
+  private volatile boolean isPaced = Defence.REPLICA_PACING.isEnabled();
 
   SegmentReplicator(
       Transport transport,
       IoScheduler ioScheduler,
       PeerSelector peers,
-      BiConsumer<SegmentId, NodeAddress> replicaListener) {
+      BiConsumer<StoredSegment, NodeAddress> replicaListener) {
     this.transport = transport;
     this.ioScheduler = ioScheduler;
     this.peers = peers;
@@ -119,7 +120,7 @@ final class SegmentReplicator {
       peers.addQueuedBytes(peer, -sizeBytes);
       if (failure == null && segment.isReadable()) {
         segment.markReplicaComplete(peer);
-        replicaListener.accept(segment.getId(), peer);
+        replicaListener.accept(segment, peer);
         finishTransfer(segment, ioClass);
         return;
       }
@@ -147,7 +148,12 @@ final class SegmentReplicator {
         .thenCompose(chunks -> {
           long end = position + chunks.stream().mapToLong(chunk -> chunk.length).sum();
           AppendReplica message =
-              new AppendReplica(segment.getId(), position, end == segment.getSizeBytes(), ioClass);
+              new AppendReplica(
+                  segment.getId(),
+                  transport.getLocalAddress(),
+                  position,
+                  end == segment.getSizeBytes(),
+                  ioClass);
           ByteBuffer[] payload = chunks.stream().map(ByteBuffer::wrap).toArray(ByteBuffer[]::new);
           return connection
               .request(

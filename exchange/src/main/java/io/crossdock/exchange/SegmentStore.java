@@ -9,13 +9,16 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobWriter;
+import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.memory.MemoryPool;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +29,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +54,7 @@ public final class SegmentStore implements AutoCloseable {
   private final Map<String, Map<String, StoredSegment>> segments = new HashMap<>();
 
   private volatile BiConsumer<SegmentId, NodeAddress> replicaListener = (_, _) -> {};
+  private volatile BiConsumer<SegmentId, NodeAddress> orphanListener = (_, _) -> {};
 
   /** Empties {@code directory} and registers the store's handlers with {@code transport}. */
   public SegmentStore(
@@ -73,7 +78,12 @@ public final class SegmentStore implements AutoCloseable {
     peers = new PeerSelector(transport.getLocalAddress());
     replicator =
         new SegmentReplicator(
-            transport, ioScheduler, peers, (id, holder) -> replicaListener.accept(id, holder));
+            transport,
+            ioScheduler,
+            peers,
+            (segment, holder) ->
+                (segment.isReplica() ? orphanListener : replicaListener)
+                    .accept(segment.getId(), holder));
     client = new SegmentClient(transport, blobStore, ioScheduler, this::getReadableSegment);
     transport.registerHandler(SegmentMessage.class, this::handleMessage);
   }
@@ -87,6 +97,12 @@ public final class SegmentStore implements AutoCloseable {
     return resources.disk().getUsedBytes();
   }
 
+  /** Returns the bytes that each I/O class has written to segment files since the start. */
+  public Map<IoClass, Long> getWrittenBytes() {
+    return Arrays.stream(IoClass.values())
+        .collect(Collectors.toMap(ioClass -> ioClass, resources.disk()::getWrittenBytes));
+  }
+
   /** Returns the bytes of a segment that were written to disk plus those read for a copy. */
   public long getTransferredBytes(SegmentId id) {
     StoredSegment segment = findSegment(id);
@@ -96,6 +112,38 @@ public final class SegmentStore implements AutoCloseable {
   /** Sets the callback for each completed replica, rebuilt ones included. It must not block. */
   public void setReplicaListener(BiConsumer<SegmentId, NodeAddress> listener) {
     replicaListener = listener;
+  }
+
+  /**
+   * Sets the callback for each copy that {@link #replicateOrphans} completes. It must not block.
+   */
+  public void setOrphanListener(BiConsumer<SegmentId, NodeAddress> listener) {
+    orphanListener = listener;
+  }
+
+  /**
+   * Copies the selected replicas that {@code lostWorker} has sent to another peer, if they still
+   * exist after {@code delay}.
+   */
+  public synchronized void replicateOrphans(
+      NodeAddress lostWorker, Predicate<SegmentId> isSelected, Duration delay) {
+    List<StoredSegment> orphans =
+        segments.values().stream()
+            .flatMap(job -> job.values().stream())
+            .filter(
+                segment -> segment.isReplicaFrom(lostWorker) && isSelected.test(segment.getId()))
+            .toList();
+    Runnable copy =
+        () ->
+            orphans.stream()
+                .filter(StoredSegment::isReadable)
+                .forEach(orphan -> {
+                  orphan.markOrphaned();
+                  replicator.replicate(orphan);
+                });
+    if (!orphans.isEmpty()) {
+      resources.timer().schedule(copy, delay.toMillis(), TimeUnit.MILLISECONDS);
+    }
   }
 
   /** Sets the workers that may hold replicas, and rebuilds the replicas that are on any other. */
@@ -131,19 +179,18 @@ public final class SegmentStore implements AutoCloseable {
   private synchronized List<StoredSegment> listReplicatedSegments() {
     return segments.values().stream()
         .flatMap(job -> job.values().stream())
-        .filter(segment ->
-            segment.getOptions().replication() != Replication.NONE && segment.isReadable())
+        .filter(segment -> segment.needsReplica() && segment.isReadable())
         .toList();
   }
 
   public SegmentWriter createWriter(
       SegmentId id, List<DataType> types, int partitionCount, SegmentOptions options) {
-    return new SegmentWriter(this, addSegment(id, options, false), types, partitionCount);
+    return new SegmentWriter(this, addSegment(id, options, null), types, partitionCount);
   }
 
   private synchronized StoredSegment addSegment(
-      SegmentId id, SegmentOptions options, boolean isReplica) {
-    StoredSegment segment = new StoredSegment(id, options, isReplica, resources);
+      SegmentId id, SegmentOptions options, @Nullable NodeAddress sender) {
+    StoredSegment segment = new StoredSegment(id, options, sender, resources);
     if (segments.computeIfAbsent(id.jobId(), _ -> new HashMap<>()).putIfAbsent(id.name(), segment)
         != null) {
       throw new IllegalStateException("segment %s already exists".formatted(id));
@@ -309,7 +356,7 @@ public final class SegmentStore implements AutoCloseable {
   private CompletableFuture<Acknowledgement> appendReplica(AppendReplica append, byte[] bytes) {
     if (append.position() == 0) {
       deleteReplica(append.id());
-      addSegment(append.id(), SegmentOptions.forReplica(append.ioClass()), true);
+      addSegment(append.id(), SegmentOptions.forReplica(append.ioClass()), append.sender());
     }
     StoredSegment replica = findSegment(append.id());
     if (replica == null || !replica.isReplica() || replica.getSizeBytes() != append.position()) {

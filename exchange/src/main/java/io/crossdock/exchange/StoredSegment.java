@@ -45,7 +45,10 @@ final class StoredSegment extends SegmentContents {
 
   private final SegmentId id;
   private final SegmentOptions options;
-  private final boolean isReplica;
+
+  /** The worker that sent this replica; null if this worker wrote the segment. */
+  private final @Nullable NodeAddress sender;
+
   private final Resources resources;
   private final SegmentDisk.SegmentFile file;
   private final TreeMap<Long, Chunk> chunks = new TreeMap<>();
@@ -63,12 +66,14 @@ final class StoredSegment extends SegmentContents {
   private volatile @Nullable NodeAddress replicaHolder;
 
   private volatile boolean isReplicaComplete;
+  private volatile boolean isOrphaned;
   private volatile long lastWriteNanos;
 
-  StoredSegment(SegmentId id, SegmentOptions options, boolean isReplica, Resources resources) {
+  StoredSegment(
+      SegmentId id, SegmentOptions options, @Nullable NodeAddress sender, Resources resources) {
     this.id = id;
     this.options = options;
-    this.isReplica = isReplica;
+    this.sender = sender;
     this.resources = resources;
     file = resources.disk().createFile(id, options.ioClass());
   }
@@ -82,7 +87,20 @@ final class StoredSegment extends SegmentContents {
   }
 
   boolean isReplica() {
-    return isReplica;
+    return sender != null;
+  }
+
+  boolean isReplicaFrom(NodeAddress worker) {
+    return worker.equals(sender);
+  }
+
+  /** Makes this worker responsible for a second copy of a replica whose sender is lost. */
+  void markOrphaned() {
+    isOrphaned = true;
+  }
+
+  boolean needsReplica() {
+    return isOrphaned || options.replication() != Replication.NONE;
   }
 
   @Nullable NodeAddress getReplicaHolder() {
@@ -249,9 +267,11 @@ final class StoredSegment extends SegmentContents {
     List<Chunk> batch = new ArrayList<>();
     List<byte[]> batchBytes = new ArrayList<>();
     long length = 0;
+    int maxLength =
+        options.ioClass().compareTo(IoClass.BATCH) < 0 ? MAX_WRITE_BYTES : DiskGate.PIECE_BYTES;
     synchronized (this) {
       for (Iterator<Chunk> unwritten = chunks.tailMap(writtenBytes).values().iterator();
-          unwritten.hasNext() && length < MAX_WRITE_BYTES; ) {
+          unwritten.hasNext() && length < maxLength; ) {
         Chunk chunk = unwritten.next();
         batch.add(chunk);
         batchBytes.add(Objects.requireNonNull(chunk.bytes));
@@ -269,9 +289,8 @@ final class StoredSegment extends SegmentContents {
     boolean isComplete;
     synchronized (this) {
       for (Chunk chunk : batch) {
-        if (isReplica) {
+        if (isReplica()) {
           resources.memory().release(chunk, options.ioClass());
-          chunks.remove(chunk.position);
         } else {
           resources.memory().markWritten(chunk, options.ioClass());
         }

@@ -20,6 +20,7 @@ import io.crossdock.vector.memory.MemoryClass;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -270,6 +271,25 @@ class SegmentStoreTest {
           assertThat(node.store.getDiskUsedBytes()).isZero();
           assertThat(node.memoryPool.getUsedBytes()).isZero();
         });
+  }
+
+  @Test
+  void copiesReplicaAgainAfterLossOfItsWriter() throws Exception {
+    TestNode writer = startNode();
+    TestNode firstPeer = startNode();
+    TestNode secondPeer = startNode();
+    writer.store.setPeers(List.of(firstPeer.getAddress()));
+    SegmentRef segment = writeSegment(writer, "a", 100, AWAITED);
+    writer.close();
+
+    BlockingQueue<NodeAddress> holders = new LinkedBlockingQueue<>();
+    firstPeer.store.setOrphanListener((_, holder) -> holders.add(holder));
+    firstPeer.store.setPeers(List.of(secondPeer.getAddress()));
+    firstPeer.store.replicateOrphans(writer.getAddress(), _ -> true, Duration.ZERO);
+    assertThat(holders.take()).isEqualTo(secondPeer.getAddress());
+    firstPeer.close();
+    assertThat(readAll(secondPeer, segment.withHolders(List.of(secondPeer.getAddress()))))
+        .isEqualTo(getExpectedValues(100, 0, PARTITION_COUNT));
   }
 
   @Test

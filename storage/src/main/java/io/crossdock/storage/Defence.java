@@ -13,6 +13,18 @@ import java.util.Set;
  * Disabling one costs time or memory, and never changes a result.
  */
 public enum Defence {
+  /** The I/O scheduler orders operations by class, and limits the threads of the lower classes. */
+  IO_PRIORITY,
+
+  /** Bulk writes bypass the page cache, so that an fsync does not wait for their writeback. */
+  DIRECT_IO,
+
+  /** Few bulk writes are in the device queue, and none starts during a checkpoint's write. */
+  DISK_GATE,
+
+  /** A background replica pauses while the peer's disk is slow. */
+  REPLICA_PACING,
+
   /** The master starts the queued job of the user who has the fewest running jobs. */
   FAIR_QUEUES,
 

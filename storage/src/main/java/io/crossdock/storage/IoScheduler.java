@@ -52,7 +52,8 @@ public final class IoScheduler implements AutoCloseable {
 
   /** Queues {@code action}. The future completes on an I/O thread. */
   public synchronized <T extends @Nullable Object> CompletableFuture<T> submit(
-      IoClass ioClass, Callable<T> action) {
+      IoClass requestedClass, Callable<T> action) {
+    IoClass ioClass = Defence.IO_PRIORITY.isEnabled() ? requestedClass : IoClass.QUERY;
     Operation<T> operation = new Operation<>(ioClass, action, new CompletableFuture<>());
     if (closed) {
       return CompletableFuture.failedFuture(new IOException("the I/O scheduler is closed"));

@@ -1,11 +1,13 @@
 package io.crossdock.worker;
 
 import io.crossdock.exchange.SegmentStore;
+import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage.WorkerList;
 import io.crossdock.protocol.MasterMessage.WorkerListChange;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.NodeAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -16,6 +18,9 @@ import java.util.stream.Collectors;
  * Applies the masters' worker lists to the segment store. Each master has its own failure detector.
  */
 final class PeerDirectory {
+  /** Most jobs end sooner, and the copies would compete with the recovery from the loss. */
+  private static final Duration ORPHAN_COPY_DELAY = Duration.ofSeconds(30);
+
   private final WorkerInfo localWorker;
   private final SegmentStore store;
   private final Map<Connection, WorkerList> lists = new HashMap<>();
@@ -45,6 +50,8 @@ final class PeerDirectory {
           && !worker.address().equals(localWorker.address())) {
         lostWorkers.add(worker.address());
         store.getClient().suspectWorker(worker.address());
+        store.replicateOrphans(
+            worker.address(), id -> AttemptId.findProducer(id).isPresent(), ORPHAN_COPY_DELAY);
       }
     }
     for (WorkerInfo worker : list.workers()) {

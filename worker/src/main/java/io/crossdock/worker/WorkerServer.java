@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.exchange.channel.ChannelManager;
 import io.crossdock.execution.scheduler.CpuScheduler;
@@ -19,10 +20,12 @@ import io.crossdock.protocol.MasterMessage.WorkerListChange;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
+import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NettyTransport;
+import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
 import io.crossdock.rpc.TransportConfig;
 import io.crossdock.storage.BlobStore;
@@ -117,6 +120,7 @@ public final class WorkerServer implements AutoCloseable {
         config.masters().stream()
             .map(master -> new MasterLink(transport, master, info, timer, this::removeMaster))
             .toList();
+    store.setOrphanListener(this::reportOrphanCopy);
     transport.registerHandler(MasterMessage.class, this::handleMessage);
   }
 
@@ -222,6 +226,13 @@ public final class WorkerServer implements AutoCloseable {
         .map(MasterLink::getAcceptedConnection)
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  /** This worker may have run no task of the job, and then does not know its master. */
+  private void reportOrphanCopy(SegmentId segment, NodeAddress holder) {
+    SegmentReplicated report =
+        new SegmentReplicated(AttemptId.findProducer(segment).orElseThrow(), holder);
+    listMasters().forEach(master -> master.send(Lane.CONTROL, report));
   }
 
   CompletableFuture<Void> collectEndedJobs() {
