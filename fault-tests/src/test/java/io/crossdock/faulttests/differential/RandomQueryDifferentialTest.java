@@ -61,6 +61,13 @@ class RandomQueryDifferentialTest {
       for (Future<?> client : clients) {
         client.get();
       }
+      System.out.println(
+          "Recent jobs, those that spilled and those that retried a task: "
+              + cluster.queryRows(
+                  """
+                  SELECT count(*), count(*) FILTER (WHERE spilled_bytes > 0), count(*) FILTER (WHERE retried_task_count > 0)
+                  FROM system.jobs WHERE kind = 'query'\
+                  """));
     }
     System.out.printf(
         "Compared %d of %d random queries; %d differ%n",

@@ -117,7 +117,7 @@ class SqlLogicCorpusTest {
         && statements.getLast().startsWith(insert.group(1))) {
       statements.add(statements.removeLast() + ", " + insert.group(2));
     } else if (!sql.matches("(?s)(CREATE (UNIQUE )?|DROP )INDEX.*")) {
-      statements.add(sql.replace(" PRIMARY KEY", ""));
+      statements.add(sql.replaceAll(" (PRIMARY KEY|UNIQUE)", ""));
     }
   }
 

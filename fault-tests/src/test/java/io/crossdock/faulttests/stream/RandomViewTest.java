@@ -3,7 +3,11 @@ package io.crossdock.faulttests.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.crossdock.bench.query.SqlClient;
+import io.crossdock.faulttests.TestCluster;
+import java.sql.SQLException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -12,10 +16,10 @@ import org.junit.jupiter.api.Test;
 /**
  * Compares random views with their batch queries after each round of events. Between rounds the job
  * restores its state, sometimes after the loss of a worker and its disk. A longer run: {@code
- * -DfirstSeed=100 -DseedCount=50}.
+ * -DfirstSeed=100 -DseedCount=50 -DviewCount=100}.
  */
 class RandomViewTest {
-  private static final int VIEW_COUNT = 20;
+  private static final int VIEW_COUNT = Integer.getInteger("viewCount", 20);
   private static final int ROUND_COUNT = 4;
   private static final int PARTITION_COUNT = 3;
 
@@ -26,6 +30,7 @@ class RandomViewTest {
       long firstSeed = Long.getLong("firstSeed", 0);
       for (long seed = firstSeed; seed < firstSeed + Long.getLong("seedCount", 2); seed++) {
         compareViews(fixture, seed);
+        System.out.printf("Seed %d: %d views equal their batch queries%n", seed, VIEW_COUNT);
       }
     }
   }
@@ -65,13 +70,19 @@ class RandomViewTest {
         }
       }
       fixture.waitUntilCommitted(queries.keySet().toArray(String[]::new));
-      for (Map.Entry<String, String> view : queries.entrySet()) {
-        assertThat(fixture.queryRows("SELECT * FROM " + view.getKey()).stream().sorted().toList())
-            .as("seed %d, round %d: %s", seed, round, view.getValue())
-            .isEqualTo(fixture.queryRows(view.getValue()).stream().sorted().toList());
+      try (SqlClient client = new SqlClient(fixture.getCluster()::openConnection)) {
+        for (Map.Entry<String, String> view : queries.entrySet()) {
+          assertThat(querySortedRows(client, "SELECT * FROM " + view.getKey()))
+              .as("seed %d, round %d: %s", seed, round, view.getValue())
+              .isEqualTo(querySortedRows(client, view.getValue()));
+        }
       }
     }
     assertThat(fixture.queryRows("SELECT reason FROM view_0_errors")).isEmpty();
     fixture.executeSql("DROP SOURCE %s CASCADE".formatted(source));
+  }
+
+  private static List<String> querySortedRows(SqlClient client, String sql) throws SQLException {
+    return client.mapRows(sql, TestCluster::formatRow).stream().sorted().toList();
   }
 }
