@@ -2,10 +2,23 @@ package io.crossdock.vector;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.math.RoundingMode;
 
 /** Exact arithmetic on the unscaled values of NUMERIC types. Rounding is half away from zero. */
 public final class Decimals {
+  /**
+   * Stands in for NUMERIC without a precision. PostgreSQL gives at most this scale to a quotient
+   * from 0.0001.
+   */
+  public static final DataType UNCONSTRAINED = DataType.ofNumeric(DataType.MAX_PRECISION, 20);
+
+  /**
+   * The least scale of a result type that cannot hold every digit. A query chose any smaller one.
+   */
+  private static final int MIN_DERIVED_SCALE = 16;
+
+  private static final int MIN_ROUNDED_DIGITS = 10;
   private static final long[] POWER_HIGHS = new long[DataType.MAX_PRECISION + 1];
   private static final long[] POWER_LOWS = new long[DataType.MAX_PRECISION + 1];
   private static final double[] DOUBLE_POWERS = new double[23];
@@ -119,37 +132,38 @@ public final class Decimals {
   }
 
   /**
-   * Appends the quotient of a 128-bit unscaled value of scale {@code scale}, which may be negative,
-   * and a nonzero {@code divisor}, rounded to the scale of the NUMERIC vector.
+   * Like {@link #appendBigDecimal}, for a conversion. {@link #UNCONSTRAINED} requests no rounding,
+   * so a value with more fraction digits is an error.
    */
-  public static void appendQuotient(
-      FlatVector vector, long high, long low, int scale, long divisor) {
-    int shift = vector.getType().scale() - scale;
-    if (!fitsLong(high, low)
-        || low == Long.MIN_VALUE
-        || divisor == Long.MIN_VALUE
-        || shift < 0
-        || shift > DataType.MAX_LONG_PRECISION) {
-      BigDecimal dividend = toBigDecimal(high, low, scale);
-      appendBigDecimal(
-          vector,
-          dividend.divide(
-              BigDecimal.valueOf(divisor), vector.getType().scale(), RoundingMode.HALF_UP));
-      return;
+  public static void appendConverted(FlatVector vector, BigDecimal value) {
+    if (value.scale() > UNCONSTRAINED.scale()
+        && vector.getType().equals(UNCONSTRAINED)
+        && value.stripTrailingZeros().scale() > UNCONSTRAINED.scale()) {
+      throw createUnderflow(value, UNCONSTRAINED);
     }
-    long magnitude = Math.abs(divisor);
-    long dividendHigh = Math.multiplyHigh(Math.abs(low), POWER_LOWS[shift]);
-    long dividendLow = Math.abs(low) * POWER_LOWS[shift];
-    // Adding half of the divisor turns truncation into rounding.
-    dividendHigh += computeCarry(dividendLow, magnitude / 2);
-    dividendLow += magnitude / 2;
-    long quotientHigh = dividendHigh / magnitude;
-    long quotientLow = divideUnsigned(dividendHigh % magnitude, dividendLow, magnitude);
-    if ((low ^ divisor) < 0) {
-      appendUnscaled(vector, negateHigh(quotientHigh, quotientLow), -quotientLow);
-    } else {
-      appendUnscaled(vector, quotientHigh, quotientLow);
+    appendBigDecimal(vector, value);
+  }
+
+  /**
+   * Like {@link #appendBigDecimal}, for the result of arithmetic. If the limit of 38 digits leaves
+   * fewer than {@link #MIN_ROUNDED_DIGITS} significant digits of it, that is an error.
+   */
+  public static void appendComputed(FlatVector vector, BigDecimal value) {
+    int scale = vector.getType().scale();
+    if (value.scale() > scale
+        && scale >= MIN_DERIVED_SCALE
+        && (long) value.precision() - value.scale() + scale < MIN_ROUNDED_DIGITS
+        && value.stripTrailingZeros().scale() > scale) {
+      throw createUnderflow(value, vector.getType());
     }
+    appendBigDecimal(vector, value);
+  }
+
+  private static QueryException createUnderflow(BigDecimal value, DataType type) {
+    return new QueryException(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        "numeric field underflow: type %s has too few fraction digits for %s; use double precision, or cast to numeric(p, s) to round"
+            .formatted(type, value.round(MathContext.DECIMAL64).stripTrailingZeros()));
   }
 
   /** Returns the 22003 error for a value that does not fit {@code type}. */
@@ -157,36 +171,9 @@ public final class Decimals {
     return new QueryException(
         SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
         type.kind() == TypeKind.NUMERIC
-            ? "numeric field overflow: the value does not fit type " + type
+            ? "numeric field overflow: the value does not fit type "
+                + type
+                + (type.equals(UNCONSTRAINED) ? "; use double precision" : "")
             : type + " out of range");
-  }
-
-  /** Divides an unsigned 128-bit integer whose high word is less than {@code divisor}. */
-  private static long divideUnsigned(long high, long low, long divisor) {
-    if (high == 0) {
-      return Long.divideUnsigned(low, divisor);
-    }
-    // Schoolbook division in base 2^32 with a normalized divisor.
-    int shift = Long.numberOfLeadingZeros(divisor);
-    long normalized = divisor << shift;
-    long top = (high << shift) | (low >>> (Long.SIZE - shift));
-    long bottom = low << shift;
-    long firstDigit = computeQuotientDigit(top, bottom >>> 32, normalized);
-    long remainder = ((top << 32) | (bottom >>> 32)) - firstDigit * normalized;
-    return (firstDigit << 32) | computeQuotientDigit(remainder, bottom & 0xFFFFFFFFL, normalized);
-  }
-
-  private static long computeQuotientDigit(long top, long nextDigit, long divisor) {
-    long divisorHigh = divisor >>> 32;
-    long digit = Long.divideUnsigned(top, divisorHigh);
-    long remainder = top - digit * divisorHigh;
-    while (remainder >>> 32 == 0
-        && (digit >>> 32 != 0
-            || Long.compareUnsigned(digit * (divisor & 0xFFFFFFFFL), (remainder << 32) | nextDigit)
-                > 0)) {
-      digit--;
-      remainder += divisorHigh;
-    }
-    return digit;
   }
 }

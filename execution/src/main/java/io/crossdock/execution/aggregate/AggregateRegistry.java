@@ -4,6 +4,7 @@ import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.SortKey;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
@@ -24,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * GROUP} column.
  */
 public final class AggregateRegistry {
-  private static final int AVERAGE_SCALE = 16;
-  private static final int MIN_AVERAGE_SCALE = 6;
   private static final List<DataType> DOUBLE_PAIR = List.of(DataType.DOUBLE, DataType.DOUBLE);
 
   /** A resolved function and the factory of its accumulators. */
@@ -148,9 +147,7 @@ public final class AggregateRegistry {
                         return null;
                       }
                       DataType resultType =
-                          type.isFloatingPoint()
-                              ? DataType.DOUBLE
-                              : getQuotientType(type, name.startsWith("var") ? 2 : 1);
+                          type.isFloatingPoint() ? DataType.DOUBLE : getQuotientType(type);
                       return bind(
                           name,
                           List.of(type),
@@ -375,9 +372,7 @@ public final class AggregateRegistry {
     List<DataType> stateTypes = new ArrayList<>(getSumStateTypes(type));
     stateTypes.addFirst(DataType.BIGINT);
     DataType resultType =
-        type.isFloatingPoint()
-            ? DataType.DOUBLE
-            : type.isNumber() ? getQuotientType(type, 1) : type;
+        type.isFloatingPoint() ? DataType.DOUBLE : type.isNumber() ? getQuotientType(type) : type;
     return bind(
         name,
         List.of(type),
@@ -388,20 +383,13 @@ public final class AggregateRegistry {
                 createSum(type, options.store()), stateTypes.size() - 1, options.store()));
   }
 
-  /** Returns the type of a mean of values of an exact type that are raised to {@code power}. */
-  private static DataType getQuotientType(DataType type, int power) {
-    int integerDigits =
-        switch (type.kind()) {
-          case SMALLINT, INTEGER -> 10;
-          case BIGINT -> 19;
-          default -> type.precision() - type.scale();
-        };
-    int scale =
-        Math.clamp(
-            DataType.MAX_PRECISION - (long) power * integerDigits,
-            MIN_AVERAGE_SCALE,
-            AVERAGE_SCALE);
-    return DataType.ofNumeric(DataType.MAX_PRECISION, Math.max(scale, type.scale()));
+  /** Returns the type of a mean or a deviation. That of BIGINT needs 19 integer digits. */
+  private static DataType getQuotientType(DataType type) {
+    return DataType.ofNumeric(
+        DataType.MAX_PRECISION,
+        type.kind() == TypeKind.BIGINT
+            ? Decimals.UNCONSTRAINED.scale() - 1
+            : Math.max(Decimals.UNCONSTRAINED.scale(), type.scale()));
   }
 
   private static List<DataType> getSumStateTypes(DataType type) {

@@ -8,9 +8,9 @@ import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
+import io.crossdock.vector.Quotients;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
 
@@ -230,14 +230,11 @@ final class ExactSumAccumulator extends WordAccumulator implements SumAccumulato
   @Override
   public void appendAverage(int groupId, long rowCount, FlatVector results) {
     if (hasCarry(groupId)) {
-      Decimals.appendBigDecimal(
+      Decimals.appendComputed(
           results,
-          new BigDecimal(getTotal(groupId), scale)
-              .divide(
-                  BigDecimal.valueOf(rowCount), results.getType().scale(), RoundingMode.HALF_UP));
+          Quotients.divide(new BigDecimal(getTotal(groupId), scale), BigDecimal.valueOf(rowCount)));
     } else {
-      Decimals.appendQuotient(
-          results, getWord(groupId) >> 63, getWord(groupId) >> 1, scale, rowCount);
+      Quotients.appendQuotient(results, getWord(groupId) >> 1, scale, rowCount, 0);
     }
   }
 

@@ -1,7 +1,9 @@
 package io.crossdock.execution.aggregate;
 
+import io.crossdock.vector.Quotients;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param spreadX n times the sum of squared deviations of x; likewise {@code spreadY}, and {@code
  *     coSpread} for the products
+ * @param isNumeric true to round a variance and its root as PostgreSQL does for NUMERIC
  */
 record Moments(
     BigDecimal count,
@@ -17,7 +20,8 @@ record Moments(
     BigDecimal sumY,
     BigDecimal spreadX,
     BigDecimal spreadY,
-    BigDecimal coSpread) {
+    BigDecimal coSpread,
+    boolean isNumeric) {
   private static final MathContext PRECISION = new MathContext(60);
 
   /** A statistic, which is null where it is undefined. */
@@ -27,12 +31,13 @@ record Moments(
 
   static Map<String, Statistic> getUnaryStatistics() {
     Statistic sampleVariance = moments -> moments.divideBySamplePairs(moments.spreadX);
-    Statistic sampleDeviation = moments -> computeRoot(sampleVariance.computeValue(moments));
+    Statistic sampleDeviation =
+        moments -> moments.computeRoot(sampleVariance.computeValue(moments));
     return Map.of(
         "var_pop",
         moments -> moments.divideByPairs(moments.spreadX),
         "stddev_pop",
-        moments -> computeRoot(moments.divideByPairs(moments.spreadX)),
+        moments -> moments.computeRoot(moments.divideByPairs(moments.spreadX)),
         "var_samp",
         sampleVariance,
         "variance",
@@ -77,18 +82,28 @@ record Moments(
   }
 
   private @Nullable BigDecimal divideByPairs(BigDecimal spread) {
-    return divide(spread, count.pow(2));
+    return divideSpread(spread, count.pow(2));
   }
 
   private @Nullable BigDecimal divideBySamplePairs(BigDecimal spread) {
-    return divide(spread, count.multiply(count.subtract(BigDecimal.ONE)));
+    return divideSpread(spread, count.multiply(count.subtract(BigDecimal.ONE)));
   }
 
   private static @Nullable BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
     return divisor.signum() == 0 ? null : dividend.divide(divisor, PRECISION);
   }
 
-  private static @Nullable BigDecimal computeRoot(@Nullable BigDecimal value) {
-    return value == null ? null : value.sqrt(PRECISION);
+  private @Nullable BigDecimal divideSpread(BigDecimal spread, BigDecimal divisor) {
+    return isNumeric && divisor.signum() != 0
+        ? Quotients.divide(spread, divisor)
+        : divide(spread, divisor);
+  }
+
+  private @Nullable BigDecimal computeRoot(@Nullable BigDecimal value) {
+    if (value == null) {
+      return null;
+    }
+    BigDecimal root = value.sqrt(PRECISION);
+    return isNumeric ? root.setScale(value.scale(), RoundingMode.HALF_UP) : root;
   }
 }

@@ -112,13 +112,14 @@ final class MomentsAccumulator extends CompositeAccumulator {
         appendNonFinite(counts.getCount(groupId), (DoubleVector) results);
         continue;
       }
-      BigDecimal value = statistic.computeValue(readMoments(groupId));
+      BigDecimal value =
+          statistic.computeValue(readMoments(groupId, !(results instanceof DoubleVector)));
       if (value == null) {
         results.appendNull();
       } else if (results instanceof DoubleVector doubles) {
         ExactValues.appendFinite(doubles, value.doubleValue());
       } else {
-        Decimals.appendBigDecimal(results, value);
+        Decimals.appendComputed(results, value);
       }
     }
   }
@@ -128,7 +129,8 @@ final class MomentsAccumulator extends CompositeAccumulator {
    */
   private void appendNonFinite(long rowCount, DoubleVector results) {
     BigDecimal one = BigDecimal.ONE;
-    if (statistic.computeValue(new Moments(BigDecimal.valueOf(rowCount), one, one, one, one, one))
+    if (statistic.computeValue(
+            new Moments(BigDecimal.valueOf(rowCount), one, one, one, one, one, false))
         == null) {
       results.appendNull();
     } else {
@@ -136,7 +138,7 @@ final class MomentsAccumulator extends CompositeAccumulator {
     }
   }
 
-  private Moments readMoments(int groupId) {
+  private Moments readMoments(int groupId, boolean isNumeric) {
     BigDecimal[] totals = new BigDecimal[getSumCount(2)];
     for (int i = 0; i < totals.length; i++) {
       if (i < sums.length && !sums[i].isFinite(groupId)) {
@@ -155,6 +157,7 @@ final class MomentsAccumulator extends CompositeAccumulator {
             .max(BigDecimal.ZERO)
             .movePointLeft(2 * scale),
         count.multiply(totals[3]).subtract(totals[2].pow(2)).max(BigDecimal.ZERO),
-        count.multiply(totals[4]).subtract(totals[0].multiply(totals[2])));
+        count.multiply(totals[4]).subtract(totals[0].multiply(totals[2])),
+        isNumeric);
   }
 }

@@ -4,7 +4,9 @@ import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.TimeZones;
+import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,21 @@ record CallSite(List<Expression> arguments, DataType resultType, EvaluationConte
     return expression instanceof Expression.Literal(_, ScalarValue.BytesValue text)
         ? text.toString()
         : null;
+  }
+
+  /** Returns the value of a non-NULL integer or NUMERIC literal, which may be negated. */
+  static @Nullable BigDecimal findConstantNumber(Expression expression) {
+    return switch (expression) {
+      case Expression.Literal(DataType type, ScalarValue value)
+          when (type.isInteger() || type.kind() == TypeKind.NUMERIC) && !value.isNull() ->
+          value.toBigDecimal(type);
+      case Expression.Call(String name, List<Expression> operands, _)
+          when name.equals("-") && operands.size() == 1 -> {
+        BigDecimal operand = findConstantNumber(operands.getFirst());
+        yield operand == null ? null : operand.negate();
+      }
+      default -> null;
+    };
   }
 
   /** Returns the value of an integer literal, which may be negated or cast to another integer. */

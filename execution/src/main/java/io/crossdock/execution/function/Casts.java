@@ -146,7 +146,14 @@ public final class Casts {
       return switch (to.kind()) {
         case DOUBLE -> copyFirstArgument();
         case REAL -> mapToDouble(row -> narrowToReal(row.getDouble(0)));
-        case NUMERIC -> mapRows(row -> convertToDecimal(row.getDouble(0), from));
+        case NUMERIC ->
+            _ ->
+                (arguments, rowCount, result) -> {
+                  for (int i = 0; i < rowCount; i++) {
+                    Decimals.appendConverted(
+                        result, convertToDecimal(arguments[0].getDouble(i), from));
+                  }
+                };
         default -> mapToInteger(row -> roundToLong(row.getDouble(0), to));
       };
     }
@@ -198,6 +205,12 @@ public final class Casts {
   static void rescaleExact(FlatVector[] arguments, int rowCount, FlatVector result) {
     DataType type = result.getType();
     int shift = type.scale() - arguments[0].getType().scale();
+    if (shift < 0 && type.equals(Decimals.UNCONSTRAINED)) {
+      for (int i = 0; i < rowCount; i++) {
+        Decimals.appendConverted(result, Decimals.toBigDecimal(arguments[0], i));
+      }
+      return;
+    }
     boolean hasFactor = Math.abs(shift) <= DataType.MAX_LONG_PRECISION;
     long factor = hasFactor ? Decimals.getPowerOfTen(Math.abs(shift)) : 0;
     for (int i = 0; i < rowCount; i++) {
@@ -246,7 +259,7 @@ public final class Casts {
   }
 
   /** Keeps the 15 or 6 significant digits that PostgreSQL keeps. */
-  private static BigDecimal convertToDecimal(double value, DataType from) {
+  public static BigDecimal convertToDecimal(double value, DataType from) {
     if (!Double.isFinite(value)) {
       throw QueryException.createUnsupported("NaN and infinity in type numeric");
     }

@@ -18,6 +18,7 @@ import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.Quotients;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -27,8 +28,7 @@ import java.util.List;
  * 64-bit result needs no overflow test. Operands that exceed 64 bits use {@link BigDecimal}.
  */
 final class DecimalArithmetic {
-  private static final int MIN_QUOTIENT_SCALE = 16;
-  private static final int MIN_REDUCED_PRODUCT_SCALE = 18;
+  private static final int MIN_REDUCED_PRODUCT_SCALE = Decimals.UNCONSTRAINED.scale();
   private static final String BINARY = "numeric, numeric -> numeric";
 
   private DecimalArithmetic() {}
@@ -48,21 +48,18 @@ final class DecimalArithmetic {
     table
         .define(
             "*",
-            "Multiplication. It is exact unless the result type would exceed 38 digits and 18 fraction digits.")
+            "Multiplication. It is exact unless the result type would exceed 38 digits and 20 fraction digits.")
         .add(
             BINARY,
             (types, _) -> deriveProductType(types),
             DecimalArithmetic::createProductKernel,
             DENSE);
     table
-        .define(
-            "/", "Division, rounded to 16 fraction digits or to the larger scale of the operands.")
+        .define("/", "Division, rounded to at least 16 significant digits.")
         .add(
             BINARY,
-            (types, _) ->
-                createNumericType(
-                    getIntegerDigits(types.get(0)) + types.get(1).scale(),
-                    Math.max(MIN_QUOTIENT_SCALE, getMaxScale(types))),
+            DecimalMath.deriveResultType(
+                operands -> Quotients.divide(operands.get(0), checkDivisor(operands.get(1)))),
             _ -> DecimalArithmetic::divide);
     table
         .define("%, mod", "Remainder, with the sign of the dividend.")
@@ -167,7 +164,8 @@ final class DecimalArithmetic {
 
   private static Kernel createProductKernel(CallSite site) {
     Kernel general =
-        mapRows(row -> row.getDecimal(0).multiply(row.getDecimal(1))).createKernel(site);
+        DecimalMath.mapOperands(operands -> operands.get(0).multiply(operands.get(1)))
+            .createKernel(site);
     if (site.resultType().scale() != site.getType(0).scale() + site.getType(1).scale()) {
       return general;
     }
@@ -194,20 +192,21 @@ final class DecimalArithmetic {
   }
 
   private static void divide(FlatVector[] arguments, int rowCount, FlatVector result) {
-    int scale = arguments[0].getType().scale() - arguments[1].getType().scale();
+    int dividendScale = arguments[0].getType().scale();
+    int divisorScale = arguments[1].getType().scale();
     for (int i = 0; i < rowCount; i++) {
+      long dividend = getLow(arguments[0], i);
       long divisor = getLow(arguments[1], i);
-      if (divisor != 0 && Decimals.fitsLong(getHigh(arguments[1], i), divisor)) {
-        Decimals.appendQuotient(
-            result, getHigh(arguments[0], i), getLow(arguments[0], i), scale, divisor);
+      if (divisor != 0
+          && Decimals.fitsLong(getHigh(arguments[0], i), dividend)
+          && Decimals.fitsLong(getHigh(arguments[1], i), divisor)) {
+        Quotients.appendQuotient(result, dividend, dividendScale, divisor, divisorScale);
       } else {
-        Decimals.appendBigDecimal(
+        Decimals.appendComputed(
             result,
-            Decimals.toBigDecimal(arguments[0], i)
-                .divide(
-                    checkDivisor(Decimals.toBigDecimal(arguments[1], i)),
-                    result.getType().scale(),
-                    RoundingMode.HALF_UP));
+            Quotients.divide(
+                Decimals.toBigDecimal(arguments[0], i),
+                checkDivisor(Decimals.toBigDecimal(arguments[1], i))));
       }
     }
   }

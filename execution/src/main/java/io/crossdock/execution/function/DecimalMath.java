@@ -5,26 +5,112 @@ import static io.crossdock.execution.function.Kernels.createDivisionByZero;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.Quotients;
 import io.crossdock.vector.SqlState;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 
-/** Exponentials and logarithms of NUMERIC values, to more digits than a result can hold. */
+/**
+ * Roots, exponentials and logarithms of NUMERIC values. Each is rounded to the scale that
+ * PostgreSQL 15 selects from an estimate of the result's magnitude.
+ */
 final class DecimalMath {
   static final MathContext CONTEXT = new MathContext(60);
 
+  private static final double LOG10_E = 0.434294481903252;
   private static final int MAX_EXPONENT = 100;
   private static final int HALVING_COUNT = 16;
   private static final DataType WIDEST_TYPE = DataType.ofNumeric(DataType.MAX_PRECISION, 0);
 
   private DecimalMath() {}
 
-  static BigDecimal computeExp(BigDecimal exponent) {
+  /** An operation whose result has a scale that depends on the values of its operands. */
+  interface Operation {
+    BigDecimal computeValue(List<BigDecimal> operands);
+  }
+
+  static KernelFactory mapOperands(Operation operation) {
+    return _ ->
+        (arguments, rowCount, result) -> {
+          BigDecimal[] operands = new BigDecimal[arguments.length];
+          for (int row = 0; row < rowCount; row++) {
+            for (int i = 0; i < operands.length; i++) {
+              operands[i] = Decimals.toBigDecimal(arguments[i], row);
+            }
+            Decimals.appendComputed(result, operation.computeValue(Arrays.asList(operands)));
+          }
+        };
+  }
+
+  /** The type is exact if all operands are literals and the result has at most 38 digits. */
+  static FunctionTable.ResultRule deriveResultType(Operation operation) {
+    return (types, arguments) -> {
+      List<BigDecimal> constants =
+          arguments.stream().map(CallSite::findConstantNumber).filter(Objects::nonNull).toList();
+      if (constants.size() == arguments.size()) {
+        try {
+          BigDecimal value = operation.computeValue(constants);
+          // Further zeros would take integer digits from the expression that contains the value.
+          int maxScale =
+              Math.max(Decimals.UNCONSTRAINED.scale(), value.stripTrailingZeros().scale());
+          return TypeCoercion.getLiteralType(value.setScale(Math.min(value.scale(), maxScale)));
+        } catch (QueryException _) {
+          // The kernel raises the error if a row reaches the call.
+        }
+      }
+      return DataType.ofNumeric(
+          DataType.MAX_PRECISION,
+          types.stream()
+              .mapToInt(DataType::scale)
+              .reduce(Decimals.UNCONSTRAINED.scale(), Math::max));
+    };
+  }
+
+  static BigDecimal computeRoundedRoot(BigDecimal value) {
+    return roundResult(value.sqrt(CONTEXT), 2 * Quotients.getWeight(value) + 1, value);
+  }
+
+  static BigDecimal computeRoundedExp(BigDecimal exponent) {
+    return roundResult(computeExp(exponent), (int) (exponent.doubleValue() * LOG10_E), exponent);
+  }
+
+  static BigDecimal computeRoundedLn(BigDecimal value) {
+    return roundResult(computeLn(value), estimateLnMagnitude(value), value);
+  }
+
+  /** {@code magnitude} estimates the power of ten of the first digit of {@code result}. */
+  private static BigDecimal roundResult(BigDecimal result, int magnitude, BigDecimal... operands) {
+    int scale = Math.max(0, Quotients.MIN_SIGNIFICANT_DIGITS - magnitude);
+    for (BigDecimal operand : operands) {
+      scale = Math.max(scale, Quotients.getOperandScale(operand));
+    }
+    // Rescaling a value like 1e-999999 is expensive.
+    return result.precision() - result.scale() < -scale
+        ? BigDecimal.ZERO.setScale(scale)
+        : result.setScale(scale, RoundingMode.HALF_UP);
+  }
+
+  private static int estimateLnMagnitude(BigDecimal value) {
+    BigDecimal offset = value.subtract(BigDecimal.ONE);
+    if (offset.abs().compareTo(BigDecimal.valueOf(1, 1)) > 0) {
+      return (int) StrictMath.log10(Math.abs(StrictMath.log(value.doubleValue())));
+    }
+    return offset.signum() == 0 ? 0 : offset.precision() - offset.scale() - 1;
+  }
+
+  private static BigDecimal computeExp(BigDecimal exponent) {
     if (exponent.doubleValue() > MAX_EXPONENT) {
       throw Decimals.createOverflow(WIDEST_TYPE);
     }
     if (exponent.doubleValue() < -MAX_EXPONENT) {
-      return BigDecimal.ZERO;
+      throw new QueryException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "numeric field underflow: e to the power %s needs more than 38 digits; use double precision"
+              .formatted(exponent.doubleValue()));
     }
     // The series converges quickly for x / 2^16, and 16 squarings undo the division.
     BigDecimal reduced = exponent.divide(BigDecimal.valueOf(1 << HALVING_COUNT), CONTEXT);
@@ -38,7 +124,7 @@ final class DecimalMath {
     return sum;
   }
 
-  static BigDecimal computeLn(BigDecimal value) {
+  private static BigDecimal computeLn(BigDecimal value) {
     BigDecimal estimate =
         BigDecimal.valueOf(
             StrictMath.log(MathFunctions.checkLogarithmArgument(value.doubleValue())));
@@ -48,25 +134,36 @@ final class DecimalMath {
         value.subtract(power).multiply(BigDecimal.TWO).divide(value.add(power), CONTEXT));
   }
 
-  static BigDecimal computeLog(BigDecimal base, BigDecimal value) {
+  static BigDecimal computeRoundedLog(BigDecimal base, BigDecimal value) {
     BigDecimal divisor = computeLn(base);
     BigDecimal dividend = computeLn(value);
     if (divisor.signum() == 0) {
       throw createDivisionByZero();
     }
-    return dividend.divide(divisor, CONTEXT);
+    return roundResult(
+        dividend.divide(divisor, CONTEXT),
+        estimateLnMagnitude(value) - estimateLnMagnitude(base),
+        base,
+        value);
   }
 
-  static BigDecimal computePower(BigDecimal base, BigDecimal exponent) {
+  static BigDecimal computeRoundedPower(BigDecimal base, BigDecimal exponent) {
     boolean isInteger = exponent.stripTrailingZeros().scale() <= 0;
     MathFunctions.checkPowerArguments(base.signum(), exponent.signum() * (isInteger ? 1 : 0.5));
     if (isInteger && Math.abs(exponent.doubleValue()) <= 1_000_000) {
-      return base.pow(exponent.intValue(), CONTEXT);
+      BigDecimal power = base.pow(exponent.intValue(), CONTEXT);
+      if (power.precision() - power.scale() > DataType.MAX_PRECISION) {
+        throw Decimals.createOverflow(WIDEST_TYPE);
+      }
+      return roundResult(power, 0, base);
     }
     if (base.signum() == 0) {
-      return base;
+      return roundResult(base, 0);
     }
-    BigDecimal magnitude = computeExp(computeLn(base.abs()).multiply(exponent, CONTEXT));
+    BigDecimal logarithm = computeLn(base.abs()).multiply(exponent, CONTEXT);
+    BigDecimal magnitude =
+        roundResult(
+            computeExp(logarithm), (int) (logarithm.doubleValue() * LOG10_E), base, exponent);
     return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? magnitude.negate() : magnitude;
   }
 

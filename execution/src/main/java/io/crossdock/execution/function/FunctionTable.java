@@ -47,6 +47,12 @@ final class FunctionTable {
       return this;
     }
 
+    /** Adds a NUMERIC overload whose result is rounded to a scale that depends on the operands. */
+    Definition addInexact(String signature, DecimalMath.Operation operation) {
+      return add(
+          signature, DecimalMath.deriveResultType(operation), DecimalMath.mapOperands(operation));
+    }
+
     /** Adds an overload whose kernel calls {@code function} once per row. */
     Definition addRowFunction(String signature, Kernels.RowFunction function, Trait... traits) {
       return add(signature, Kernels.mapRows(function), traits);

@@ -12,6 +12,7 @@ import static io.crossdock.execution.function.TypeCoercion.getIntegerDigits;
 
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.math.BigDecimal;
@@ -22,15 +23,7 @@ import java.util.function.DoubleUnaryOperator;
 
 /** Rounding, roots, logarithms and trigonometry. */
 final class MathFunctions {
-  private static final int MIN_INEXACT_SCALE = 16;
-  private static final FunctionTable.ResultRule INEXACT_RESULT =
-      (types, _) ->
-          DataType.ofNumeric(
-              DataType.MAX_PRECISION,
-              Math.clamp(
-                  types.stream().mapToInt(DataType::scale).max().orElseThrow(),
-                  MIN_INEXACT_SCALE,
-                  20));
+  private static final int MIN_ROUNDING_SCALE_LIMIT = 16;
 
   private MathFunctions() {}
 
@@ -47,52 +40,44 @@ final class MathFunctions {
     table
         .define("sqrt, |/", "Square root.")
         .add("double -> double", mapDouble(x -> Math.sqrt(checkRadicand(x))))
-        .add(
+        .addInexact(
             "numeric -> numeric",
-            INEXACT_RESULT,
-            mapRows(row -> {
-              checkRadicand(row.getDecimal(0).signum());
-              return row.getDecimal(0).sqrt(DecimalMath.CONTEXT);
-            }));
+            operands -> {
+              checkRadicand(operands.getFirst().signum());
+              return DecimalMath.computeRoundedRoot(operands.getFirst());
+            });
     table
         .define("cbrt, ||/", "Cube root.")
         .add("double -> double", mapDouble(StrictMath::cbrt), INFALLIBLE);
     table
         .define("exp", "e to the given power.")
         .add("double -> double", mapDouble(x -> checkRange(StrictMath.exp(x), Double.isFinite(x))))
-        .add(
-            "numeric -> numeric",
-            INEXACT_RESULT,
-            mapRows(row -> DecimalMath.computeExp(row.getDecimal(0))));
+        .addInexact(
+            "numeric -> numeric", operands -> DecimalMath.computeRoundedExp(operands.getFirst()));
     table
         .define("ln", "Natural logarithm.")
         .add("double -> double", mapDouble(x -> StrictMath.log(checkLogarithmArgument(x))))
-        .add(
-            "numeric -> numeric",
-            INEXACT_RESULT,
-            mapRows(row -> DecimalMath.computeLn(row.getDecimal(0))));
+        .addInexact(
+            "numeric -> numeric", operands -> DecimalMath.computeRoundedLn(operands.getFirst()));
     table
         .define("log, log10", "Logarithm to base 10.")
         .add("double -> double", mapDouble(x -> StrictMath.log10(checkLogarithmArgument(x))))
-        .add(
+        .addInexact(
             "numeric -> numeric",
-            INEXACT_RESULT,
-            mapRows(row -> DecimalMath.computeLog(BigDecimal.TEN, row.getDecimal(0))));
+            operands -> DecimalMath.computeRoundedLog(BigDecimal.TEN, operands.getFirst()));
     table
         .define("log", "Logarithm of the second argument to the base of the first.")
-        .add(
+        .addInexact(
             "numeric, numeric -> numeric",
-            INEXACT_RESULT,
-            mapRows(row -> DecimalMath.computeLog(row.getDecimal(0), row.getDecimal(1))));
+            operands -> DecimalMath.computeRoundedLog(operands.get(0), operands.get(1)));
     table
         .define("^, power, pow", "Exponentiation.")
         .add(
             "double, double -> double",
             mapToDouble(row -> computePower(row.getDouble(0), row.getDouble(1))))
-        .add(
+        .addInexact(
             "numeric, numeric -> numeric",
-            INEXACT_RESULT,
-            mapRows(row -> DecimalMath.computePower(row.getDecimal(0), row.getDecimal(1))));
+            operands -> DecimalMath.computeRoundedPower(operands.get(0), operands.get(1)));
     table
         .define("factorial", "Factorial, up to 33.")
         .add(
@@ -178,7 +163,9 @@ final class MathFunctions {
                   site.arguments().size() == 1
                       ? Long.valueOf(0)
                       : CallSite.findConstantInteger(site.arguments().get(1));
-              return digits != null && digits == site.resultType().scale()
+              return digits != null
+                      && digits == site.resultType().scale()
+                      && !site.resultType().equals(Decimals.UNCONSTRAINED)
                   ? Casts::rescaleExact
                   : roundDecimals(RoundingMode.HALF_UP).createKernel(site);
             })
@@ -252,7 +239,9 @@ final class MathFunctions {
     DataType type = types.getFirst();
     int integerDigits = getIntegerDigits(type) + 1;
     int maxScale =
-        Math.max(type.scale(), Math.max(MIN_INEXACT_SCALE, DataType.MAX_PRECISION - integerDigits));
+        Math.max(
+            type.scale(),
+            Math.max(MIN_ROUNDING_SCALE_LIMIT, DataType.MAX_PRECISION - integerDigits));
     return createNumericType(
         integerDigits, digits == null ? type.scale() : Math.clamp(digits, 0, maxScale));
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
@@ -30,9 +31,6 @@ public final class TypeCoercion {
           TypeKind.DOUBLE);
   private static final List<TypeKind> DATE_KINDS =
       List.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
-
-  /** The type of a NUMERIC whose precision cannot be derived, such as an unbound parameter. */
-  private static final DataType DEFAULT_NUMERIC = DataType.ofNumeric(38, 10);
 
   private TypeCoercion() {}
 
@@ -183,13 +181,15 @@ public final class TypeCoercion {
     if (type.kind() == TypeKind.UNKNOWN) {
       String text = CallSite.findConstantText(expression);
       if (text == null) {
-        return expression instanceof Expression.Literal ? createNumericType(1, 0) : DEFAULT_NUMERIC;
+        return expression instanceof Expression.Literal
+            ? createNumericType(1, 0)
+            : Decimals.UNCONSTRAINED;
       }
       try {
         return getLiteralType(NumberText.parseNumeric(text));
       } catch (QueryException _) {
         // Another overload may accept the text; if this one is chosen, the cast reports the error.
-        return DEFAULT_NUMERIC;
+        return Decimals.UNCONSTRAINED;
       }
     }
     Long constant = CallSite.findConstantInteger(expression);

@@ -7,6 +7,8 @@ import io.crossdock.execution.expression.ConstantFolder;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
+import io.crossdock.vector.Quotients;
 import io.crossdock.vector.ScalarValue;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -41,12 +43,20 @@ class DecimalArithmeticTest {
             case "+" -> first.add(second);
             case "-" -> first.subtract(second);
             case "*" -> first.multiply(second);
-            case "/" -> first.divide(second, scale, RoundingMode.HALF_UP);
+            case "/" -> Quotients.divide(first, second);
             case "%" -> first.remainder(second);
             default -> first;
           };
       BigDecimal expected = exact.setScale(scale, RoundingMode.HALF_UP);
-      if (expected.precision() <= call.type().precision()) {
+      boolean isUnderflow =
+          expected.compareTo(exact) != 0
+              && (operator.equals("cast")
+                  ? call.type().equals(Decimals.UNCONSTRAINED)
+                  : exact.precision() - exact.scale() + scale < 10);
+      if (isUnderflow) {
+        assertThatThrownBy(() -> ConstantFolder.evaluateConstant(call, CONTEXT))
+            .hasMessageStartingWith("numeric field underflow");
+      } else if (expected.precision() <= call.type().precision()) {
         assertThat(ConstantFolder.evaluateConstant(call, CONTEXT).toBigDecimal(call.type()))
             .as("%s %s %s", first, operator, second)
             .isEqualTo(expected);

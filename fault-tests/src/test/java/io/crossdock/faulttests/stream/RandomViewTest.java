@@ -22,6 +22,8 @@ class RandomViewTest {
   private static final int VIEW_COUNT = Integer.getInteger("viewCount", 20);
   private static final int ROUND_COUNT = 4;
   private static final int PARTITION_COUNT = 3;
+  private static final String COUNT_COMMITTED_PARTITIONS =
+      "SELECT count(*) FROM system.source_offsets WHERE committed_offset = end_offset AND checkpoint_id IS NOT NULL";
 
   @Test
   void viewsEqualTheirBatchQueries() throws Exception {
@@ -69,8 +71,13 @@ class RandomViewTest {
           fixture.waitForCheckpoints("view_0", 1);
         }
       }
-      fixture.waitUntilCommitted(queries.keySet().toArray(String[]::new));
       try (SqlClient client = new SqlClient(fixture.getCluster()::openConnection)) {
+        // One query covers all views; a query per view would dominate a long run.
+        TestCluster.waitUntil(
+            "every view has committed every event",
+            () ->
+                querySortedRows(client, COUNT_COMMITTED_PARTITIONS)
+                    .equals(List.of(Integer.toString(queries.size() * PARTITION_COUNT))));
         for (Map.Entry<String, String> view : queries.entrySet()) {
           assertThat(querySortedRows(client, "SELECT * FROM " + view.getKey()))
               .as("seed %d, round %d: %s", seed, round, view.getValue())

@@ -1,6 +1,7 @@
 package io.crossdock.sql.conversion;
 
 import com.google.common.primitives.Longs;
+import io.crossdock.execution.expression.ConstantFolder;
 import io.crossdock.execution.function.Casts;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.ResolvedFunction;
@@ -13,6 +14,7 @@ import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
 import io.crossdock.vector.Intervals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -28,6 +30,7 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +48,7 @@ final class Coercions {
       Arrays.stream(ComparisonOperator.values())
           .collect(Collectors.toMap(ComparisonOperator::getSymbol, operator -> operator));
 
+  private final EvaluationContext context;
   private final ZoneId timeZone;
   private final List<Literal> parameters;
   private final List<DataType> parameterTypes;
@@ -52,6 +56,7 @@ final class Coercions {
       new IdentityHashMap<>();
 
   Coercions(EvaluationContext context, List<Literal> parameters) {
+    this.context = context;
     timeZone = TimeZones.parseZone(context.timeZone());
     this.parameters = parameters;
     parameterTypes = new ArrayList<>(parameters.stream().map(Literal::type).toList());
@@ -173,6 +178,15 @@ final class Coercions {
   }
 
   Expression createCall(String name, List<Expression> arguments) {
+    if (name.equals("round")
+        && arguments.size() == 2
+        && arguments.getLast() instanceof Literal(DataType type, ScalarValue.LongValue(long scale))
+        && type.isInteger()
+        && scale >= 0
+        && scale < Decimals.UNCONSTRAINED.scale()
+        && isUnconstrainedCast(arguments.getFirst())) {
+      return convertType(arguments.getFirst().getChildren().getFirst(), DataType.ofNumeric(DataType.MAX_PRECISION, (int) scale));
+    }
     ResolvedFunction function = FunctionRegistry.resolveFunction(name, arguments);
     return new Expression.Call(
         name, convertTypes(arguments, function.argumentTypes()), function.resultType());
@@ -193,7 +207,11 @@ final class Coercions {
           ? castToAnyNumeric(operand, type)
           : convertType(operand, type);
     }
-    Expression value = convertType(operand, type);
+    Expression value =
+        convertType(
+            type.kind() == TypeKind.NUMERIC && isUnconstrainedCast(operand) ? operand.getChildren().getFirst()
+                : operand,
+            type);
     if (type.kind() == TypeKind.TEXT) {
       Expression prefix =
           createCall("left", List.of(value, Literal.ofLong(DataType.INTEGER, typeName.modifier())));
@@ -219,6 +237,14 @@ final class Coercions {
             : value;
     return castExplicitly(
         checked, new TypeName(modifier.typeName(), value.type(), modifier.value()));
+  }
+
+  /**
+   * Returns true for {@code x::numeric}. That cast fails for a value with too many digits, so
+   * an expression that rounds its result converts {@code x} directly.
+   */
+  private static boolean isUnconstrainedCast(Expression expression) {
+    return expression instanceof Expression.Cast && expression.type().equals(Decimals.UNCONSTRAINED);
   }
 
   /** Rounds a time or timestamp to {@code digitCount} digits of a second. */
@@ -250,12 +276,28 @@ final class Coercions {
   private Expression castToAnyNumeric(Expression operand, DataType defaultType) {
     if (isExactNumber(operand.type())) {
       return convertType(operand, TypeCoercion.toNumericType(operand.type()));
+    } else if (operand.type().isFloatingPoint()
+        && ConstantFolder.foldConstants(operand, context)
+            instanceof Literal(DataType type, ScalarValue.DoubleValue(double value))
+        && Double.isFinite(value)) {
+      BigDecimal number = Casts.convertToDecimal(value, type).stripTrailingZeros();
+      if (fitsNumeric(number)) {
+        DataType exactType = TypeCoercion.getLiteralType(number);
+        return new Literal(exactType, ScalarValue.ofNumeric(exactType, number));
+      }
+    } else if (operand instanceof Literal literal
+        && literal.value() instanceof ScalarValue.BytesValue text) {
+      BigDecimal number = NumberText.parseNumeric(text.toString());
+      if (fitsNumeric(number)) {
+        return convertType(operand, TypeCoercion.getLiteralType(number));
+      }
     }
-    return convertType(
-        operand,
-        operand instanceof Literal literal && literal.value() instanceof ScalarValue.BytesValue text
-            ? TypeCoercion.getLiteralType(NumberText.parseNumeric(text.toString()))
-            : defaultType);
+    return convertType(operand, defaultType);
+  }
+
+  private static boolean fitsNumeric(BigDecimal number) {
+    return number.stripTrailingZeros().scale() <= TypeCoercion.getLiteralType(number).scale()
+        && (long) number.precision() - number.scale() <= DataType.MAX_PRECISION;
   }
 
   /** A number that NUMERIC cannot hold is an error, unless an exponent makes it DOUBLE. */
@@ -267,10 +309,7 @@ final class Coercions {
     }
     BigDecimal number = NumberText.parseNumeric(text);
     DataType type = TypeCoercion.getLiteralType(number);
-    boolean fitsNumeric =
-        number.scale() <= type.scale()
-            && (long) number.precision() - number.scale() <= DataType.MAX_PRECISION;
-    if (!fitsNumeric && (text.contains("e") || text.contains("E"))) {
+    if (!fitsNumeric(number) && (text.contains("e") || text.contains("E"))) {
       type = DataType.DOUBLE;
     }
     return new Literal(type, ValueText.parse(type, text, timeZone));

@@ -7,8 +7,8 @@ import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.Expressions;
 import io.crossdock.sql.syntax.Construct;
-import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
@@ -137,7 +137,7 @@ final class Predicates {
           coercions.convertType(
               array,
               DataType.ofArray(
-                  elementType.kind() == TypeKind.NUMERIC ? TypeName.DEFAULT_NUMERIC : elementType));
+                  elementType.kind() == TypeKind.NUMERIC ? Decimals.UNCONSTRAINED : elementType));
     } else if (array.type().kind() != TypeKind.ARRAY) {
       throw new QueryException(
           SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");

@@ -7,6 +7,7 @@ import io.crossdock.sql.syntax.Construct.ConstantKind;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
@@ -221,7 +222,7 @@ final class TypeParser {
 
   private TypeName parseNumeric() throws ParseException {
     if (!cursor.acceptTokens("(")) {
-      return createType("numeric", TypeName.DEFAULT_NUMERIC);
+      return createType("numeric", Decimals.UNCONSTRAINED);
     }
     int precision = cursor.parseUnsignedInteger();
     int scale = cursor.acceptTokens(",") ? cursor.parseUnsignedInteger() : 0;

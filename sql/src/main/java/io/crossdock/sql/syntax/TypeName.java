@@ -14,9 +14,6 @@ public record TypeName(String name, DataType type, int modifier) {
   public static final int NO_MODIFIER = -1;
   public static final int MICROSECOND_DIGITS = 6;
 
-  /** Stands in for NUMERIC without a precision where no value decides the scale. */
-  public static final DataType DEFAULT_NUMERIC = DataType.ofNumeric(DataType.MAX_PRECISION, 15);
-
   /** Returns PostgreSQL's display name of a type, without a modifier. */
   public static String formatType(DataType type) {
     return switch (type.kind()) {

@@ -167,7 +167,7 @@ public final class ValueText {
       case SMALLINT, INTEGER, BIGINT -> appendInteger(NumberText.parseInteger(text, type), output);
       case REAL, DOUBLE ->
           ((DoubleVector) output).appendDouble(NumberText.parseFloatingPoint(text, type));
-      case NUMERIC -> Decimals.appendBigDecimal(output, NumberText.parseNumeric(text));
+      case NUMERIC -> Decimals.appendConverted(output, NumberText.parseNumeric(text));
       case BYTEA -> ((BytesVector) output).appendBytes(parseBytea(text));
       case UUID -> appendUuid(text, (Int128Vector) output);
       case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
