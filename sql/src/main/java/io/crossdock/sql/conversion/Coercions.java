@@ -30,7 +30,6 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -185,7 +184,9 @@ final class Coercions {
         && scale >= 0
         && scale < Decimals.UNCONSTRAINED.scale()
         && isUnconstrainedCast(arguments.getFirst())) {
-      return convertType(arguments.getFirst().getChildren().getFirst(), DataType.ofNumeric(DataType.MAX_PRECISION, (int) scale));
+      return convertType(
+          arguments.getFirst().getChildren().getFirst(),
+          DataType.ofNumeric(DataType.MAX_PRECISION, (int) scale));
     }
     ResolvedFunction function = FunctionRegistry.resolveFunction(name, arguments);
     return new Expression.Call(
@@ -209,7 +210,8 @@ final class Coercions {
     }
     Expression value =
         convertType(
-            type.kind() == TypeKind.NUMERIC && isUnconstrainedCast(operand) ? operand.getChildren().getFirst()
+            type.kind() == TypeKind.NUMERIC && isUnconstrainedCast(operand)
+                ? operand.getChildren().getFirst()
                 : operand,
             type);
     if (type.kind() == TypeKind.TEXT) {
@@ -240,11 +242,12 @@ final class Coercions {
   }
 
   /**
-   * Returns true for {@code x::numeric}. That cast fails for a value with too many digits, so
-   * an expression that rounds its result converts {@code x} directly.
+   * Returns true for {@code x::numeric}. That cast fails for a value with too many digits, so an
+   * expression that rounds its result converts {@code x} directly.
    */
   private static boolean isUnconstrainedCast(Expression expression) {
-    return expression instanceof Expression.Cast && expression.type().equals(Decimals.UNCONSTRAINED);
+    return expression instanceof Expression.Cast
+        && expression.type().equals(Decimals.UNCONSTRAINED);
   }
 
   /** Rounds a time or timestamp to {@code digitCount} digits of a second. */
