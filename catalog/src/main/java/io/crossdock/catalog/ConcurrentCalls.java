@@ -6,13 +6,13 @@ import java.util.function.Function;
 import java.util.stream.Gatherers;
 
 /** Overlaps blocking blob store requests. */
-final class ConcurrentCalls {
+public final class ConcurrentCalls {
   private static final int MAX_CONCURRENCY = 16;
 
   private ConcurrentCalls() {}
 
   /** Applies {@code function} on virtual threads, and returns the results in input order. */
-  static <T, R> List<R> mapAll(Collection<T> inputs, Function<T, R> function) {
+  public static <T, R> List<R> mapAll(Collection<T> inputs, Function<T, R> function) {
     return inputs.size() <= 1
         ? inputs.stream().map(function).toList()
         : inputs.stream().gather(Gatherers.mapConcurrent(MAX_CONCURRENCY, function)).toList();

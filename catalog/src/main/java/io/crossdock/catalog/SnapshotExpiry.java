@@ -61,7 +61,7 @@ final class SnapshotExpiry {
     return manifests;
   }
 
-  private static void visitFiles(List<ManifestContents> manifests, Consumer<String> visitor) {
+  static void visitFiles(List<ManifestContents> manifests, Consumer<String> visitor) {
     for (ManifestContents manifest : manifests) {
       manifest.getDataFiles().forEach(file -> visitor.accept(file.location()));
       manifest.getDeleteFiles().forEach(file -> visitor.accept(file.location()));

@@ -16,8 +16,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +40,9 @@ public final class TableStore implements ScanPlanner {
   private static final int MAX_CACHED_TABLE_COUNT = 1024;
   private static final Duration CACHE_IDLE_TIMEOUT = Duration.ofMinutes(30);
 
+  /** Longer than a stream takes to expire a snapshot, for which it reads the old manifests. */
+  private static final Duration RECENT_MANIFEST_TIMEOUT = Duration.ofMinutes(1);
+
   /** Cached manifests take about a tenth of the heap, at 4 KB for each file. */
   private static final long MAX_CACHED_FILE_COUNT = Runtime.getRuntime().maxMemory() / 10 / 4096;
 
@@ -61,11 +64,21 @@ public final class TableStore implements ScanPlanner {
           .expireAfterAccess(CACHE_IDLE_TIMEOUT)
           .softValues()
           .build();
-  private final Cache<String, ManifestContents> manifests =
+
+  /** By path. A view replaces its manifests every few seconds, so they do not stay long. */
+  private final Cache<String, ManifestContents> recentManifests =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_FILE_COUNT)
-          .<String, ManifestContents>weigher((_, contents) ->
-              1 + contents.getDataFiles().size() + contents.getDeleteFiles().size())
+          .<String, ManifestContents>weigher((_, contents) -> countEntries(contents))
+          .expireAfterWrite(RECENT_MANIFEST_TIMEOUT)
+          .build();
+
+  /** The manifests of the version that was loaded last, by table directory and path. */
+  private final Cache<String, Map<String, ManifestContents>> latestManifests =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_FILE_COUNT)
+          .<String, Map<String, ManifestContents>>weigher(
+              (_, byPath) -> 1 + byPath.values().stream().mapToInt(TableStore::countEntries).sum())
           .expireAfterAccess(CACHE_IDLE_TIMEOUT)
           .build();
 
@@ -106,8 +119,14 @@ public final class TableStore implements ScanPlanner {
       TableMetadata metadata = parseMetadata(metadataLocation);
       table = new IcebergTable(metadata, () -> loadCurrentManifests(metadata));
       tables.put(metadataLocation, table);
-      // A view has a new version every few seconds, and the one before it is rarely read again.
-      metadata.previousFiles().forEach(previous -> tables.invalidate(previous.file()));
+      // A view has a new version every few seconds, and the earlier ones are rarely read again.
+      long version = StagedTable.parseVersion(metadataLocation);
+      tables
+          .asMap()
+          .values()
+          .removeIf(cached ->
+              cached.getRootDirectory().equals(metadata.location())
+                  && StagedTable.parseVersion(cached.getMetadataLocation()) < version);
     }
     return table;
   }
@@ -127,33 +146,45 @@ public final class TableStore implements ScanPlanner {
 
   private List<ManifestContents> loadCurrentManifests(TableMetadata metadata) {
     Snapshot snapshot = metadata.currentSnapshot();
-    return snapshot == null
-        ? List.of()
-        : loadManifests(metadata, readOnlyIo, snapshot.allManifests(readOnlyIo).reversed());
+    if (snapshot == null) {
+      return List.of();
+    }
+    Map<String, ManifestContents> contents =
+        loadManifests(metadata, readOnlyIo, snapshot.allManifests(readOnlyIo).reversed());
+    latestManifests.put(metadata.location(), contents);
+    return List.copyOf(contents.values());
   }
 
-  /** Returns the contents of those of {@code files} that have live entries. */
-  private List<ManifestContents> loadManifests(
+  /** Returns the contents of those of {@code files} that have live entries, in order, by path. */
+  private Map<String, ManifestContents> loadManifests(
       TableMetadata metadata, FileIO fileIo, Collection<ManifestFile> files) {
-    List<ManifestFile> liveManifests =
-        files.stream()
-            .filter(manifest -> manifest.hasAddedFiles() || manifest.hasExistingFiles())
-            .toList();
-    Map<String, ManifestContents> contents =
-        new HashMap<>(
-            manifests.getAllPresent(liveManifests.stream().map(ManifestFile::path).toList()));
-    List<ManifestFile> missing =
-        liveManifests.stream().filter(manifest -> !contents.containsKey(manifest.path())).toList();
+    Map<String, ManifestContents> latest =
+        Objects.requireNonNullElse(latestManifests.getIfPresent(metadata.location()), Map.of());
+    Map<String, ManifestContents> contents = new LinkedHashMap<>();
+    List<ManifestFile> missing = new ArrayList<>();
+    for (ManifestFile file : files) {
+      if (file.hasAddedFiles() || file.hasExistingFiles()) {
+        ManifestContents cached =
+            latest.getOrDefault(file.path(), recentManifests.getIfPresent(file.path()));
+        // A null value reserves the manifest's position until it is loaded.
+        contents.put(file.path(), cached);
+        if (cached == null) {
+          missing.add(file);
+        }
+      }
+    }
     List<ManifestContents> loaded =
         ConcurrentCalls.mapAll(
             missing, manifest -> new ManifestContents(manifest, fileIo, metadata.specsById()));
     for (int i = 0; i < missing.size(); i++) {
       contents.put(missing.get(i).path(), loaded.get(i));
-      manifests.put(missing.get(i).path(), loaded.get(i));
     }
-    return liveManifests.stream()
-        .map(manifest -> Objects.requireNonNull(contents.get(manifest.path())))
-        .toList();
+    recentManifests.putAll(contents);
+    return contents;
+  }
+
+  private static int countEntries(ManifestContents contents) {
+    return 1 + contents.getDataFiles().size() + contents.getDeleteFiles().size();
   }
 
   /**
@@ -193,7 +224,7 @@ public final class TableStore implements ScanPlanner {
     return SnapshotExpiry.expireSnapshots(
             staged,
             retainedSnapshotCount,
-            files -> loadManifests(staged.current(), staged.io(), files))
+            files -> List.copyOf(loadManifests(staged.current(), staged.io(), files).values()))
         .stream()
         .filter(staged::ownsFile)
         .collect(Collectors.toSet());
@@ -216,6 +247,18 @@ public final class TableStore implements ScanPlanner {
     Set<String> files = listCurrentMetadataFiles(preparedLocation);
     files.removeAll(listCurrentMetadataFiles(baseLocation));
     return List.copyOf(files);
+  }
+
+  /** Returns every file that a scan of the version at {@code metadataLocation} can read. */
+  public Set<String> listReadFiles(String metadataLocation) {
+    Set<String> files = listCurrentMetadataFiles(metadataLocation);
+    SnapshotExpiry.visitFiles(loadTable(metadataLocation).getManifests(), files::add);
+    return files;
+  }
+
+  /** Returns the directory of the table for which this store wrote {@code metadataLocation}. */
+  public static String getRootDirectory(String metadataLocation) {
+    return metadataLocation.substring(0, metadataLocation.lastIndexOf("/metadata/"));
   }
 
   private Set<String> listCurrentMetadataFiles(String metadataLocation) {

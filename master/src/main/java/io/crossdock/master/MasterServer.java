@@ -58,7 +58,7 @@ public final class MasterServer implements AutoCloseable {
   private static final Duration ELECTION_WAIT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration ELECTION_POLL_INTERVAL = Duration.ofMillis(20);
   private static final int EVENT_LOOP_COUNT = 4;
-  private static final int SNAPSHOT_INTERVAL = 10_000;
+  private static final int SNAPSHOT_INTERVAL = 1_000;
 
   private final MasterConfig config;
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -104,11 +104,12 @@ public final class MasterServer implements AutoCloseable {
         new GarbageCollector(
             log,
             blobStore,
+            context.tableStore(),
             name ->
                 masters
                     .findStatus(name)
-                    .map(MasterGroup.MasterStatus::oldestPinnedIndex)
-                    .orElse(0L));
+                    .map(MasterGroup.MasterStatus::pinnedFiles)
+                    .orElse(SnapshotPins.PinnedFiles.ALL));
 
     workers.addListener(scheduler);
     workers.addListener(admission);

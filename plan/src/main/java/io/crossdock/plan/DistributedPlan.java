@@ -10,4 +10,14 @@ public record DistributedPlan(List<Stage> stages, EvaluationContext context) {
   public Stage getRootStage() {
     return stages.getLast();
   }
+
+  /** Returns the metadata locations of the table versions that the stages scan. */
+  public List<String> listScannedVersions() {
+    return stages.stream()
+        .flatMap(stage -> stage.getScans().stream())
+        .map(PlanNode.TableScan::source)
+        .filter(ScanSource.IcebergTable.class::isInstance)
+        .map(source -> ((ScanSource.IcebergTable) source).metadataLocation())
+        .toList();
+  }
 }

@@ -24,6 +24,11 @@ public enum Defence {
 
   /** A background replica pauses while the peer's disk is slow. */
   REPLICA_PACING,
+  /** A running statement delays the deletion of only the table versions that it reads. */
+  NARROW_PINS,
+
+  /** Adjacent ranges of old stream windows merge, with their files. */
+  RANGE_MERGING,
 
   /** The master starts the queued job of the user who has the fewest running jobs. */
   FAIR_QUEUES,

@@ -22,7 +22,7 @@ public record QueryResult(List<List<String>> rows) {
   private static final Pattern NUMBER_PATTERN = Pattern.compile("[~#]-?[0-9].*");
   private static final double RELATIVE_TOLERANCE = 1e-9;
 
-  static QueryResult readFrom(ResultSet result) throws SQLException {
+  public static QueryResult readFrom(ResultSet result) throws SQLException {
     int columnCount = result.getMetaData().getColumnCount();
     List<List<String>> rows = new ArrayList<>();
     while (result.next()) {

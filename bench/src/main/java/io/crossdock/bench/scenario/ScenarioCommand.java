@@ -9,7 +9,9 @@ import picocli.CommandLine.Command;
 @Command(
     name = ScenarioCommand.NAME,
     description = "Run a failure or overload scenario, and check its answers and its targets.",
-    subcommands = {})
+    subcommands = {
+      AlwaysOnScenario.class,
+    })
 public final class ScenarioCommand {
   public static final String NAME = "scenario";
 }

@@ -38,9 +38,9 @@ final class EventGenerator {
     while (typePercentile >= CUMULATIVE_TYPE_PERCENTAGES[typeIndex]) {
       typeIndex++;
     }
-    long scheduledMillis = settings.startMillis() + eventId * 1000 / settings.eventsPerSecond();
+
     long eventMillis =
-        scheduledMillis
+        settings.getScheduledMillis(eventId)
             - random.nextInt(MAX_DISORDER_MILLIS + 1)
             - (isLate ? settings.lateMillis() : 0);
     int carrierId = 1 + random.nextInt(FreightModel.CARRIER_COUNT);

@@ -68,9 +68,14 @@ public final class EventTopic implements AutoCloseable {
         "crossdock-bench-" + System.currentTimeMillis(),
         options.partitionCount,
         Map.of(
-            "retention.ms", Long.toString(options.retentionSeconds * 1000),
-            "segment.bytes", Integer.toString(SEGMENT_BYTES),
-            "flush.messages", Long.toString(options.isFsyncEnabled ? 1 : Long.MAX_VALUE)));
+            "retention.ms",
+            Long.toString(options.retentionSeconds * 1000),
+            "segment.ms",
+            Long.toString(options.retentionSeconds * 1000),
+            "segment.bytes",
+            Integer.toString(SEGMENT_BYTES),
+            "flush.messages",
+            Long.toString(options.isFsyncEnabled ? 1 : Long.MAX_VALUE)));
   }
 
   public String getName() {

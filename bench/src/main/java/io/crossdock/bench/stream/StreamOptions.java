@@ -1,5 +1,8 @@
 package io.crossdock.bench.stream;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The parameters of the event stream and its topic. */
@@ -21,6 +24,13 @@ public final class StreamOptions {
   long lateSeconds;
 
   @Option(
+      names = "--time-acceleration",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "Seconds of event time in one second of the run (default: 1).")
+  long timeAcceleration;
+
+  @Option(
       names = "--hot-key-fraction",
       paramLabel = "F",
       defaultValue = "0",
@@ -40,6 +50,18 @@ public final class StreamOptions {
       defaultValue = "8",
       description = "Partitions of the topic (default: 8).")
   int partitionCount;
+
+  @Option(
+      names = "--source-parallelism",
+      paramLabel = "N",
+      description = "The most workers that read the topic (default: the cluster's default).")
+  @Nullable Integer sourceParallelism;
+
+  @Option(
+      names = "--view-option",
+      paramLabel = "[VIEW.]NAME=VALUE",
+      description = "An option of one view or of all, such as parallelism=200; repeatable.")
+  Map<String, String> viewOptions = new LinkedHashMap<>();
 
   @Option(
       names = "--broker-fsync",

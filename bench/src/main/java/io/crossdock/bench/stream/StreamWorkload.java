@@ -2,6 +2,7 @@ package io.crossdock.bench.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Joiner;
 import io.crossdock.bench.BenchmarkException;
 import io.crossdock.bench.Progress;
 import io.crossdock.bench.RunClock;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -42,18 +42,17 @@ public final class StreamWorkload implements AutoCloseable {
       RunClock clock,
       Future<Production> production,
       Future<?> polling,
-      Future<List<Observation>> digests) {}
+      ViewProbes probes,
+      Future<?> digests) {}
 
   private final TargetCluster cluster;
   private final StreamOptions options;
-  private final List<ViewModel> views =
-      new ArrayList<>(
-          List.of(ViewModel.HUB_ACTIVITY, ViewModel.ROUTE_DELAYS, ViewModel.CUSTOMER_SPEND));
+  private final List<ViewModel> views = new ArrayList<>(ViewModel.VIEWS);
   private final EventTopic topic;
   private final EventProducer producer;
   private final CheckpointMonitor monitor;
   private final Map<Query, LiveQuery> liveQueries = new HashMap<>();
-  private final List<Execution> failedDigests = new CopyOnWriteArrayList<>();
+
   private @Nullable Run run;
   private volatile boolean isSamplingFinished;
   private volatile boolean isPollingFinished;
@@ -78,7 +77,7 @@ public final class StreamWorkload implements AutoCloseable {
       for (String statement : statements) {
         client.executeSql(
             SqlResources.substituteParameters(
-                statement,
+                addOptions(statement),
                 Map.of(
                     "bootstrap_servers", cluster.getBootstrapServers(), "topic", topic.getName())));
       }
@@ -87,11 +86,30 @@ public final class StreamWorkload implements AutoCloseable {
     this.monitor = new CheckpointMonitor(views, topic.getName(), options.partitionCount);
   }
 
+  /** Adds the options of the command line to a statement that creates the source or a view. */
+  private String addOptions(String statement) {
+    if (options.sourceParallelism != null && statement.contains("CREATE SOURCE")) {
+      return statement.replace("WITH (", "WITH (parallelism = " + options.sourceParallelism + ",");
+    }
+    for (ViewModel view : ViewModel.VIEWS) {
+      Map<String, String> values = new HashMap<>();
+      options.viewOptions.forEach((name, value) ->
+          values.put(name.replace(view.jobName() + ".", ""), SqlResources.quoteLiteral(value)));
+      values.keySet().removeIf(name -> name.contains("."));
+      String prefix = "CREATE MATERIALIZED VIEW " + view.jobName();
+      if (!values.isEmpty() && statement.contains(prefix)) {
+        return statement.replace(
+            prefix,
+            prefix + " WITH (" + Joiner.on(", ").withKeyValueSeparator(" = ").join(values) + ")");
+      }
+    }
+    return statement;
+  }
+
   private static void dropObjects(SqlClient client) throws SQLException {
     client.executeSql("DROP SINK IF EXISTS history_sink");
     client.executeSql("DROP TABLE IF EXISTS stream_history");
-    for (ViewModel view :
-        List.of(ViewModel.HUB_ACTIVITY, ViewModel.ROUTE_DELAYS, ViewModel.CUSTOMER_SPEND)) {
+    for (ViewModel view : ViewModel.VIEWS) {
       client.executeSql("DROP MATERIALIZED VIEW IF EXISTS " + view.jobName());
     }
     client.executeSql("DROP SOURCE IF EXISTS shipment_stream");
@@ -104,11 +122,13 @@ public final class StreamWorkload implements AutoCloseable {
             seed,
             options.eventsPerSecond,
             System.currentTimeMillis(),
+            options.timeAcceleration,
             options.hotKeyFraction,
             options.lateFraction,
             options.lateSeconds * 1000,
             options.partitionCount);
     long eventCount = Math.round(durationSeconds * (double) options.eventsPerSecond);
+    ViewProbes probes = new ViewProbes(settings, clock, this::getVisibleEventCount);
     run =
         new Run(
             settings,
@@ -124,34 +144,26 @@ public final class StreamWorkload implements AutoCloseable {
                     return true;
                   }
                 }),
-            Tasks.startTask("view-sampler", () -> sampleDigests(clock)));
+            probes,
+            Tasks.startTask("view-sampler", () -> sampleDigests(probes, clock)));
   }
 
-  private List<Observation> sampleDigests(RunClock clock) throws InterruptedException {
-    List<Observation> observations = new ArrayList<>();
+  /** Requires that the events have started. */
+  public ViewProbes getProbes() {
+    return requireNonNull(run).probes();
+  }
+
+  /** Returns the number of samples. */
+  private int sampleDigests(ViewProbes probes, RunClock clock) throws InterruptedException {
+    int sampleCount = 0;
     try (SqlClient client = cluster.createClient()) {
-      for (int index = 0; !isSamplingFinished; index++) {
-        ViewModel view = views.get(index % views.size());
+      while (!isSamplingFinished) {
         double startSeconds = clock.getSeconds();
-        Query query =
-            new Query("digest_" + view.jobName(), "check", ViewState.formatDigestQuery(view));
-        Execution execution =
-            Execution.runQuery(
-                client, query, clock, startSeconds, startSeconds + STALL_TIMEOUT_SECONDS);
-        if (execution.result() == null) {
-          failedDigests.add(execution);
-        } else {
-          observations.add(
-              new Observation(
-                  view,
-                  execution,
-                  OptionalLong.of(ViewState.countDigestEvents(view, execution.result())),
-                  ViewState::computeDigest));
-        }
+        probes.queryAllWindows(client, views.get(sampleCount++ % views.size()));
         clock.sleepUntil(startSeconds + options.sampleIntervalSeconds);
       }
     }
-    return observations;
+    return sampleCount;
   }
 
   /** Returns an analyst's query on the last minute of a view or of the history table. */
@@ -200,7 +212,8 @@ public final class StreamWorkload implements AutoCloseable {
       throws InterruptedException {
     Run currentRun = requireNonNull(run);
     Production production = Tasks.awaitTask(currentRun.production());
-    List<Observation> observations = new ArrayList<>(Tasks.awaitTask(currentRun.digests()));
+    Tasks.awaitTask(currentRun.digests());
+    List<Observation> observations = new ArrayList<>(currentRun.probes().getObservations());
     isPollingFinished = true;
     Tasks.awaitTask(currentRun.polling());
     executions.forEach(execution -> convertExecution(execution).ifPresent(observations::add));
@@ -214,8 +227,7 @@ public final class StreamWorkload implements AutoCloseable {
                 .toList());
     List<String> failures = new ArrayList<>(monitor.listFailures());
     verdicts.forEach(verdict -> failures.addAll(verdict.failures()));
-    failedDigests.forEach(
-        execution -> failures.add(execution.query().name() + " failed: " + execution.error()));
+    failures.addAll(currentRun.probes().listFailures());
 
     Freshness freshness = new Freshness();
     views.forEach(view -> freshness.addView(production, monitor.listCheckpoints(view)));

@@ -73,6 +73,8 @@ record ViewModel(
           false,
           List.of(EVENT_COUNT, TOTAL_CHARGE, LAST_EVENT_TIME));
 
+  static final List<ViewModel> VIEWS = List.of(HUB_ACTIVITY, ROUTE_DELAYS, CUSTOMER_SPEND);
+
   /**
    * The sink's table, summarized per minute and carrier. The sum of ids exposes a swapped event.
    */

@@ -12,21 +12,21 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The expected contents of a view: a dense array of measures for each window. */
+/** The expected contents of a view: the measures of each window's groups. */
 final class ViewState {
   private final ViewModel view;
   private final int measureCount;
-  private final NavigableMap<Long, long[]> windowsByStart = new TreeMap<>();
+  private final NavigableMap<Long, WindowGroups> windowsByStart = new TreeMap<>();
 
   /** The windows of the slide that the previous event belonged to. */
-  private final long[][] currentWindows;
+  private final WindowGroups[] currentWindows;
 
   private long currentSlideStart = Long.MIN_VALUE;
 
   ViewState(ViewModel view) {
     this.view = view;
     this.measureCount = view.measures().size();
-    this.currentWindows = new long[(int) view.getWindowsPerEvent()][];
+    this.currentWindows = new WindowGroups[(int) view.getWindowsPerEvent()];
   }
 
   void addEvent(ShipmentEvent event) {
@@ -38,30 +38,30 @@ final class ViewState {
           index ->
               windowsByStart.computeIfAbsent(
                   slideStart - index * view.slideMillis(),
-                  _ -> new long[view.keyCount() * view.getGroupsPerKey() * measureCount]));
+                  _ -> new WindowGroups(view.keyCount() * view.getGroupsPerKey(), measureCount)));
     }
-    int offset =
-        view.getGroupIndex(view.eventKey().applyAsInt(event), event.typeIndex()) * measureCount;
+    int groupIndex = view.getGroupIndex(view.eventKey().applyAsInt(event), event.typeIndex());
     for (int index = 0; index < measureCount; index++) {
       Measure measure = view.measures().get(index);
       long value = measure.eventValue().applyAsLong(event);
-      for (long[] window : currentWindows) {
-        window[offset + index] = measure.combineValues(window[offset + index], value);
+      for (WindowGroups window : currentWindows) {
+        int slot = window.getOrAddSlot(groupIndex);
+        window.setValue(slot, index, measure.combineValues(window.getValue(slot, index), value));
       }
     }
   }
 
-  /**
-   * Returns a query that summarizes each window, so that a change to any group changes the result.
-   */
-  static String formatDigestQuery(ViewModel view) {
-    return "SELECT window_start, count(*), sum(event_count * %s), %s FROM %s GROUP BY window_start ORDER BY window_start"
+  /** Returns a query that summarizes windows, so that a change to any group changes the result. */
+  static String formatDigestQuery(ViewModel view, DigestScope scope) {
+    return "SELECT %1$s, count(*), sum(event_count * %2$s), %3$s FROM %4$s%5$s GROUP BY %1$s ORDER BY 1"
         .formatted(
+            scope.formatRowKey(),
             view.keyColumn(),
             view.measures().stream()
                 .map(Measure::formatAggregate)
                 .collect(Collectors.joining(", ")),
-            view.relation());
+            view.relation(),
+            scope.formatWhereClause());
   }
 
   /** Returns the number of events in the state that gave {@code digest}. */
@@ -73,25 +73,36 @@ final class ViewState {
         / view.getWindowsPerEvent();
   }
 
-  QueryResult computeDigest() {
-    List<List<Object>> rows = new ArrayList<>();
-    windowsByStart.forEach((windowStart, window) -> {
-      long groupCount = 0;
-      long keyWeightedCount = 0;
-      long[] totals = new long[measureCount];
-      for (int offset = 0; offset < window.length; offset += measureCount) {
-        if (window[offset] > 0) {
-          groupCount++;
-          keyWeightedCount += window[offset] * getKey(offset);
-          for (int index = 0; index < measureCount; index++) {
-            totals[index] =
-                view.measures().get(index).combineValues(totals[index], window[offset + index]);
+  QueryResult computeDigest(DigestScope scope) {
+    // The measures, followed by the group count and the key-weighted event count.
+    NavigableMap<Long, long[]> totalsByRow = new TreeMap<>();
+    windowsByStart
+        .subMap(scope.firstMillis(), scope.endMillis())
+        .forEach((windowStart, window) -> {
+          long[] totals =
+              totalsByRow.computeIfAbsent(
+                  scope.getRowMillis(windowStart), _ -> new long[measureCount + 2]);
+          for (int slot = 0; slot < window.getSlotCount(); slot++) {
+            if (window.getValue(slot, 0) > 0) {
+              totals[measureCount]++;
+              totals[measureCount + 1] += window.getValue(slot, 0) * getKey(window, slot);
+              for (int index = 0; index < measureCount; index++) {
+                totals[index] =
+                    view.measures()
+                        .get(index)
+                        .combineValues(totals[index], window.getValue(slot, index));
+              }
+            }
           }
-        }
-      }
+        });
+    List<List<Object>> rows = new ArrayList<>();
+    totalsByRow.forEach((rowMillis, totals) -> {
       List<Object> row =
           new ArrayList<>(
-              List.of(Measure.convertMillis(windowStart), groupCount, keyWeightedCount));
+              List.of(
+                  Measure.convertMillis(rowMillis),
+                  totals[measureCount],
+                  totals[measureCount + 1]));
       for (int index = 0; index < measureCount; index++) {
         row.add(view.measures().get(index).convertToSql(totals[index]));
       }
@@ -122,14 +133,14 @@ final class ViewState {
     long[] counts = new long[view.keyCount() + 1];
     long[] totals = new long[view.keyCount() + 1];
     long viewCount = 0;
-    for (Map.Entry<Long, long[]> entry : windowsByStart.entrySet()) {
-      long[] window = entry.getValue();
+    for (Map.Entry<Long, WindowGroups> entry : windowsByStart.entrySet()) {
+      WindowGroups window = entry.getValue();
       boolean isRecent = entry.getKey() >= firstWindowMillis;
-      for (int offset = 0; offset < window.length; offset += measureCount) {
-        viewCount += window[offset];
+      for (int slot = 0; slot < window.getSlotCount(); slot++) {
+        viewCount += window.getValue(slot, 0);
         if (isRecent) {
-          counts[getKey(offset)] += window[offset];
-          totals[getKey(offset)] += window[offset + 1];
+          counts[getKey(window, slot)] += window.getValue(slot, 0);
+          totals[getKey(window, slot)] += window.getValue(slot, 1);
         }
       }
     }
@@ -149,27 +160,30 @@ final class ViewState {
             .toList());
   }
 
-  private int getKey(int offset) {
-    return offset / measureCount / view.getGroupsPerKey() + 1;
+  private int getKey(WindowGroups window, int slot) {
+    return window.getGroupIndex(slot) / view.getGroupsPerKey() + 1;
   }
 
   /** Returns the measures of a group, all 0 if it does not exist, and removes the group. */
   long[] removeGroup(long windowStart, int key, int typeIndex) {
-    long[] window = windowsByStart.get(windowStart);
+    WindowGroups window = windowsByStart.get(windowStart);
     if (window == null || key < 1 || key > view.keyCount() || typeIndex < 0) {
       return new long[measureCount];
     }
-    int offset = view.getGroupIndex(key, typeIndex) * measureCount;
-    long[] values = Arrays.copyOfRange(window, offset, offset + measureCount);
-    Arrays.fill(window, offset, offset + measureCount, 0);
+    int slot = window.getOrAddSlot(view.getGroupIndex(key, typeIndex));
+    long[] values = new long[measureCount];
+    for (int index = 0; index < measureCount; index++) {
+      values[index] = window.getValue(slot, index);
+      window.setValue(slot, index, 0);
+    }
     return values;
   }
 
   long countGroups() {
     return windowsByStart.values().stream()
         .mapToLong(window ->
-            IntStream.range(0, window.length / measureCount)
-                .filter(group -> window[group * measureCount] > 0)
+            IntStream.range(0, window.getSlotCount())
+                .filter(slot -> window.getValue(slot, 0) > 0)
                 .count())
         .sum();
   }

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** The oracle accepts views that DuckDB computes from the JSON events, and rejects damaged ones. */
 class ViewVerifierTest {
   private static final EventSettings SETTINGS =
-      new EventSettings(5, 40, 1_800_000_000_000L, 0.1, 0.05, 30_000, 2);
+      new EventSettings(5, 40, 1_800_000_000_000L, 1, 0.1, 0.05, 30_000, 2);
   private static final int EVENT_COUNT = 2_000;
   private static final long[] PREFIX = {700, 200};
   private static final List<ViewModel> VIEWS =
@@ -162,12 +162,13 @@ class ViewVerifierTest {
   }
 
   private Observation observeDigest(ViewModel view, double seconds) throws SQLException {
-    Execution execution = runQuery(ViewState.formatDigestQuery(view), seconds);
+    Execution execution =
+        runQuery(ViewState.formatDigestQuery(view, DigestScope.EACH_WINDOW), seconds);
     return new Observation(
         view,
         execution,
         OptionalLong.of(ViewState.countDigestEvents(view, execution.result())),
-        ViewState::computeDigest);
+        state -> state.computeDigest(DigestScope.EACH_WINDOW));
   }
 
   private List<Checkpoint> listCheckpoints() {

@@ -18,6 +18,12 @@ class StreamStateTest {
       SELECT window_start, k, count(*) AS n, sum(v) AS total, max(ts) AS last_time
       FROM TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND, INTERVAL '40' SECOND)) GROUP BY window_start, k\
       """;
+  private static final int OLD_WINDOW_COUNT = 6;
+  private static final String OLD_QUERY =
+      """
+      SELECT window_start, k, count(*) AS n, sum(v) AS total, max(ts) AS last_time
+      FROM TABLE(TUMBLE(TABLE old_events, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) GROUP BY window_start, k\
+      """;
   private static final String CHECKSUM =
       "SELECT count(*), sum(n), sum(total * (k + 1)), sum(n * extract(epoch FROM window_start)), sum(extract(epoch FROM last_time)) FROM ";
 
@@ -39,6 +45,7 @@ class StreamStateTest {
       List<Path> directories = fixture.createTables("CREATE MATERIALIZED VIEW totals AS " + QUERY);
       fixture.executeSql(
           "CREATE MATERIALIZED VIEW unwindowed WITH (parallelism = 1) AS " + UNWINDOWED_QUERY);
+      List<Path> oldDirectories = createOldWindows(fixture);
       // These two make one range span all later events, so it has to be split.
       fixture.sendEvents("events", 0, formatEvent(0, 1), formatEvent(2_000_000_000, 1));
       fixture.waitUntilCommitted("totals");
@@ -68,6 +75,7 @@ class StreamStateTest {
         verifyView(fixture);
       }
 
+      fixture.sendEvents("old_events", 0, formatEvent(1_000_000, 1));
       // Once the watermark has passed them, the 2.4 million rows settle in one segment and one file
       // per range.
       TestCluster.waitUntil(
@@ -79,11 +87,50 @@ class StreamStateTest {
           });
       fixture.sendEvents("events", 1, formatEvent(0, 0));
       verifyView(fixture);
+      verifyOldRangesMerge(fixture, oldDirectories);
       assertThat(
               fixture.queryRows(
                   "SELECT error FROM system.checkpoints WHERE error LIKE '%memory%' OR error LIKE '%heap%'"))
           .isEmpty();
     }
+  }
+
+  /** Creates a view with one range for each old window. */
+  private static List<Path> createOldWindows(StreamFixture fixture) throws Exception {
+    fixture.createSource("old_events", 1, "k BIGINT, v BIGINT");
+    List<Path> directories =
+        fixture.createTables(
+            "CREATE MATERIALIZED VIEW old_totals WITH (parallelism = 1) AS " + OLD_QUERY);
+    for (int window = 0; window < OLD_WINDOW_COUNT; window++) {
+      long seconds = 60L * window;
+      fixture.sendEvents(
+          "old_events",
+          0,
+          LongStream.range(0, 100_000)
+              .mapToObj(key -> formatEvent(seconds, key))
+              .toArray(String[]::new));
+      fixture.waitUntilCommitted("old_totals");
+    }
+    return directories;
+  }
+
+  private static void verifyOldRangesMerge(StreamFixture fixture, List<Path> directories)
+      throws Exception {
+
+    fixture.waitUntilCommitted("old_totals");
+    TestCluster.waitUntil(
+        "each range has one segment",
+        () -> StreamFixture.countFiles(directories, ".segment") <= OLD_WINDOW_COUNT + 1);
+    // A restored range counts as idle, so the test need not wait ten minutes.
+    fixture.executeSql("PAUSE JOB old_totals", "RESUME JOB old_totals");
+    fixture.sendEvents("old_events", 0, formatEvent(1_000_000, 2));
+    TestCluster.waitUntil(
+        "old ranges have merged",
+        () -> StreamFixture.countFiles(directories, ".segment") <= OLD_WINDOW_COUNT);
+    fixture.sendEvents("old_events", 0, formatEvent(60, 5));
+    fixture.waitUntilCommitted("old_totals");
+    assertThat(fixture.queryRows(CHECKSUM + "old_totals"))
+        .isEqualTo(fixture.queryRows(CHECKSUM + "(" + OLD_QUERY + ") AS expected"));
   }
 
   private static void verifyView(StreamFixture fixture) throws Exception {

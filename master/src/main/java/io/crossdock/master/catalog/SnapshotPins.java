@@ -2,42 +2,67 @@ package io.crossdock.master.catalog;
 
 import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataLog;
-import io.crossdock.master.metadata.MetadataTransaction;
-import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import io.crossdock.storage.Defence;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
- * Tracks the oldest metadata snapshot that this master's statements still read, so that no file of
- * that snapshot is deleted. Thread-safe.
+ * Tracks what this master's statements still read, so that none of its files is deleted.
+ * Thread-safe.
  */
 public final class SnapshotPins {
-  /** A pin that outlives its master. */
-  public record DurablePin(long index) {}
+  /**
+   * What some statements read.
+   *
+   * @param oldestIndex they read any table as of this log index or a later one
+   * @param metadataLocations they also read these table versions, however old
+   */
+  public record PinnedFiles(long oldestIndex, List<String> metadataLocations) {
+    /** Stands for the statements of a master whose status is unknown. */
+    public static final PinnedFiles ALL = new PinnedFiles(0, List.of());
+  }
+
+  /** The table versions of a job, which stay pinned when its master fails. */
+  public record DurablePin(List<String> metadataLocations) {}
 
   public static final Keyspace<DurablePin> DURABLE_PINS =
       new Keyspace<>("snapshot_pins", DurablePin.class);
 
   private final MetadataLog log;
-  private final TreeMap<Long, Integer> pinCounts = new TreeMap<>();
+  private final Set<Pin> pins = new HashSet<>();
 
   /** Protects the files of every snapshot that is obtained after the pin was acquired. */
   public final class Pin implements AutoCloseable {
-    private final long index;
-    private final AtomicBoolean closed = new AtomicBoolean();
+    private final Set<String> metadataLocations = new HashSet<>();
+    private long index = log.getLocalSnapshot().getIndex();
 
-    private Pin(long index) {
-      this.index = index;
+    private Pin() {}
+
+    /**
+     * Protects only the given table versions from now on, so that a long statement does not delay
+     * the deletion of other files. They must be protected at the time of the call.
+     */
+    public void narrowTo(List<String> readLocations) {
+      if (Defence.NARROW_PINS.isEnabled()) {
+        synchronized (SnapshotPins.this) {
+          metadataLocations.addAll(readLocations);
+          index = Long.MAX_VALUE;
+        }
+      }
     }
 
-    /** Keeps the same files until {@code key} is removed from {@link #DURABLE_PINS}. */
-    public void makeDurable(MetadataTransaction transaction, String key) {
-      transaction.put(DURABLE_PINS, key, new DurablePin(index));
+    /** After {@link #narrowTo}, also protects every snapshot that is obtained from now on. */
+    public void widen() {
+      synchronized (SnapshotPins.this) {
+        index = Math.min(index, log.getLocalSnapshot().getIndex());
+      }
     }
 
     @Override
     public void close() {
-      if (!closed.getAndSet(true)) {
-        releaseIndex(index);
+      synchronized (SnapshotPins.this) {
+        pins.remove(this);
       }
     }
   }
@@ -48,17 +73,17 @@ public final class SnapshotPins {
 
   /** Call this before reading the snapshot to protect. */
   public synchronized Pin acquirePin() {
-    long index = log.getLocalSnapshot().getIndex();
-    pinCounts.merge(index, 1, Integer::sum);
-    return new Pin(index);
+    Pin pin = new Pin();
+    pins.add(pin);
+    return pin;
   }
 
-  /** Returns a log index that no current or future statement of this master reads before. */
-  public synchronized long getOldestIndex() {
-    return pinCounts.isEmpty() ? log.getLocalSnapshot().getIndex() : pinCounts.firstKey();
-  }
-
-  private synchronized void releaseIndex(long index) {
-    pinCounts.computeIfPresent(index, (_, count) -> count == 1 ? null : count - 1);
+  /** Returns what the current and future statements of this master read. */
+  public synchronized PinnedFiles getPinnedFiles() {
+    return new PinnedFiles(
+        pins.stream()
+            .mapToLong(pin -> pin.index)
+            .reduce(log.getLocalSnapshot().getIndex(), Math::min),
+        pins.stream().flatMap(pin -> pin.metadataLocations.stream()).distinct().toList());
   }
 }

@@ -40,9 +40,9 @@ public final class MasterGroup implements AutoCloseable {
   /** The probe between masters. */
   public record GetMasterStatus() {}
 
-  /** The reply to a probe; see {@link SnapshotPins#getOldestIndex}. */
+  /** The reply to a probe; see {@link SnapshotPins#getPinnedFiles}. */
   public record MasterStatus(
-      long oldestPinnedIndex,
+      SnapshotPins.PinnedFiles pinnedFiles,
       long memoryUsedBytes,
       long memoryLimitBytes,
       Map<WorkloadClass, JobLoad> jobLoads) {}
@@ -155,7 +155,7 @@ public final class MasterGroup implements AutoCloseable {
   private MasterStatus getLocalStatus() {
     Runtime runtime = Runtime.getRuntime();
     return new MasterStatus(
-        pins.getOldestIndex(),
+        pins.getPinnedFiles(),
         runtime.totalMemory() - runtime.freeMemory(),
         runtime.maxMemory(),
         localJobLoads.get());

@@ -170,7 +170,7 @@ final class RunExecution {
   }
 
   private void executeStatement(SqlTransaction transaction) {
-    try (SnapshotPins.Pin pin = services.context().pins().acquirePin()) {
+    try (SnapshotPins.Pin pin = transaction.acquireStatementPin()) {
       StatementScope scope =
           new StatementScope(
               services,
@@ -190,11 +190,12 @@ final class RunExecution {
                 .execute(parsed, List.of(), scope, cancellation)) {
           result.skipRows();
         }
+        pin.widen();
         transaction.refreshView();
       } else {
         Optional<WritePlan> plan =
             run.planLocation() == null
-                ? createPlan(parsed, transaction.suspendCompaction(parsed.statement(), scope), pin)
+                ? createPlan(parsed, transaction.suspendCompaction(parsed.statement(), scope))
                 : Optional.of(loadPlan(run.planLocation()));
         if (plan.isPresent()) {
           runTasks(plan.get(), transaction);
@@ -207,8 +208,7 @@ final class RunExecution {
   }
 
   /** Plans the write, and makes the plan and its input files durable before any task runs. */
-  private Optional<WritePlan> createPlan(
-      ParsedStatement parsed, StatementScope scope, SnapshotPins.Pin pin) {
+  private Optional<WritePlan> createPlan(ParsedStatement parsed, StatementScope scope) {
     // Planning can run a query, which must not wait for the batch permit that this run holds.
     Optional<WritePlan> planned =
         WritePlan.planWrite(
@@ -237,7 +237,8 @@ final class RunExecution {
                 lease.masterIncarnation(),
                 job.jobId(),
                 plan.getRewrittenTableId()));
-        pin.makeDurable(view, runId);
+        view.put(
+            SnapshotPins.DURABLE_PINS, runId, new SnapshotPins.DurablePin(plan.listReadVersions()));
       });
     });
     return planned;
@@ -281,7 +282,9 @@ final class RunExecution {
                     layouts,
                     isAdopted ? collectInventories() : Map.of())));
     running = started;
+    transaction.getStatementPin().narrowTo(plan.listReadVersions());
     List<WrittenFile> files = cancellation.waitFor(started.getCompletion());
+    transaction.getStatementPin().widen();
     transaction.refreshView();
     transaction.stageChange(this::verifyOwnership);
     transaction.stageChange(

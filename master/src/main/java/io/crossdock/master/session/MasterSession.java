@@ -346,7 +346,7 @@ final class MasterSession implements Session {
 
   /** Holds a statement's snapshot pin and cancellation until its result has been read or closed. */
   private final class OpenResult implements StatementResult {
-    final SnapshotPins.Pin pin = services.context().pins().acquirePin();
+    final SnapshotPins.Pin pin = getTransaction().changes.acquireStatementPin();
     final Cancellation cancellation = new Cancellation();
     StatementResult delegate = MaterializedResult.ofCommand("");
 

@@ -43,6 +43,7 @@ public final class SqlTransaction {
   private final List<String> writeIds = new ArrayList<>();
   private final List<Consumer<Optional<QueryException>>> endListeners = new ArrayList<>();
   private @Nullable MetadataTransaction view;
+  private SnapshotPins.@Nullable Pin statementPin;
   private boolean isExplicit;
 
   public SqlTransaction(MasterContext context, Instant startTime) {
@@ -69,6 +70,18 @@ public final class SqlTransaction {
 
   public boolean hasChanges() {
     return !changes.isEmpty();
+  }
+
+  /**
+   * Returns the pin of the next statement, which the caller closes after that statement's result.
+   */
+  public SnapshotPins.Pin acquireStatementPin() {
+    statementPin = pins.acquirePin();
+    return statementPin;
+  }
+
+  public SnapshotPins.Pin getStatementPin() {
+    return requireNonNull(statementPin);
   }
 
   /** Returns the current metadata with the staged changes. The caller holds a snapshot pin. */

@@ -92,7 +92,10 @@ public final class StatementExecutor {
         });
   }
 
-  /** Starts a statement. The caller holds a snapshot pin until it has closed the result. */
+  /**
+   * Starts a statement. The caller holds the transaction's statement pin until it has closed the
+   * result.
+   */
   public StatementResult execute(
       ParsedStatement parsed,
       List<Expression.Literal> parameters,
@@ -175,6 +178,7 @@ public final class StatementExecutor {
           LocalEvaluator.evaluateRows(plan.getRootStage().root(), plan.context());
       return MaterializedResult.ofRows(query.getColumns(), rows, "SELECT " + rows.size());
     }
+    transaction.getStatementPin().narrowTo(plan.listScannedVersions());
     return QueryResult.startQuery(
         sql, query.getColumns(), plan, WorkloadClass.INTERACTIVE, scope, cancellation);
   }
@@ -222,6 +226,7 @@ public final class StatementExecutor {
     transaction.beginWrite(
         plan.writeId(),
         services.createIntent(plan.getAbortDirectory(), plan.getRewrittenTableId()));
+    transaction.getStatementPin().narrowTo(plan.listReadVersions());
     TrackedJob tracked =
         services
             .jobs()
@@ -235,6 +240,7 @@ public final class StatementExecutor {
     RunningJob job = tracked.start(plan.job());
     List<WrittenFile> files = cancellation.waitFor(job.getCompletion());
     job.release();
+    transaction.getStatementPin().widen();
     transaction.refreshView();
     try {
       transaction.stageChange(

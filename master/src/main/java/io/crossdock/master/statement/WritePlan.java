@@ -25,6 +25,7 @@ import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -227,6 +228,13 @@ public record WritePlan(
     String appendTag = mode == Mode.COPY ? "COPY " : "INSERT 0 ";
     return (createsTable() ? "SELECT " : appendTag)
         + files.stream().mapToLong(WrittenFile::rowCount).sum();
+  }
+
+  /** Returns the metadata locations of the scanned table versions, and that of the target. */
+  public List<String> listReadVersions() {
+    List<String> locations = new ArrayList<>(job.plan().listScannedVersions());
+    locations.add(requireNonNull(table.metadataLocation()));
+    return locations;
   }
 
   /**

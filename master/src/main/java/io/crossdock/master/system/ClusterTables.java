@@ -3,6 +3,7 @@ package io.crossdock.master.system;
 import io.crossdock.master.MasterConfig;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.cluster.MasterGroup;
 import io.crossdock.master.cluster.MasterRegistration;
@@ -101,7 +102,10 @@ public record ClusterTables(
                   .get(MasterRegistration.KEYSPACE, name)
                   .orElse(new MasterRegistration(name, 0, false));
           MasterGroup.MasterStatus status =
-              masters.findStatus(name).orElse(new MasterGroup.MasterStatus(0, 0, 0, Map.of()));
+              masters
+                  .findStatus(name)
+                  .orElse(
+                      new MasterGroup.MasterStatus(SnapshotPins.PinnedFiles.ALL, 0, 0, Map.of()));
           rows.add(
               new NodeRow(
                   name,

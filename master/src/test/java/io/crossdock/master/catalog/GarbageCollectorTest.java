@@ -3,15 +3,22 @@ package io.crossdock.master.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import io.crossdock.catalog.TableChange;
+import io.crossdock.catalog.TableStore;
 import io.crossdock.master.cluster.MasterRegistration;
 import io.crossdock.master.metadata.InMemoryMetadataLog;
 import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
+import io.crossdock.vector.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,8 +29,10 @@ class GarbageCollectorTest {
   @TempDir Path directory;
   private final MetadataLog log = new InMemoryMetadataLog();
   private final SnapshotPins pins = new SnapshotPins(log);
+  private final BlobStore blobStore = BlobStores.create(null);
+  private final TableStore tables = new TableStore(blobStore);
   private final GarbageCollector collector =
-      new GarbageCollector(log, BlobStores.create(null), _ -> pins.getOldestIndex());
+      new GarbageCollector(log, blobStore, tables, _ -> pins.getPinnedFiles());
 
   @BeforeEach
   void registerMaster() {
@@ -33,20 +42,51 @@ class GarbageCollectorTest {
   }
 
   @Test
-  void keepsFilesWhileALocalOrDurablePinPrecedesTheirRemoval() throws IOException {
+  void keepsFilesWhileAPinPrecedesTheirRemoval() throws IOException {
     Path file = createFile("table/a");
     try (SnapshotPins.Pin pin = pins.acquirePin()) {
+      pin.narrowTo(List.of());
+      pin.widen();
       log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
       collector.runRound();
-      log.update(transaction -> pin.makeDurable(transaction, "run"));
+      assertThat(file).exists();
     }
-    collector.runRound();
-    assertThat(file).exists();
-
-    log.update(transaction -> transaction.remove(SnapshotPins.DURABLE_PINS, "run"));
     collector.runRound();
     assertThat(file).doesNotExist();
     assertThat(log.readSnapshot().list(Garbage.KEYSPACE)).isEmpty();
+  }
+
+  @Test
+  void keepsOnlyTheFilesOfAVersionThatALocalOrDurablePinNames() throws IOException {
+    Path read = createFile("table/data/read");
+    Path later = createFile("table/data/later");
+    Path other = createFile("other/a");
+    Path root = directory.resolve("table");
+    String version =
+        tables.prepareCommit(
+            tables.createTable(
+                root.toString(), List.of(TableColumn.of("k", DataType.BIGINT)), Map.of()),
+            TableChange.ofAppend(
+                List.of(new WrittenFile(read.toString(), 1, 1, List.of(), List.of(), List.of()))));
+    try (SnapshotPins.Pin pin = pins.acquirePin()) {
+      pin.narrowTo(List.of(version));
+      log.update(transaction -> {
+        Garbage.addFiles(transaction, List.of(read.toString(), later.toString(), version));
+        Garbage.addDirectory(transaction, root.toString());
+        Garbage.addDirectory(transaction, other.getParent().toString());
+      });
+      collector.runRound();
+      log.update(transaction ->
+          transaction.put(
+              SnapshotPins.DURABLE_PINS, "run", new SnapshotPins.DurablePin(List.of(version))));
+    }
+    collector.runRound();
+    assertThat(List.of(read, Path.of(version))).allMatch(Files::exists);
+    assertThat(List.of(later, other)).noneMatch(Files::exists);
+
+    log.update(transaction -> transaction.remove(SnapshotPins.DURABLE_PINS, "run"));
+    collector.runRound();
+    assertThat(root).doesNotExist();
   }
 
   @Test

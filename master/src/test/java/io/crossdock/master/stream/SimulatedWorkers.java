@@ -223,6 +223,7 @@ final class SimulatedWorkers {
             0,
             0,
             eventIds.size(),
+            0,
             base,
             List.of(),
             0,

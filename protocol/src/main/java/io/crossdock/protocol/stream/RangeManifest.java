@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * to {@code lastWindow}. The ranges of a key group are disjoint.
  *
  * @param id unique within the key group
+ * @param memoryBytes the size of the groups when they were last in memory
  * @param base the aggregate states by window; null if the deltas hold all input
  * @param deltas the partial states, by slice, of each later checkpoint
  * @param deltaRowCount the number of merges that applying the deltas takes
@@ -22,6 +23,7 @@ public record RangeManifest(
     long firstWindow,
     long lastWindow,
     long groupCount,
+    long memoryBytes,
     @Nullable SegmentRef base,
     List<SegmentRef> deltas,
     long deltaRowCount,

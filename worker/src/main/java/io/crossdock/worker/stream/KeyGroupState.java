@@ -12,6 +12,7 @@ import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.RangeManifest;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.storage.Defence;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
@@ -45,6 +46,16 @@ final class KeyGroupState implements AutoCloseable {
 
   private static final int MAX_COLD_RANGES_PER_CHECKPOINT = 2;
   private static final long TARGET_GROUP_COUNT = 100_000;
+
+  /**
+   * A late event loads its whole range, so ranges merge only this far behind the watermark, where
+   * such events are rare.
+   */
+  private static final long MERGE_AGE_MICROS = TimeUnit.DAYS.toMicros(1);
+
+  // The limits of a merged range, which bound the time by which its merge delays a checkpoint.
+  private static final int MERGED_RANGES_PER_POOL = 8;
+  private static final long MAX_MERGED_RANGE_BYTES = 128L << 20;
 
   /**
    * A range splits at four times its target, when groups of 128 bytes take a sixteenth of the pool.
@@ -148,6 +159,11 @@ final class KeyGroupState implements AutoCloseable {
             .toList()) {
       steps.addAction(() -> retireRange(range, current, steps));
     }
+    // The key groups take turns, because their ranges become old at the same time.
+    if (Defence.RANGE_MERGING.isEnabled()
+        && trigger.checkpointId() % spec.keyGroupCount() == keyGroup) {
+      steps.addAction(() -> mergeOldRanges(now, current, steps));
+    }
     steps.addAction(() ->
         current.finish(changes -> {
           checkpoint = null;
@@ -217,6 +233,33 @@ final class KeyGroupState implements AutoCloseable {
       warmRanges.remove(range);
       current.deleteLocalCopies(range);
     });
+  }
+
+  /** Replaces at most one run of old ranges, which no event has changed lately, by one range. */
+  private void mergeOldRanges(CheckpointInterval now, RangeCheckpoint current, StepQueue steps) {
+    List<WindowRange> parts =
+        index.findMergeableRanges(
+            range ->
+                !warmRanges.contains(range)
+                    && !current.isRetiring(range)
+                    && now.nowMicros() - range.lastUpdateMicros >= OPEN_IDLE_MICROS
+                    && plan.getLayout().getEndMicros(range.lastWindow) + MERGE_AGE_MICROS
+                        <= now.watermarkMicros(),
+            Math.min(
+                MAX_MERGED_RANGE_BYTES,
+                job.getWorker().memoryPool().getCapacityBytes() / MERGED_RANGES_PER_POOL));
+    if (parts.isEmpty()) {
+      return;
+    }
+    parts.forEach(part -> removeRange(part, current));
+    WindowRange merged = index.createMergedRange(parts);
+    merged.contents = new WindowRange.Contents(plan);
+    warmRanges.add(merged);
+    for (WindowRange part : parts) {
+      current.readRange(part, merged.getContents(), this::reserveMemory);
+    }
+    steps.addAction(() -> current.writeAll(merged, true));
+    steps.addAction(() -> retireRange(merged, current, steps));
   }
 
   private void markChanged(WindowRange range, CheckpointInterval now) {

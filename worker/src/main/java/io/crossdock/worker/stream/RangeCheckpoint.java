@@ -74,11 +74,14 @@ final class RangeCheckpoint implements AutoCloseable {
    * each batch.
    */
   void loadRange(WindowRange range, Runnable growthListener) {
-    if (range.contents != null) {
-      return;
+    if (range.contents == null) {
+      range.contents = new WindowRange.Contents(plan);
+      readRange(range, range.contents, growthListener);
     }
-    WindowRange.Contents contents = new WindowRange.Contents(plan);
-    range.contents = contents;
+  }
+
+  /** Adds the stored groups of {@code range} to {@code contents}. */
+  void readRange(WindowRange range, WindowRange.Contents contents, Runnable growthListener) {
     List<DataType> types = contents.groups.getStateTypes();
     WindowMerger merger = new WindowMerger(plan.getLayout(), types);
     readSegments(
@@ -152,6 +155,11 @@ final class RangeCheckpoint implements AutoCloseable {
     writeView(range, isFinal);
   }
 
+  /** Returns true if this checkpoint retires {@code range}, whose files may not be durable yet. */
+  boolean isRetiring(WindowRange range) {
+    return retiredRanges.contains(range);
+  }
+
   void removeRange(WindowRange range) {
     removedRangeIds.add(range.id);
     obsoleteSegments.addAll(range.getSegments());
@@ -199,6 +207,7 @@ final class RangeCheckpoint implements AutoCloseable {
 
   private void writeView(WindowRange range, boolean isFinal) {
     updatedRanges.add(range);
+    range.memoryBytes = range.getRetainedBytes();
     steps.addAction(() -> viewWriter.writeRange(range, isFinal));
     steps.addAction(() -> pendingWrites.addWaitSteps(PendingWrites.MAX_PENDING_COUNT, steps));
   }

@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The ranges of one key group, by window. A new window joins the range before it until that has
@@ -102,6 +103,40 @@ final class RangeIndex {
       created.getLast().groupCount += groupCount;
     });
     return created;
+  }
+
+  /**
+   * Returns the first run of at least two adjacent candidates that cannot grow within {@code
+   * maxBytes}, or no ranges. A range of more than half that size is complete, so a group is merged
+   * about once.
+   */
+  List<WindowRange> findMergeableRanges(Predicate<WindowRange> isCandidate, long maxBytes) {
+    List<WindowRange> run = new ArrayList<>();
+    long runBytes = 0;
+    for (WindowRange range : ranges.values()) {
+      boolean isComplete = range.memoryBytes > maxBytes / 2;
+      boolean isFull = isComplete || runBytes + range.memoryBytes > maxBytes;
+      if (isFull && run.size() > 1) {
+        return run;
+      }
+      if (isFull || !isCandidate.test(range)) {
+        run.clear();
+        runBytes = 0;
+      }
+      if (!isComplete && isCandidate.test(range)) {
+        run.add(range);
+        runBytes += range.memoryBytes;
+      }
+    }
+    return List.of();
+  }
+
+  /** Adds a range with the windows of the adjacent {@code parts}, which have been removed. */
+  WindowRange createMergedRange(List<WindowRange> parts) {
+    WindowRange merged = createRange(parts.getFirst().firstWindow);
+    merged.lastWindow = parts.getLast().lastWindow;
+    merged.groupCount = parts.stream().mapToLong(part -> part.groupCount).sum();
+    return merged;
   }
 
   private WindowRange assignWindow(long window, long groupCount) {

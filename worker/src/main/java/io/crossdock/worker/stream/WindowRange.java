@@ -51,6 +51,9 @@ final class WindowRange {
   /** Exact after each checkpoint; an estimate while windows are assigned. */
   long groupCount;
 
+  /** The size of the contents at the last write. */
+  long memoryBytes;
+
   @Nullable SegmentRef base;
   final List<SegmentRef> deltas = new ArrayList<>();
   long deltaRowCount;
@@ -69,6 +72,7 @@ final class WindowRange {
     WindowRange range = new WindowRange(manifest.id(), manifest.firstWindow());
     range.lastWindow = manifest.lastWindow();
     range.groupCount = manifest.groupCount();
+    range.memoryBytes = manifest.memoryBytes();
     range.base = manifest.base();
     range.deltas.addAll(manifest.deltas());
     range.deltaRowCount = manifest.deltaRowCount();
@@ -84,6 +88,7 @@ final class WindowRange {
         firstWindow,
         lastWindow,
         groupCount,
+        memoryBytes,
         base,
         List.copyOf(deltas),
         deltaRowCount,

@@ -47,4 +47,17 @@ class RangeIndexTest {
     assertThat(formatRanges(parts)).containsExactly("1..2", "3..3", "4..900");
     assertThat(parts).noneMatch(part -> index.isOversized(part, part.groupCount));
   }
+
+  @Test
+  void mergesAdjacentCandidatesOnceTheRunCannotGrow() {
+    long[] sizes = {10, 60, 10, 10, 10, 30, 30, 30, 30, 10};
+    for (int window = 0; window < sizes.length; window++) {
+      WindowRange range = new WindowRange("", window);
+      range.memoryBytes = sizes[window];
+      index.addRange(range);
+    }
+    assertThat(formatRanges(index.findMergeableRanges(range -> range.firstWindow != 3, 100)))
+        .containsExactly("4..4", "5..5", "6..6", "7..7");
+    assertThat(index.findMergeableRanges(range -> range.firstWindow > 6, 100)).isEmpty();
+  }
 }
