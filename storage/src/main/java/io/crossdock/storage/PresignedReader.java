@@ -1,5 +1,6 @@
 package io.crossdock.storage;
 
+import io.crossdock.storage.BlobReader.StreamConsumer;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.IOException;
@@ -48,16 +49,18 @@ final class PresignedReader implements AutoCloseable {
         .httpRequest();
   }
 
-  /** Returns the number of bytes read, or throws {@link S3Exception} for an error reply. */
-  int readRange(S3ObjectName name, long position, byte[] destination, int offset, int length)
+  /**
+   * Passes a range to {@code consumer}. Returns false without calling it if the object ends within
+   * the range, and throws {@link S3Exception} for an error reply.
+   */
+  boolean readRange(S3ObjectName name, long position, int length, StreamConsumer consumer)
       throws IOException {
     SdkHttpRequest.Builder request =
         signedRequests.get(name).toBuilder()
             .putHeader("Range", "bytes=" + position + "-" + (position + length - 1));
     if (length <= MAX_SMALL_READ_BYTES && request.protocol().equals("http")) {
       // Garage leaves Nagle's algorithm on, so on a reused connection a small body waits 40 ms for
-      // the
-      // delayed acknowledgement of its header. Without TLS, the next connection is cheap.
+      // the delayed acknowledgement of its header. Without TLS, the next connection is cheap.
       request.putHeader("Connection", "close");
     }
     HttpExecuteResponse response =
@@ -72,7 +75,12 @@ final class PresignedReader implements AutoCloseable {
             .orElseGet(InputStream::nullInputStream)) {
       // A server may answer a range that covers the whole object with 200.
       if (statusCode == PARTIAL_CONTENT || (statusCode == 200 && position == 0)) {
-        return body.readNBytes(destination, offset, length);
+        boolean isComplete =
+            response.httpResponse().firstMatchingHeader("Content-Length").map(Long::valueOf).orElse(Long.MAX_VALUE) >= length;
+        if (isComplete) {
+          consumer.consumeStream(body);
+        }
+        return isComplete;
       }
       throw S3Exception.builder()
           .statusCode(statusCode)

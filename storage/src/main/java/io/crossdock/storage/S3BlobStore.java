@@ -20,13 +20,15 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
- * Objects in an S3 service. An object above {@link #PART_BYTES} is written as a multipart upload.
+ * Objects in an S3 service. An object above {@link #MIN_PART_BYTES} is written as a multipart upload.
  */
 final class S3BlobStore implements BlobStore {
   static final String SCHEME = "s3://";
 
   /** S3 requires at least 5 MiB in each part but the last, and allows 10,000 parts. */
-  private static final int PART_BYTES = 5 << 20;
+  private static final int MIN_PART_BYTES = 5 << 20;
+
+  private static final int MAX_PART_BYTES = 1 << 30;
 
   /** A part is buffered in pages, because G1 needs contiguous free regions for one large array. */
   private static final int PAGE_BYTES = 64 << 10;
@@ -49,14 +51,18 @@ final class S3BlobStore implements BlobStore {
       @Override
       public void readFully(long position, byte[] destination, int offset, int length)
           throws IOException {
+        readStream(
+            position, length, input -> BlobReader.readExactly(input, destination, offset, length));
+      }
+
+      @Override
+      public void readStream(long position, int length, StreamConsumer consumer)
+          throws IOException {
         if (length == 0) {
-          return;
-        }
-        int readLength = endpoints.readRange(name, position, destination, offset, length);
-        if (readLength != length) {
+          consumer.consumeStream(InputStream.nullInputStream());
+        } else if (!endpoints.readRange(name, position, length, consumer)) {
           throw new EOFException(
-              "%s has only %d of the %d bytes at position %d"
-                  .formatted(location, readLength, length, position));
+              "%s ends within the %d bytes at position %d".formatted(location, length, position));
         }
       }
 
@@ -139,11 +145,20 @@ final class S3BlobStore implements BlobStore {
     endpoints.close();
   }
 
+  /**
+   * Returns the size of the part that starts at {@code position}: a whole number of pages, which
+   * grows with the object so that 10,000 parts hold 4 TiB.
+   */
+  static int computePartBytes(long position) {
+    return Math.clamp(position / 1024 / PAGE_BYTES * PAGE_BYTES, MIN_PART_BYTES, MAX_PART_BYTES);
+  }
+
   private final class Upload extends BlobWriter {
     private final String location;
     private final S3ObjectName name;
     private final List<CompletedPart> parts = new ArrayList<>();
     private final List<byte[]> pages = new ArrayList<>();
+    private int partBytes = MIN_PART_BYTES;
     private int bufferedLength;
     private long position;
     private @Nullable String uploadId;
@@ -161,8 +176,9 @@ final class S3BlobStore implements BlobStore {
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
       for (int done = 0; done < length; ) {
-        if (bufferedLength == PART_BYTES) {
+        if (bufferedLength == partBytes) {
           uploadPart();
+          partBytes = computePartBytes(position + done);
         }
         if (bufferedLength == pages.size() * PAGE_BYTES) {
           pages.add(new byte[PAGE_BYTES]);

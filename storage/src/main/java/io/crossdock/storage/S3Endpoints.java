@@ -1,5 +1,6 @@
 package io.crossdock.storage;
 
+import io.crossdock.storage.BlobReader.StreamConsumer;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
@@ -123,14 +124,11 @@ final class S3Endpoints implements AutoCloseable {
     return new Endpoint(client.build(), new PresignedReader(presigner.build(), httpClient));
   }
 
-  /**
-   * Reads a range of an object and returns the byte count, which is short only at the object's end.
-   */
-  int readRange(S3ObjectName name, long position, byte[] destination, int offset, int length)
+  /** Passes a range to {@code consumer}, or returns false if the object ends within it. */
+  boolean readRange(S3ObjectName name, long position, int length, StreamConsumer consumer)
       throws IOException {
     return sendWithRetries(
-        name.toString(),
-        endpoint -> endpoint.reader.readRange(name, position, destination, offset, length));
+        name.toString(), endpoint -> endpoint.reader.readRange(name, position, length, consumer));
   }
 
   <T> T send(String location, Request<T> request) throws IOException {

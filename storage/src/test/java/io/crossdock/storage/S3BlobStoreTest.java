@@ -63,6 +63,15 @@ class S3BlobStoreTest {
   }
 
   @Test
+  void fitsFourTebibytesInTenThousandParts() {
+    long position = 0;
+    for (int part = 0; part < 10_000; part++) {
+      position += S3BlobStore.computePartBytes(position);
+    }
+    assertThat(position).isGreaterThan(4L << 40);
+  }
+
+  @Test
   void abortsUploadThatIsNotCommitted() throws IOException {
     try (BlobWriter writer = store.createWriter("s3://bucket/large")) {
       writer.write(new byte[7_000_000]);

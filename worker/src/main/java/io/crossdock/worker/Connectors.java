@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.storage.BlobCache;
 import io.crossdock.connectors.kafka.KafkaScanOperator;
 import io.crossdock.connectors.parquet.ParquetConnector;
 import io.crossdock.connectors.text.TextScanOperator;
@@ -26,11 +27,12 @@ public final class Connectors {
 
   Connectors(
       BlobStore blobStore,
+      BlobCache diskCache,
       IoScheduler ioScheduler,
       MemoryPool memoryPool,
       boolean isColumnCacheEnabled) {
     this.blobStore = blobStore;
-    parquet = new ParquetConnector(blobStore, ioScheduler, memoryPool, isColumnCacheEnabled);
+    parquet = new ParquetConnector(blobStore, diskCache, ioScheduler, memoryPool, isColumnCacheEnabled);
   }
 
   /**

@@ -60,6 +60,10 @@ final class DataDirectory implements AutoCloseable {
     return path.resolve("warm-up").toAbsolutePath();
   }
 
+  Path getCacheDirectory() {
+    return path.resolve("cache");
+  }
+
   Path getSegmentDirectory() {
     return path.resolve("segments");
   }

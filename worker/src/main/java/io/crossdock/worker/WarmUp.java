@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.storage.BlobCache;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.EvaluationContext;
@@ -42,6 +43,7 @@ final class WarmUp {
     Connectors connectors =
         new Connectors(
             shared.blobStore(),
+            BlobCache.createDisabled(shared.blobStore(), shared.ioScheduler()),
             shared.ioScheduler(),
             new MemoryPool(CACHE_BYTES),
             shared.config().isColumnCacheEnabled());

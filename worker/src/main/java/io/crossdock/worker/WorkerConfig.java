@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskLimitBytes the most that the exchange store may keep in {@code dataDirectory}
  * @param failureDomain workers with equal values do not hold each other's snapshot replicas: the
  *     host, or the worker's name in a local cluster
+ * @param diskCacheBytes the limit of the copies of S3 objects in {@code dataDirectory}; 0 for none
  * @param tlsContext encrypts the connections between nodes; null for none
  */
 public record WorkerConfig(
@@ -30,6 +31,7 @@ public record WorkerConfig(
     String failureDomain,
     @Nullable S3Config s3,
     boolean isColumnCacheEnabled,
+    long diskCacheBytes,
     @Nullable SSLContext tlsContext) {
   private static final long MIN_MEMORY_BYTES = 32 << 20;
 
@@ -45,7 +47,7 @@ public record WorkerConfig(
     }
   }
 
-  /** Creates the settings of a node without TLS. */
+  /** Creates the settings of a node without TLS and without a disk cache. */
   public WorkerConfig(
       String name,
       NodeAddress address,
@@ -70,6 +72,7 @@ public record WorkerConfig(
         failureDomain,
         s3,
         isColumnCacheEnabled,
+        0,
         null);
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.storage.BlobCache;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.exchange.channel.ChannelManager;
@@ -83,9 +84,11 @@ public final class WorkerServer implements AutoCloseable {
     IoScheduler ioScheduler =
         new IoScheduler(Math.max(2, config.coreCount()) * (config.s3() == null ? 4 : 16));
     BlobStore blobStore = BlobStores.create(config.s3());
+    BlobCache diskCache =
+        BlobCache.create(dataDirectory.getCacheDirectory(), config.diskCacheBytes(), blobStore, ioScheduler);
     // The column cache registers its evictor first, so it yields to the segments of running jobs.
     Connectors connectors =
-        new Connectors(blobStore, ioScheduler, memoryPool, config.isColumnCacheEnabled());
+        new Connectors(blobStore, diskCache, ioScheduler, memoryPool, config.isColumnCacheEnabled());
     SegmentStore store =
         new SegmentStore(
             dataDirectory.getSegmentDirectory(),

@@ -60,6 +60,8 @@ final class EngineNodes {
     config.put("cores", spec.workerCores());
     config.put("failure-domain", node.getName());
     config.put("column-cache", spec.isColumnCacheEnabled());
+    // The default share of the free space is too much for several workers on one disk.
+    config.put("disk-cache", "2GB");
     long heapKilobytes = spec.workerMemoryBytes() / 1024;
     List<String> jvmOptions = new ArrayList<>();
     jvmOptions.add("-Xms" + heapKilobytes + "k");

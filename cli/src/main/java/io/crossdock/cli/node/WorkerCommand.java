@@ -28,6 +28,11 @@ public final class WorkerCommand implements Callable<Integer> {
   private static final double HEAP_BYTES_PER_POOL_BYTE = 1.4;
   private static final double DEFAULT_DISK_FRACTION = 0.9;
 
+  private static final int DISK_CACHE_DIVISOR = 4;
+
+  /** The cache's index is in the heap, and takes about 1/2,000 of the cached bytes. */
+  private static final int MAX_DISK_CACHE_BYTES_PER_POOL_BYTE = 64;
+
   @Mixin private NodeOptions node;
 
   @Option(
@@ -66,6 +71,14 @@ public final class WorkerCommand implements Callable<Integer> {
   private @Nullable Long diskLimitBytes;
 
   @Option(
+      names = "--disk-cache",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description =
+          "Limit of the local copies of S3 table files (default: a quarter of the free space, at most 64 times the pool).")
+  private @Nullable Long diskCacheBytes;
+
+  @Option(
       names = "--failure-domain",
       paramLabel = "NAME",
       description =
@@ -98,6 +111,7 @@ public final class WorkerCommand implements Callable<Integer> {
                 requireNonNullElse(failureDomain, host),
                 node.readS3Config(),
                 isColumnCacheEnabled,
+                requireNonNullElse(diskCacheBytes, Math.min(freeBytes / DISK_CACHE_DIVISOR, poolMemoryBytes * MAX_DISK_CACHE_BYTES_PER_POOL_BYTE)),
                 node.tls.createContext()));
     Runtime.getRuntime()
         .addShutdownHook(

@@ -54,7 +54,7 @@ final class ColumnSource {
       ConstantVector constant =
           ConstantVector.of(
               column.type(),
-              isPath ? ScalarValue.ofText(plan.file.key.path()) : ScalarValue.ofNull(),
+              isPath ? ScalarValue.ofText(plan.file.key.location()) : ScalarValue.ofNull(),
               0);
       reader = (_, _, count) -> constant.resize(count);
     }

@@ -1,5 +1,10 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.storage.BlobCache;
+import io.crossdock.storage.BlobCache.Blob;
+import io.crossdock.storage.BlobCache.Source;
+import java.util.EnumMap;
+import java.io.InputStream;
 import io.crossdock.parquet.format.BloomFilter;
 import io.crossdock.parquet.format.LittleEndian;
 import io.crossdock.parquet.format.ParquetFooter;
@@ -40,40 +45,43 @@ final class FileLoader {
   /** A parsed footer is about this many times as large as its encoding. */
   private static final int FOOTER_EXPANSION = 10;
 
-  /** One version of a file. */
-  record FileKey(String path, long sizeBytes, long modifiedEpochMillis) {
-    static FileKey of(FileSplit split) {
-      return new FileKey(split.path(), split.fileSizeBytes(), split.modifiedEpochMillis());
-    }
+  private record RangeKey(Blob file, long offset) {}
 
-    boolean isRemote() {
-      return path.startsWith("s3:");
-    }
-  }
-
-  private record RangeKey(FileKey file, long offset) {}
-
-  private record PageIndexKey(FileKey file) {}
+  private record PageIndexKey(Blob file) {}
 
   private final BlobStore blobStore;
+  private final BlobCache diskCache;
   private final IoScheduler ioScheduler;
   private final IoClass ioClass;
   private final FileCache cache;
   private final LongAdder readBytes = new LongAdder();
   private volatile boolean isCancelled;
 
-  FileLoader(BlobStore blobStore, IoScheduler ioScheduler, IoClass ioClass, FileCache cache) {
+  FileLoader(BlobStore blobStore, BlobCache diskCache, IoScheduler ioScheduler, IoClass ioClass, FileCache cache) {
     this.blobStore = blobStore;
+    this.diskCache = diskCache;
     this.ioScheduler = ioScheduler;
     this.ioClass = ioClass;
     this.cache = cache;
   }
 
-  CompletableFuture<ParquetFooter> loadFooter(FileKey file) {
+  static Blob toBlob(FileSplit split) {
+    return new Blob(split.path(), split.fileSizeBytes(), split.modifiedEpochMillis());
+  }
+
+  static boolean isRemote(Blob file) {
+    return file.location().startsWith("s3:");
+  }
+
+  CompletableFuture<ParquetFooter> loadFooter(Blob file) {
     return loadCached(
         file,
         ParquetFooter.class,
-        () -> ParquetFooter.readFooter(blobStore, file.path(), file.sizeBytes()),
+        () ->
+            withReader(
+                file,
+                chooseSource(file, Math.max(0, file.sizeBytes() - 1), 1),
+                reader -> ParquetFooter.readFooter(reader, file.location(), file.sizeBytes())),
         footer -> (long) footer.encodedSizeBytes() * FOOTER_EXPANSION);
   }
 
@@ -85,18 +93,19 @@ final class FileLoader {
         RoaringBitmap::getLongSizeInBytes);
   }
 
-  CompletableFuture<BloomFilter> loadBloomFilter(FileKey file, long offset, int length) {
+  CompletableFuture<BloomFilter> loadBloomFilter(Blob file, long offset, int length) {
     return loadCached(
         new RangeKey(file, offset),
         BloomFilter.class,
         () ->
             withReader(
                 file,
+                chooseSource(file, offset, length),
                 reader -> BloomFilter.parseFilter(readBytes(reader, offset, length), 0, length)),
         BloomFilter::getSizeBytes);
   }
 
-  CompletableFuture<PageIndex> loadPageIndex(FileKey file, ParquetFooter footer) {
+  CompletableFuture<PageIndex> loadPageIndex(Blob file, ParquetFooter footer) {
     return loadCached(
         new PageIndexKey(file),
         PageIndex.class,
@@ -106,6 +115,7 @@ final class FileLoader {
               ? PageIndex.EMPTY
               : withReader(
                   file,
+                  chooseSource(file, range.offset(), range.length()),
                   reader ->
                       new PageIndex(range, readBytes(reader, range.offset(), range.length())));
         },
@@ -125,40 +135,52 @@ final class FileLoader {
     });
   }
 
-  /** Reads ranges of pages, with nearby ranges in one request. Remote requests run concurrently. */
-  CompletableFuture<Map<ByteRange, PageRun>> readPages(FileKey file, List<ByteRange> ranges) {
-    boolean isRemote = file.isRemote();
-    List<List<ByteRange>> requests = coalesceRanges(ranges, isRemote);
+  private Source chooseSource(Blob file, long offset, int length) {
+    return isRemote(file) ? diskCache.requestRange(file, offset, length) : Source.BLOB_STORE;
+  }
+
+  /** Reads ranges of pages. Local reads are one operation; remote requests run concurrently. */
+  CompletableFuture<Map<ByteRange, PageRun>> readPages(Blob file, List<ByteRange> ranges) {
+    Map<Source, List<ByteRange>> rangesBySource = new EnumMap<>(Source.class);
+    for (ByteRange range :
+        ranges.stream().sorted(Comparator.comparingLong(ByteRange::offset)).toList()) {
+      rangesBySource
+          .computeIfAbsent(chooseSource(file, range.offset(), range.length()), _ -> new ArrayList<>())
+          .add(range);
+    }
     Map<ByteRange, PageRun> runs = new ConcurrentHashMap<>();
     List<CompletableFuture<?>> reads = new ArrayList<>();
-    int requestsPerOperation = isRemote ? 1 : requests.size();
-    for (int i = 0; i < requests.size(); i += requestsPerOperation) {
-      List<List<ByteRange>> operation = requests.subList(i, i + requestsPerOperation);
-      reads.add(
-          submitRead(() ->
-              withReader(
-                  file,
-                  reader -> {
-                    for (List<ByteRange> request : operation) {
-                      readRequest(reader, request, runs);
-                    }
-                    return runs;
-                  })));
-    }
+    rangesBySource.forEach((source, sourceRanges) -> {
+      boolean isLocal = source == Source.DISK || !isRemote(file);
+      boolean isStreamed = source == Source.BLOB_STORE && !isLocal;
+      for (List<ByteRange> operation : isLocal ? List.of(sourceRanges) : coalesceRanges(sourceRanges, MAX_REMOTE_GAP_BYTES, MAX_REMOTE_REQUEST_BYTES)) {
+        reads.add(
+            submitRead(() ->
+                withReader(
+                    file,
+                    source,
+                    reader -> {
+                      if (isStreamed) {
+                        streamRanges(reader, operation, runs);
+                      } else {
+                        readRanges(reader, operation, runs);
+                      }
+                      return runs;
+                    })));
+      }
+    });
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> runs);
   }
 
-  private static List<List<ByteRange>> coalesceRanges(List<ByteRange> ranges, boolean isRemote) {
+  /** Divides sorted ranges into requests. The ranges of one request do not overlap. */
+  private static List<List<ByteRange>> coalesceRanges(
+      List<ByteRange> ranges, int maxGapBytes, int maxRequestBytes) {
     List<List<ByteRange>> requests = new ArrayList<>();
-    for (ByteRange range :
-        ranges.stream().sorted(Comparator.comparingLong(ByteRange::offset)).toList()) {
-      boolean startsRequest =
-          requests.isEmpty()
-              || range.offset() - requests.getLast().getLast().getEnd()
-                  > (isRemote ? MAX_REMOTE_GAP_BYTES : MAX_LOCAL_GAP_BYTES)
-              || range.getEnd() - requests.getLast().getFirst().offset()
-                  > (isRemote ? MAX_REMOTE_REQUEST_BYTES : MAX_LOCAL_REQUEST_BYTES);
-      if (startsRequest) {
+    for (ByteRange range : ranges) {
+      long gapBytes = requests.isEmpty() ? -1 : range.offset() - requests.getLast().getLast().getEnd();
+      if (gapBytes < 0
+          || gapBytes > maxGapBytes
+          || range.getEnd() - requests.getLast().getFirst().offset() > maxRequestBytes) {
         requests.add(new ArrayList<>());
       }
       requests.getLast().add(range);
@@ -166,15 +188,37 @@ final class FileLoader {
     return requests;
   }
 
-  private void readRequest(BlobReader reader, List<ByteRange> request, Map<ByteRange, PageRun> runs)
+  private void readRanges(BlobReader reader, List<ByteRange> ranges, Map<ByteRange, PageRun> runs)
+      throws IOException {
+    for (List<ByteRange> request : coalesceRanges(ranges, MAX_LOCAL_GAP_BYTES, MAX_LOCAL_REQUEST_BYTES)) {
+      long start = request.getFirst().offset();
+      byte[] bytes = readBytes(reader, start, (int) (request.getLast().getEnd() - start));
+      request.forEach(range ->
+          runs.put(
+              range,
+              new PageRun(bytes, (int) (range.offset() - start), range.length(), range.firstRow())));
+    }
+  }
+
+  /** Reads one request into an array per range, so that the gaps take no memory. */
+  private void streamRanges(BlobReader reader, List<ByteRange> request, Map<ByteRange, PageRun> runs)
       throws IOException {
     long start = request.getFirst().offset();
-    long end = request.stream().mapToLong(ByteRange::getEnd).max().orElseThrow();
-    byte[] bytes = readBytes(reader, start, (int) (end - start));
-    request.forEach(range ->
-        runs.put(
-            range,
-            new PageRun(bytes, (int) (range.offset() - start), range.length(), range.firstRow())));
+    int length = (int) (request.getLast().getEnd() - start);
+    reader.readStream(
+        start,
+        length,
+        input -> {
+          long position = start;
+          for (ByteRange range : request) {
+            byte[] bytes = new byte[range.length() + LittleEndian.PADDING_BYTES];
+            input.skipNBytes(range.offset() - position);
+            BlobReader.readExactly(input, bytes, 0, range.length());
+            runs.put(range, new PageRun(bytes, 0, range.length(), range.firstRow()));
+            position = range.getEnd();
+          }
+        });
+    readBytes.add(length);
   }
 
   private byte[] readBytes(BlobReader reader, long offset, int length) throws IOException {
@@ -188,11 +232,11 @@ final class FileLoader {
     T read(BlobReader reader) throws IOException;
   }
 
-  private <T> T withReader(FileKey file, ReadAction<T> action) {
-    try (BlobReader reader = blobStore.openReader(file.path())) {
+  private <T> T withReader(Blob file, Source source, ReadAction<T> action) {
+    try (BlobReader reader = diskCache.openReader(file, source)) {
       return action.read(reader);
     } catch (IOException | RuntimeException failure) {
-      throw ParquetFormatException.describeFailure(file.path(), failure);
+      throw ParquetFormatException.describeFailure(file.location(), failure);
     }
   }
 

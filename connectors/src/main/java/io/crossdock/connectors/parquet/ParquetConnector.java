@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.storage.BlobCache;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
@@ -24,6 +25,7 @@ public final class ParquetConnector {
   private static final int READ_AHEAD_POOL_DIVISOR = 64;
 
   private final BlobStore blobStore;
+  private final BlobCache diskCache;
   private final IoScheduler ioScheduler;
   private final FileCache cache;
   private final boolean isColumnCacheEnabled;
@@ -34,10 +36,12 @@ public final class ParquetConnector {
    */
   public ParquetConnector(
       BlobStore blobStore,
+      BlobCache diskCache,
       IoScheduler ioScheduler,
       MemoryPool memoryPool,
       boolean isColumnCacheEnabled) {
     this.blobStore = blobStore;
+    this.diskCache = diskCache;
     this.ioScheduler = ioScheduler;
     this.cache = new FileCache(memoryPool);
     this.isColumnCacheEnabled = isColumnCacheEnabled;
@@ -62,7 +66,7 @@ public final class ParquetConnector {
         splits,
         runtimeFilters,
         context,
-        new FileLoader(blobStore, ioScheduler, getIoClass(context), cache),
+        new FileLoader(blobStore, diskCache, ioScheduler, getIoClass(context), cache),
         cache,
         settings);
   }

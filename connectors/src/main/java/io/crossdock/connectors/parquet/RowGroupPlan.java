@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.storage.BlobCache.Blob;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
 import io.crossdock.parquet.read.PageRun;
@@ -18,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class RowGroupPlan {
   /** The cache key of a column chunk, as the SQL type that it was decoded to. */
-  record ColumnKey(FileLoader.FileKey file, int rowGroupIndex, int leafIndex, DataType type) {}
+  record ColumnKey(Blob file, int rowGroupIndex, int leafIndex, DataType type) {}
 
   final ScanFile file;
   final RowGroupMetadata rowGroup;

@@ -196,7 +196,7 @@ final class RowGroupPlanner {
   private static boolean usesPageIndex(RowGroupPlan plan) {
     if (plan.streamedColumns.isEmpty()
         || plan.readBytes
-            < (plan.file.key.isRemote()
+            < (FileLoader.isRemote(plan.file.key)
                 ? MIN_REMOTE_PAGE_PRUNING_BYTES
                 : MIN_LOCAL_PAGE_PRUNING_BYTES)
         || plan.getBlockCount() < 2) {

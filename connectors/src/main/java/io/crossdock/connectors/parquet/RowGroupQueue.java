@@ -1,6 +1,6 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.connectors.parquet.FileLoader.FileKey;
+import io.crossdock.storage.BlobCache.Blob;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
 import io.crossdock.plan.PlanNode.ScanColumn;
 import io.crossdock.plan.table.DeletionVectorLocation;
@@ -68,7 +68,7 @@ final class RowGroupQueue {
     while (splits.hasNext() && openingSplits.size() < MAX_OPENING_SPLIT_COUNT) {
       FileSplit split = splits.next();
       boolean isSameFile =
-          lastSplit != null && FileKey.of(lastSplit.split()).equals(FileKey.of(split));
+          lastSplit != null && FileLoader.toBlob(lastSplit.split()).equals(FileLoader.toBlob(split));
       lastSplit =
           new OpeningSplit(
               split, isSameFile && lastSplit != null ? lastSplit.file() : openFile(split));
@@ -83,7 +83,7 @@ final class RowGroupQueue {
   }
 
   private CompletableFuture<ScanFile> openFile(FileSplit split) {
-    FileKey key = FileKey.of(split);
+    Blob key = FileLoader.toBlob(split);
     DeletionVectorLocation location = split.deletionVector();
     CompletableFuture<RoaringBitmap> deletedRows =
         location == null

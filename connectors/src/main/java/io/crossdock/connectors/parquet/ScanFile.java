@@ -1,6 +1,6 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.connectors.parquet.FileLoader.FileKey;
+import io.crossdock.storage.BlobCache.Blob;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
@@ -20,7 +20,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** A file whose fields are matched to the columns of a scan, which are addressed by index. */
 final class ScanFile {
-  final FileKey key;
+  final Blob key;
   final ParquetFooter footer;
 
   /** The deleted rows; never modified. */
@@ -31,7 +31,7 @@ final class ScanFile {
   private final @Nullable StatisticsDecoder[] statisticsDecoders;
   private @Nullable CompletableFuture<PageIndex> pageIndex;
 
-  ScanFile(FileKey key, ParquetFooter footer, RoaringBitmap deletedRows, List<ScanColumn> columns) {
+  ScanFile(Blob key, ParquetFooter footer, RoaringBitmap deletedRows, List<ScanColumn> columns) {
     this.key = key;
     this.footer = footer;
     this.deletedRows = deletedRows;
@@ -95,6 +95,6 @@ final class ScanFile {
   }
 
   QueryException describeFailure(RuntimeException failure) {
-    return ParquetFormatException.describeFailure(key.path(), failure);
+    return ParquetFormatException.describeFailure(key.location(), failure);
   }
 }

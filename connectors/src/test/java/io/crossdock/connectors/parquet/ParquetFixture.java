@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.storage.BlobCache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.catalog.TableStore;
@@ -52,7 +53,7 @@ final class ParquetFixture implements OperatorContext, AutoCloseable {
 
   ParquetFixture(boolean isColumnCacheEnabled, long poolBytes) {
     pool = new MemoryPool(poolBytes);
-    connector = new ParquetConnector(blobStore, ioScheduler, pool, isColumnCacheEnabled);
+    connector = new ParquetConnector(blobStore, BlobCache.createDisabled(blobStore, ioScheduler), ioScheduler, pool, isColumnCacheEnabled);
   }
 
   static TableScan createScan(ScanSource source, List<TableColumn> columns) {

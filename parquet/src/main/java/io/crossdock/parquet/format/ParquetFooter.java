@@ -52,6 +52,15 @@ public record ParquetFooter(
   /** Reads a footer with one request, or two if it is large. Blocks. */
   public static ParquetFooter readFooter(BlobStore blobStore, String path, long fileSizeBytes) {
     try (BlobReader reader = blobStore.openReader(path)) {
+      return readFooter(reader, path, fileSizeBytes);
+    } catch (IOException failure) {
+      throw ParquetFormatException.describeFailure(path, failure);
+    }
+  }
+
+  /** Reads the footer of an open file; {@code path} is for error messages. */
+  public static ParquetFooter readFooter(BlobReader reader, String path, long fileSizeBytes) {
+    try {
       if (fileSizeBytes < MAGIC_BYTES + TRAILER_BYTES) {
         throw new ParquetFormatException("it has only %d bytes".formatted(fileSizeBytes));
       }
