@@ -74,7 +74,8 @@ public final class BlobCache {
     return new BlobCache(Path.of(""), 0, blobStore, ioScheduler);
   }
 
-  private BlobCache(Path directory, long capacityBytes, BlobStore blobStore, IoScheduler ioScheduler) {
+  private BlobCache(
+      Path directory, long capacityBytes, BlobStore blobStore, IoScheduler ioScheduler) {
     this.directory = directory;
     this.blobStore = blobStore;
     this.ioScheduler = ioScheduler;
@@ -190,8 +191,7 @@ public final class BlobCache {
     /** Returns null if the local disk fails. */
     private @Nullable CachedPage fetchPage(long position) throws IOException {
       int length = (int) Math.min(PAGE_BYTES, blob.sizeBytes() - position);
-      CachedPage page =
-          new CachedPage(directory.resolve(Long.toString(nextFileNumber.incrementAndGet())), length);
+      CachedPage page = new CachedPage(directory, nextFileNumber.incrementAndGet(), length);
       try {
         remote.readStream(position, length, page::writeFrom);
       } catch (CachedPage.WriteException failure) {

@@ -22,12 +22,14 @@ final class CachedPage {
   private static final int UNIT_BYTES = 16 << 10;
   private static final int BUFFER_BYTES = 8 * UNIT_BYTES;
 
+  private final Path directory;
   private final Path path;
   private final int length;
   private final int[] checksums;
 
-  CachedPage(Path path, int length) {
-    this.path = path;
+  CachedPage(Path directory, long fileNumber, int length) {
+    this.directory = directory;
+    this.path = directory.resolve(Long.toString(fileNumber));
     this.length = length;
     checksums = new int[Math.ceilDiv(length, UNIT_BYTES)];
   }
@@ -56,8 +58,8 @@ final class CachedPage {
   }
 
   private void writeBytes(int position, byte[] bytes, int count) throws IOException {
-    if (position == 0 && !Files.isDirectory(path.getParent())) {
-      Files.createDirectories(path.getParent());
+    if (position == 0 && !Files.isDirectory(directory)) {
+      Files.createDirectories(directory);
     }
     try (FileChannel channel =
         FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -84,7 +86,9 @@ final class CachedPage {
           }
         }
         destination.put(
-            buffer.position(Math.max(0, position - start)).limit(Math.min(buffer.limit(), end - start)));
+            buffer
+                .position(Math.max(0, position - start))
+                .limit(Math.min(buffer.limit(), end - start)));
       }
     }
   }
@@ -102,7 +106,7 @@ final class CachedPage {
   }
 
   void delete() throws IOException {
-    if (Files.isDirectory(path.getParent())) {
+    if (Files.isDirectory(directory)) {
       Files.deleteIfExists(path);
     }
   }

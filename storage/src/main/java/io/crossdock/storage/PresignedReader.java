@@ -1,8 +1,8 @@
 package io.crossdock.storage;
 
-import io.crossdock.storage.BlobReader.StreamConsumer;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.crossdock.storage.BlobReader.StreamConsumer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -76,7 +76,12 @@ final class PresignedReader implements AutoCloseable {
       // A server may answer a range that covers the whole object with 200.
       if (statusCode == PARTIAL_CONTENT || (statusCode == 200 && position == 0)) {
         boolean isComplete =
-            response.httpResponse().firstMatchingHeader("Content-Length").map(Long::valueOf).orElse(Long.MAX_VALUE) >= length;
+            response
+                    .httpResponse()
+                    .firstMatchingHeader("Content-Length")
+                    .map(Long::valueOf)
+                    .orElse(Long.MAX_VALUE)
+                >= length;
         if (isComplete) {
           consumer.consumeStream(body);
         }

@@ -20,7 +20,8 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
- * Objects in an S3 service. An object above {@link #MIN_PART_BYTES} is written as a multipart upload.
+ * Objects in an S3 service. An object above {@link #MIN_PART_BYTES} is written as a multipart
+ * upload.
  */
 final class S3BlobStore implements BlobStore {
   static final String SCHEME = "s3://";

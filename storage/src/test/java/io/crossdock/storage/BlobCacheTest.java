@@ -40,7 +40,8 @@ class BlobCacheTest {
     new Random(1).nextBytes(contents);
     server = new FakeS3Server();
     store =
-        BlobStores.create(new S3Config(List.of(server.getEndpoint()), "us-east-1", "key", "secret"));
+        BlobStores.create(
+            new S3Config(List.of(server.getEndpoint()), "us-east-1", "key", "secret"));
     store.writeAll(blob.location(), contents);
   }
 
@@ -55,7 +56,8 @@ class BlobCacheTest {
     try (BlobReader reader = cache.openReader(blob, source)) {
       reader.readFully(position, bytes, 0, length);
     }
-    assertThat(Arrays.mismatch(bytes, 0, length, contents, position, position + length)).isEqualTo(-1);
+    assertThat(Arrays.mismatch(bytes, 0, length, contents, position, position + length))
+        .isEqualTo(-1);
     return source;
   }
 
@@ -75,11 +77,13 @@ class BlobCacheTest {
     BlobCache cache = createCache(3);
     List<Callable<Source>> reads =
         IntStream.range(0, 300)
-            .<Callable<Source>>mapToObj(seed -> () -> {
-              Random random = new Random(seed);
-              int position = random.nextInt(8) * 700_001;
-              return readAndVerify(cache, position, random.nextInt(1, contents.length - position + 1));
-            })
+            .<Callable<Source>>mapToObj(seed ->
+                () -> {
+                  Random random = new Random(seed);
+                  int position = random.nextInt(8) * 700_001;
+                  return readAndVerify(
+                      cache, position, random.nextInt(1, contents.length - position + 1));
+                })
             .toList();
     try (ExecutorService threads = Executors.newFixedThreadPool(4)) {
       for (Future<Source> result : threads.invokeAll(reads)) {

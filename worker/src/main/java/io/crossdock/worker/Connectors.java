@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.storage.BlobCache;
 import io.crossdock.connectors.kafka.KafkaScanOperator;
 import io.crossdock.connectors.parquet.ParquetConnector;
 import io.crossdock.connectors.text.TextScanOperator;
@@ -12,6 +11,7 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.storage.BlobCache;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.memory.MemoryPool;
@@ -32,7 +32,8 @@ public final class Connectors {
       MemoryPool memoryPool,
       boolean isColumnCacheEnabled) {
     this.blobStore = blobStore;
-    parquet = new ParquetConnector(blobStore, diskCache, ioScheduler, memoryPool, isColumnCacheEnabled);
+    parquet =
+        new ParquetConnector(blobStore, diskCache, ioScheduler, memoryPool, isColumnCacheEnabled);
   }
 
   /**

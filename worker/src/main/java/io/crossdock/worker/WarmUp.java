@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.storage.BlobCache;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.EvaluationContext;
@@ -13,6 +12,7 @@ import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.RecordCodec;
+import io.crossdock.storage.BlobCache;
 import io.crossdock.storage.LocalFiles;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryPool;

@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.storage.BlobCache;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.exchange.channel.ChannelManager;
@@ -29,6 +28,7 @@ import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
 import io.crossdock.rpc.TransportConfig;
+import io.crossdock.storage.BlobCache;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.IoScheduler;
@@ -85,10 +85,12 @@ public final class WorkerServer implements AutoCloseable {
         new IoScheduler(Math.max(2, config.coreCount()) * (config.s3() == null ? 4 : 16));
     BlobStore blobStore = BlobStores.create(config.s3());
     BlobCache diskCache =
-        BlobCache.create(dataDirectory.getCacheDirectory(), config.diskCacheBytes(), blobStore, ioScheduler);
+        BlobCache.create(
+            dataDirectory.getCacheDirectory(), config.diskCacheBytes(), blobStore, ioScheduler);
     // The column cache registers its evictor first, so it yields to the segments of running jobs.
     Connectors connectors =
-        new Connectors(blobStore, diskCache, ioScheduler, memoryPool, config.isColumnCacheEnabled());
+        new Connectors(
+            blobStore, diskCache, ioScheduler, memoryPool, config.isColumnCacheEnabled());
     SegmentStore store =
         new SegmentStore(
             dataDirectory.getSegmentDirectory(),

@@ -111,7 +111,11 @@ public final class WorkerCommand implements Callable<Integer> {
                 requireNonNullElse(failureDomain, host),
                 node.readS3Config(),
                 isColumnCacheEnabled,
-                requireNonNullElse(diskCacheBytes, Math.min(freeBytes / DISK_CACHE_DIVISOR, poolMemoryBytes * MAX_DISK_CACHE_BYTES_PER_POOL_BYTE)),
+                requireNonNullElse(
+                    diskCacheBytes,
+                    Math.min(
+                        freeBytes / DISK_CACHE_DIVISOR,
+                        poolMemoryBytes * MAX_DISK_CACHE_BYTES_PER_POOL_BYTE)),
                 node.tls.createContext()));
     Runtime.getRuntime()
         .addShutdownHook(

@@ -1,10 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.storage.BlobCache;
-import io.crossdock.storage.BlobCache.Blob;
-import io.crossdock.storage.BlobCache.Source;
-import java.util.EnumMap;
-import java.io.InputStream;
 import io.crossdock.parquet.format.BloomFilter;
 import io.crossdock.parquet.format.LittleEndian;
 import io.crossdock.parquet.format.ParquetFooter;
@@ -14,6 +9,9 @@ import io.crossdock.parquet.pruning.PageIndex;
 import io.crossdock.parquet.read.PageRun;
 import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.storage.BlobCache;
+import io.crossdock.storage.BlobCache.Blob;
+import io.crossdock.storage.BlobCache.Source;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.IoClass;
@@ -21,6 +19,7 @@ import io.crossdock.storage.IoScheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -57,7 +56,12 @@ final class FileLoader {
   private final LongAdder readBytes = new LongAdder();
   private volatile boolean isCancelled;
 
-  FileLoader(BlobStore blobStore, BlobCache diskCache, IoScheduler ioScheduler, IoClass ioClass, FileCache cache) {
+  FileLoader(
+      BlobStore blobStore,
+      BlobCache diskCache,
+      IoScheduler ioScheduler,
+      IoClass ioClass,
+      FileCache cache) {
     this.blobStore = blobStore;
     this.diskCache = diskCache;
     this.ioScheduler = ioScheduler;
@@ -145,7 +149,8 @@ final class FileLoader {
     for (ByteRange range :
         ranges.stream().sorted(Comparator.comparingLong(ByteRange::offset)).toList()) {
       rangesBySource
-          .computeIfAbsent(chooseSource(file, range.offset(), range.length()), _ -> new ArrayList<>())
+          .computeIfAbsent(
+              chooseSource(file, range.offset(), range.length()), _ -> new ArrayList<>())
           .add(range);
     }
     Map<ByteRange, PageRun> runs = new ConcurrentHashMap<>();
@@ -153,7 +158,10 @@ final class FileLoader {
     rangesBySource.forEach((source, sourceRanges) -> {
       boolean isLocal = source == Source.DISK || !isRemote(file);
       boolean isStreamed = source == Source.BLOB_STORE && !isLocal;
-      for (List<ByteRange> operation : isLocal ? List.of(sourceRanges) : coalesceRanges(sourceRanges, MAX_REMOTE_GAP_BYTES, MAX_REMOTE_REQUEST_BYTES)) {
+      for (List<ByteRange> operation :
+          isLocal
+              ? List.of(sourceRanges)
+              : coalesceRanges(sourceRanges, MAX_REMOTE_GAP_BYTES, MAX_REMOTE_REQUEST_BYTES)) {
         reads.add(
             submitRead(() ->
                 withReader(
@@ -177,7 +185,8 @@ final class FileLoader {
       List<ByteRange> ranges, int maxGapBytes, int maxRequestBytes) {
     List<List<ByteRange>> requests = new ArrayList<>();
     for (ByteRange range : ranges) {
-      long gapBytes = requests.isEmpty() ? -1 : range.offset() - requests.getLast().getLast().getEnd();
+      long gapBytes =
+          requests.isEmpty() ? -1 : range.offset() - requests.getLast().getLast().getEnd();
       if (gapBytes < 0
           || gapBytes > maxGapBytes
           || range.getEnd() - requests.getLast().getFirst().offset() > maxRequestBytes) {
@@ -190,19 +199,21 @@ final class FileLoader {
 
   private void readRanges(BlobReader reader, List<ByteRange> ranges, Map<ByteRange, PageRun> runs)
       throws IOException {
-    for (List<ByteRange> request : coalesceRanges(ranges, MAX_LOCAL_GAP_BYTES, MAX_LOCAL_REQUEST_BYTES)) {
+    for (List<ByteRange> request :
+        coalesceRanges(ranges, MAX_LOCAL_GAP_BYTES, MAX_LOCAL_REQUEST_BYTES)) {
       long start = request.getFirst().offset();
       byte[] bytes = readBytes(reader, start, (int) (request.getLast().getEnd() - start));
       request.forEach(range ->
           runs.put(
               range,
-              new PageRun(bytes, (int) (range.offset() - start), range.length(), range.firstRow())));
+              new PageRun(
+                  bytes, (int) (range.offset() - start), range.length(), range.firstRow())));
     }
   }
 
   /** Reads one request into an array per range, so that the gaps take no memory. */
-  private void streamRanges(BlobReader reader, List<ByteRange> request, Map<ByteRange, PageRun> runs)
-      throws IOException {
+  private void streamRanges(
+      BlobReader reader, List<ByteRange> request, Map<ByteRange, PageRun> runs) throws IOException {
     long start = request.getFirst().offset();
     int length = (int) (request.getLast().getEnd() - start);
     reader.readStream(

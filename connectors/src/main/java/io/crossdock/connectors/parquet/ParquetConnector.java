@@ -1,6 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.storage.BlobCache;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
@@ -8,6 +7,7 @@ import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.storage.BlobCache;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;

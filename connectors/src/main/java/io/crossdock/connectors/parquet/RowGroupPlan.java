@@ -1,9 +1,9 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.storage.BlobCache.Blob;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
 import io.crossdock.parquet.read.PageRun;
+import io.crossdock.storage.BlobCache.Blob;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import java.util.ArrayList;

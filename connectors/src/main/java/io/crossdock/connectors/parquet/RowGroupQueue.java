@@ -1,10 +1,10 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.storage.BlobCache.Blob;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
 import io.crossdock.plan.PlanNode.ScanColumn;
 import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.storage.BlobCache.Blob;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -68,7 +68,8 @@ final class RowGroupQueue {
     while (splits.hasNext() && openingSplits.size() < MAX_OPENING_SPLIT_COUNT) {
       FileSplit split = splits.next();
       boolean isSameFile =
-          lastSplit != null && FileLoader.toBlob(lastSplit.split()).equals(FileLoader.toBlob(split));
+          lastSplit != null
+              && FileLoader.toBlob(lastSplit.split()).equals(FileLoader.toBlob(split));
       lastSplit =
           new OpeningSplit(
               split, isSameFile && lastSplit != null ? lastSplit.file() : openFile(split));

@@ -1,6 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.storage.BlobCache.Blob;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
@@ -12,6 +11,7 @@ import io.crossdock.parquet.read.FieldReader;
 import io.crossdock.parquet.read.StatisticsDecoder;
 import io.crossdock.plan.PlanNode.ScanColumn;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.BlobCache.Blob;
 import io.crossdock.vector.QueryException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.storage.BlobCache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.catalog.TableStore;
@@ -18,6 +17,7 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.storage.BlobCache;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.IoClass;
@@ -53,7 +53,13 @@ final class ParquetFixture implements OperatorContext, AutoCloseable {
 
   ParquetFixture(boolean isColumnCacheEnabled, long poolBytes) {
     pool = new MemoryPool(poolBytes);
-    connector = new ParquetConnector(blobStore, BlobCache.createDisabled(blobStore, ioScheduler), ioScheduler, pool, isColumnCacheEnabled);
+    connector =
+        new ParquetConnector(
+            blobStore,
+            BlobCache.createDisabled(blobStore, ioScheduler),
+            ioScheduler,
+            pool,
+            isColumnCacheEnabled);
   }
 
   static TableScan createScan(ScanSource source, List<TableColumn> columns) {
