@@ -70,7 +70,7 @@ public final class FreightWorkload {
     }
   }
 
-  private DuckDb openOracle(Path outputDirectory) throws SQLException, IOException {
+  public DuckDb openOracle(Path outputDirectory) throws SQLException, IOException {
     return new DuckDb(dataset, 0, outputDirectory.resolve("duckdb-spill"));
   }
 

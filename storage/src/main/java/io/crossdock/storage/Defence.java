@@ -30,14 +30,23 @@ public enum Defence {
   /** Adjacent ranges of old stream windows merge, with their files. */
   RANGE_MERGING,
 
-  /** The master starts the queued job of the user who has the fewest running jobs. */
+  /** Each user has an admission queue, instead of one queue for all. */
   FAIR_QUEUES,
 
   /** A join partition that is far larger than the others is divided between several tasks. */
   PARTITION_SPLITTING,
 
-  /** A task that is far slower than the others of its stage gets a second attempt. */
-  SPECULATION;
+  /** Of the jobs of one class, the one with the least CPU time runs, instead of each in turn. */
+  LEAST_ATTAINED_SERVICE,
+
+  /** A lagging stream reduces the limits of batch jobs, and then of queries. */
+  LAG_THROTTLING,
+
+  /** Shuffle output is copied to a peer in the background. */
+  SHUFFLE_REPLICATION,
+
+  /** After a worker loss, a job reruns only the lost outputs that it needs, not all its stages. */
+  PARTIAL_RECOVERY;
 
   private static final String PROPERTY_NAME = "crossdock.disabledDefences";
   private static final Set<Defence> DISABLED = parseNames(System.getProperty(PROPERTY_NAME, ""));

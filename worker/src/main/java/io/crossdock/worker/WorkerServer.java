@@ -31,6 +31,7 @@ import io.crossdock.rpc.TransportConfig;
 import io.crossdock.storage.BlobCache;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
+import io.crossdock.storage.Defence;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryClass;
@@ -140,6 +141,8 @@ public final class WorkerServer implements AutoCloseable {
    */
   public static WorkerServer start(WorkerConfig config, Duration warmUpDuration)
       throws IOException {
+    Defence.getDisabledDefences()
+        .forEach(defence -> LOG.warn("The defence {} is disabled", defence));
     DataDirectory dataDirectory = DataDirectory.lock(config.dataDirectory());
     NettyTransport transport = null;
     WorkerServer server;

@@ -111,6 +111,11 @@ public final class ClusterOptions {
     return variant;
   }
 
+  /** Sets an option of a new cluster's masters, unless {@code --cluster-option} overrides it. */
+  public void addMasterSetting(String name, Object value) {
+    additionalOptions.addFirst("--master-setting=" + name + "=" + value);
+  }
+
   List<String> buildStartOptions(CpuAssignment cpus, boolean needsBrokers) {
     List<String> options =
         new ArrayList<>(

@@ -1,5 +1,6 @@
 package io.crossdock.bench.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,6 +9,7 @@ import io.crossdock.bench.Progress;
 import io.crossdock.bench.query.SqlClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -141,6 +143,22 @@ public final class TargetCluster implements AutoCloseable {
 
   /** Returns a client that connects on first use, and again after it has lost its connection. */
   public SqlClient createClient() {
+    return createClient(jdbcUrl);
+  }
+
+  /** Like {@link #createClient()}, as another user. */
+  public SqlClient createClient(String userName, String password) {
+    // Of two parameters with one name, pgjdbc takes the last.
+    return createClient(
+        "%s%suser=%s&password=%s"
+            .formatted(
+                jdbcUrl,
+                jdbcUrl.contains("?") ? "&" : "?",
+                URLEncoder.encode(userName, UTF_8),
+                URLEncoder.encode(password, UTF_8)));
+  }
+
+  private SqlClient createClient(String url) {
     Properties properties = new Properties();
     properties.setProperty("ApplicationName", "crossdock bench");
     Optional.ofNullable(System.getenv("PGPASSWORD"))
@@ -148,8 +166,7 @@ public final class TargetCluster implements AutoCloseable {
     if (isShared) {
       properties.setProperty("currentSchema", SHARED_CLUSTER_SCHEMA);
     }
-    return new SqlClient(
-        () -> DriverManager.getConnection(jdbcUrl, properties), maxResubmissionCount);
+    return new SqlClient(() -> DriverManager.getConnection(url, properties), maxResubmissionCount);
   }
 
   public String getBootstrapServers() {

@@ -16,6 +16,7 @@ public record Execution(
     double endSeconds,
     @Nullable QueryResult result,
     @Nullable String error) {
+  private static final String INSUFFICIENT_RESOURCES = "53000";
   static final String UNFINISHED_ERROR = "unfinished at the end of the run";
 
   /** Runs {@code query}, and cancels it at {@code deadlineSeconds} of {@code clock}. */
@@ -30,7 +31,10 @@ public record Execution(
     } catch (SQLException exception) {
       if (clock.getSeconds() < deadlineSeconds) {
         error = exception.getSQLState() + " " + exception.getMessage();
-        Progress.printStep("%s failed: %.300s", query.name(), error);
+        // An overloaded cluster refuses thousands of queries, which the report counts.
+        if (!INSUFFICIENT_RESOURCES.equals(exception.getSQLState())) {
+          Progress.printStep("%s failed: %.300s", query.name(), error);
+        }
       }
     }
     return new Execution(query, startSeconds, clock.getSeconds(), null, error);
@@ -39,6 +43,11 @@ public record Execution(
   /** Runs {@code query} now, with no deadline. */
   public static Execution runQuery(SqlClient client, Query query) {
     return runQuery(client, query, new RunClock(), 0, Double.POSITIVE_INFINITY);
+  }
+
+  /** Returns whether the cluster refused the statement because its queue was full. */
+  public boolean isRefused() {
+    return error != null && error.startsWith(INSUFFICIENT_RESOURCES);
   }
 
   /** Returns infinity for a statement that failed or did not finish. */

@@ -23,9 +23,12 @@ public final class NightlyJob {
 
   /** Returns the check as one query on the input tables, and any other query as it is. */
   public static String formatOracleQuery(Query query) {
-    return query.equals(CHECK_QUERY)
-        ? "WITH enriched_events AS (" + getSelectSql() + ") " + query.sql()
-        : query.sql();
+    return query.equals(CHECK_QUERY) ? formatCheckQuery(getSelectSql()) : query.sql();
+  }
+
+  /** Returns the check of the rows that {@code selectSql} would write. */
+  public static String formatCheckQuery(String selectSql) {
+    return "WITH enriched_events AS (" + selectSql + ") " + CHECK_QUERY.sql();
   }
 
   /** Drops the output, runs the job and reads its summary, up to the first failure. */

@@ -11,6 +11,10 @@ import picocli.CommandLine.Command;
     description = "Run a failure or overload scenario, and check its answers and its targets.",
     subcommands = {
       AlwaysOnScenario.class,
+      OverloadScenario.class,
+      RunawayQueryScenario.class,
+      SkewedJoinScenario.class,
+      WorkerLossScenario.class
     })
 public final class ScenarioCommand {
   public static final String NAME = "scenario";

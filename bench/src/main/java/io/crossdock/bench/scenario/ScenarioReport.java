@@ -55,11 +55,11 @@ record ScenarioReport(
       text.addDistributionHeader("Times (s)");
       distributions.forEach(text::addDistribution);
     }
-    text.addHeading("Figures");
-    figures.forEach((name, value) -> {
-      if (checks.stream().noneMatch(check -> check.name().equals(name))) {
-        text.addValue(name, ReportText.formatNumber(value));
-      }
-    });
+    Map<String, Double> untargeted = new LinkedHashMap<>(figures);
+    checks.forEach(check -> untargeted.remove(check.name()));
+    if (!untargeted.isEmpty()) {
+      text.addHeading("Figures");
+      untargeted.forEach((name, value) -> text.addValue(name, ReportText.formatNumber(value)));
+    }
   }
 }

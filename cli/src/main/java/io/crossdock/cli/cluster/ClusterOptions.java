@@ -6,6 +6,7 @@ import io.crossdock.cli.ByteSizeConverter;
 import io.crossdock.cli.CommandException;
 import io.crossdock.cli.cluster.ClusterSpec.BlobStoreKind;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -86,6 +87,12 @@ final class ClusterOptions {
       description = "Additional JVM option of the masters and workers; repeatable.")
   private @Nullable List<String> nodeJvmOptions;
 
+  @Option(
+      names = "--master-setting",
+      paramLabel = "NAME=VALUE",
+      description = "Additional option of the masters, such as max-queued-jobs=100; repeatable.")
+  private @Nullable Map<String, String> masterSettings;
+
   /** Returns the description of a new cluster. */
   ClusterSpec createSpec() {
     ClusterSpec spec =
@@ -104,7 +111,8 @@ final class ClusterOptions {
                     + PORT_RANGE_SIZE * new Random().nextInt(AUTOMATIC_PORT_RANGE_COUNT),
                 List.of(),
                 List.of(),
-                List.of()));
+                List.of(),
+                Map.of()));
     return basePort != null || hasFreePorts(spec) ? spec : createSpec();
   }
 
@@ -151,6 +159,7 @@ final class ClusterOptions {
         requireNonNullElse(basePort, base.basePort()),
         engineCpus == null ? base.engineCpus() : CpuListConverter.parseCpuList(engineCpus),
         serviceCpus == null ? base.serviceCpus() : CpuListConverter.parseCpuList(serviceCpus),
-        requireNonNullElse(nodeJvmOptions, base.nodeJvmOptions()));
+        requireNonNullElse(nodeJvmOptions, base.nodeJvmOptions()),
+        requireNonNullElse(masterSettings, base.masterSettings()));
   }
 }

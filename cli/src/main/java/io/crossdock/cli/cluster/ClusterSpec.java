@@ -3,6 +3,7 @@ package io.crossdock.cli.cluster;
 import io.crossdock.cli.CommandException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
  * @param engineCpus the CPUs that the workers divide and the masters share; empty for no pinning
  * @param serviceCpus the CPUs of the brokers and the blob store; empty for no pinning
  * @param nodeJvmOptions additional JVM options of the masters and workers
+ * @param masterSettings additional options of the masters, without dashes in front
  */
 record ClusterSpec(
     int formatVersion,
@@ -27,7 +29,8 @@ record ClusterSpec(
     int basePort,
     List<Integer> engineCpus,
     List<Integer> serviceCpus,
-    List<String> nodeJvmOptions) {
+    List<String> nodeJvmOptions,
+    Map<String, String> masterSettings) {
   static final int FORMAT_VERSION = 1;
   static final String HOST = "127.0.0.1";
   static final int GARAGE_NODE_COUNT = 3;

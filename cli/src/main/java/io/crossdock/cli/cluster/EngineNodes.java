@@ -42,6 +42,7 @@ final class EngineNodes {
     config.put("admin-user", ADMIN_USER);
     config.put("admin-password-file", directory.getSecretFile(Secret.ADMIN_PASSWORD));
     config.put("startup-mode", Files.exists(getCreationMarker()) ? "join" : "create_cluster");
+    config.putAll(spec.masterSettings());
     // Compiler and collector threads of three masters would otherwise compete with the workers.
     int processorCount = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
     startNode(

@@ -4,6 +4,7 @@ import io.crossdock.master.cluster.MasterGroup;
 import io.crossdock.master.cluster.PeriodicTask;
 import io.crossdock.master.query.QueryScheduler;
 import io.crossdock.master.statement.StreamService;
+import io.crossdock.storage.Defence;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -36,7 +37,9 @@ public final class OverloadController implements AutoCloseable {
 
   public void start() {
     updater.start("limit-updater", UPDATE_INTERVAL, this::updateLimits);
-    lagSampler.start("stream-lag-sampler", LAG_SAMPLE_INTERVAL, this::sampleLag);
+    if (Defence.LAG_THROTTLING.isEnabled()) {
+      lagSampler.start("stream-lag-sampler", LAG_SAMPLE_INTERVAL, this::sampleLag);
+    }
   }
 
   private void updateLimits() {

@@ -20,6 +20,7 @@ import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.Defence;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
@@ -229,6 +230,8 @@ final class JobCoordinator {
         summaries.stream().mapToLong(StageSummary::taskCount).sum(),
         summaries.stream().mapToLong(StageSummary::finishedTaskCount).sum(),
         summaries.stream().mapToLong(StageSummary::retriedTaskCount).sum(),
+        stages.stream().mapToLong(stage -> stage.lostOutputCount).sum(),
+        stages.stream().mapToLong(stage -> stage.recomputedTaskCount).sum(),
         summaries.stream().limit(root.stage.id()).mapToLong(StageSummary::outputBytes).sum(),
         summaries.stream().mapToLong(StageSummary::spilledBytes).sum(),
         TimeUnit.NANOSECONDS.toMillis(cpuNanos));
@@ -332,9 +335,16 @@ final class JobCoordinator {
   }
 
   void handleWorkerLost(WorkerSlots worker) {
-    usedWorkers.remove(worker);
+    boolean hasUsedWorker = usedWorkers.remove(worker);
     mayHaveOrphanedReplicas = true;
     stages.forEach(stage -> stage.removeWorker(worker));
+    if (!Defence.PARTIAL_RECOVERY.isEnabled()
+        && hasUsedWorker
+        && lastDeliveredCommit == null
+        && !completion.isDone()) {
+      stages.forEach(StageRun::rollBack);
+      deliveredTaskCount = 0;
+    }
     runnableStages = List.of();
     needsDispatch = true;
   }

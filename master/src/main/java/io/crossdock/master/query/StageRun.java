@@ -20,6 +20,7 @@ import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobStores;
+import io.crossdock.storage.Defence;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -69,6 +70,8 @@ final class StageRun {
   boolean hasCancelledAttempts;
 
   long retriedTaskCount;
+  long lostOutputCount;
+  long recomputedTaskCount;
 
   private final JobSpec job;
   private final Set<WorkerSlots> usedWorkers = new LinkedHashSet<>();
@@ -254,6 +257,8 @@ final class StageRun {
     usedWorkers.add(worker);
 
     retriedTaskCount += task.attemptCount > 0 ? 1 : 0;
+    recomputedTaskCount += task.hasDiscardedOutput ? 1 : 0;
+    task.hasDiscardedOutput = false;
     AttemptId id =
         new AttemptId(job.jobId(), job.getEpoch(), stage.id(), task.index, task.attemptCount++);
     runningAttemptCount++;
@@ -328,6 +333,7 @@ final class StageRun {
       } else {
         // The producer may have a bad disk, or be cut off from its peers but not from this master.
         Optional.ofNullable(task.producerName).ifPresent(task.avoidedWorkers::add);
+        lostOutputCount += countUnreplicated(task);
         discardOutput(task);
       }
     }
@@ -343,6 +349,7 @@ final class StageRun {
       if (attempt != null) {
         failAttempt(task, attempt);
       } else if (task.hasStoredOutput() && task.holders.equals(List.of(address))) {
+        lostOutputCount++;
         discardOutput(task);
       } else if (task.hasStoredOutput() && task.holders.contains(address)) {
         task.holders.remove(address);
@@ -357,6 +364,7 @@ final class StageRun {
     forgetOutput(task);
     task.committed = null;
     committedCount--;
+    task.hasDiscardedOutput = true;
     hasLostOutput = true;
     pending.addTask(task);
   }
@@ -478,8 +486,7 @@ final class StageRun {
             job.plan().plan().context(),
             replicatedSplits,
             commitLists,
-            // A rerun can reorder rows, so a partly delivered result needs its replica too.
-            stage.isIndeterminate() || isRoot() ? Replication.AWAITED : Replication.BACKGROUND,
+            chooseReplication(),
             getInlineLimitBytes());
     startMessageVersion = inputVersion;
     startMessage =
@@ -487,6 +494,14 @@ final class StageRun {
             ? EncodedMessage.compressMessage(message)
             : EncodedMessage.of(message);
     return startMessage;
+  }
+
+  private Replication chooseReplication() {
+    // A rerun can reorder rows, so a partly delivered result needs its replica too.
+    if (stage.isIndeterminate() || isRoot()) {
+      return Replication.AWAITED;
+    }
+    return Defence.SHUFFLE_REPLICATION.isEnabled() ? Replication.BACKGROUND : Replication.NONE;
   }
 
   private int getInlineLimitBytes() {

@@ -45,6 +45,9 @@ final class Task {
   int attemptCount;
   int lostInputCount;
 
+  /** Whether a committed output was discarded, and no attempt has started since. */
+  boolean hasDiscardedOutput;
+
   @Nullable Commit committed;
 
   /** The committed output as readers are given it; null if it has no rows. */
