@@ -37,3 +37,30 @@ not report a topic that was deleted and created again, so the reader compares th
 enough: a new topic that grew past the old position within that second could be read before the error. The consumer fetches by topic
 id and changes to a new id only with a metadata update, so the reader now also confirms the id after each such update, before it
 publishes any record. That costs one round trip about every five minutes.
+
+## Attempts to lower the cost per event
+
+Eight times Flink's 82,000 events per CPU-second leaves 1,520 ns an event. A bare consumer takes 530 ns and the decoder about 280 ns, so
+710 ns remain for three aggregations, the view files and the masters. A 20 s profile of two workers at 400,000 events/s, 45 s after
+the start, on a machine that other work kept busy:
+
+| Part | Share of the samples |
+| --- | ---: |
+| JIT compiler | 31% |
+| Kafka consumer: LZ4 3.6, sockets 3, objects per record and two copies 14 | 21% |
+| JSON decoder | 15% |
+| Keyed state, snapshots and view files, every 2 s | 12% |
+| Pre-aggregation | 7% |
+| File I/O, network, garbage collection, other | 14% |
+
+The masters used another 36% of the workers' CPU time, a third of it in the JIT compiler. So a run of one minute measures the warm-up
+as much as the stream, and a comparison needs Flink's checkpoint interval of 5 s.
+
+- **Decoding one member at a time across 64 records**, so that the processor overlaps independent records: slower, 758 to 846 ns
+  against 429 to 500 ns (medians of three alternating runs on the busy machine). The strided reads defeat the hardware prefetcher. With a
+  pass that first loads the block's cache lines it was 314 to 513 ns against 347 to 491 ns, which is no gain. The guess that latency
+  limits the decoder was wrong; it is probably the instruction count, which this machine has no counter for. Not kept.
+- **Polls of 1,024 records instead of 16,384**, so that a record is still cached when it is copied: the reader's samples fell from 1.41
+  to 1.34 times the decoder's, in one run each. That is within the noise. Not kept.
+- **Fetching through the client library's `NetworkClient`** and parsing record batches in place could remove at most the 14%. Not built:
+  the classes are internal and several moved in Kafka 4.4, and we would own aborted transactions, truncation checks and reads from followers.
