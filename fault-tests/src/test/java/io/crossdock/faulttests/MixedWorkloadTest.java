@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -18,13 +19,18 @@ import tools.jackson.databind.json.JsonMapper;
 @Timeout(900)
 class MixedWorkloadTest {
   @Test
-  void passesEveryCheck() throws IOException {
+  void passesEveryCheckFromTheUnpackedDistribution(@TempDir Path installDirectory)
+      throws IOException {
+    Path packageScript =
+        Path.of(LocalCluster.getLauncher()).resolveSibling("../scripts/package.sh");
+    String archive = CommandResult.readOutput(List.of(packageScript.toString())).strip();
+    CommandResult.readOutput(List.of("tar", "-xzf", archive, "-C", installDirectory.toString()));
     Path outputDirectory =
         Files.createTempDirectory(Files.createDirectories(Path.of("target", "clusters")), "demo-");
     List<String> command =
         new ArrayList<>(
             List.of(
-                LocalCluster.getLauncher(),
+                installDirectory.resolve("crossdock/bin/crossdock").toString(),
                 "demo",
                 "--json",
                 "--seed=7",

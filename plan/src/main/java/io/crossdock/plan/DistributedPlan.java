@@ -20,4 +20,16 @@ public record DistributedPlan(List<Stage> stages, EvaluationContext context) {
         .map(source -> ((ScanSource.IcebergTable) source).metadataLocation())
         .toList();
   }
+
+  /** Returns this plan with the measurement of each operator enabled. */
+  public DistributedPlan withProfiling() {
+    return new DistributedPlan(
+        stages,
+        new EvaluationContext(
+            context.nowMicros(),
+            context.scheduledTimeMicros(),
+            context.timeZone(),
+            context.userName(),
+            true));
+  }
 }

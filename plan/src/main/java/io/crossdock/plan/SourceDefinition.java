@@ -16,4 +16,9 @@ public record SourceDefinition(
     List<DataType.Field> columns,
     @Nullable String eventTimeColumn,
     long watermarkDelayMicros,
-    Map<String, String> options) {}
+    Map<String, String> options) {
+
+  public SourceDefinition withOptions(Map<String, String> newOptions) {
+    return new SourceDefinition(name, columns, eventTimeColumn, watermarkDelayMicros, newOptions);
+  }
+}

@@ -232,6 +232,8 @@ public sealed interface Statement {
 
   record CreateSecret(String name, boolean ifNotExists, Credential value) implements Statement {}
 
+  record AlterSecret(String name, Credential value) implements Statement {}
+
   /** USAGE and CREATE apply to schemas, and the others to relations. */
   enum Privilege {
     SELECT,

@@ -53,7 +53,8 @@ public final class Connectors {
               runtimeFilters,
               context);
       case ScanSource.TextFiles _ -> new TextScanOperator(scan, splits, blobStore, context);
-      case ScanSource.Kafka _ -> new KafkaScanOperator(scan, splits, context);
+      case ScanSource.Kafka _ ->
+          new KafkaScanOperator(scan, splits, context.createSecretCipher(), context);
     };
   }
 

@@ -15,6 +15,7 @@ import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.WorkloadClass;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ final class TaskAttempt implements CooperativeTask {
   private final long receivedNanos = System.nanoTime();
   private volatile @Nullable StageTaskFactory factory;
   private volatile @Nullable TaskHandle handle;
-  private @Nullable TaskExecutor executor;
+  private volatile @Nullable TaskExecutor executor;
 
   TaskAttempt(WorkerContext worker, DeployedStage stage, TaskAssignment assignment) {
     this.worker = worker;
@@ -139,6 +140,7 @@ final class TaskAttempt implements CooperativeTask {
         context.getMetric(SegmentSpillFile.SPILLED_BYTES_METRIC),
         submitted == null ? 0 : submitted.getCpuNanos(),
         submitted == null ? 0 : submitted.getBlockedNanos(),
-        System.nanoTime() - receivedNanos);
+        System.nanoTime() - receivedNanos,
+        executor == null ? List.of() : executor.listOperatorMetrics());
   }
 }

@@ -5,6 +5,7 @@ import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.SpillFile;
 import io.crossdock.execution.shuffle.SegmentSpillFile;
 import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.SecretCipher;
 import io.crossdock.storage.IoClass;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.WorkloadClass;
@@ -61,6 +62,10 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
         worker.config().memoryBytes() / worker.config().coreCount() / 6,
         2 << 20,
         OperatorContext.super.getWorkingSetBytes());
+  }
+
+  SecretCipher createSecretCipher() {
+    return new SecretCipher(worker.config().nodeSecret());
   }
 
   public IoClass getIoClass() {

@@ -7,6 +7,7 @@ import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
 import io.crossdock.vector.DataType;
@@ -41,8 +42,9 @@ public final class KafkaScanOperator implements SourceOperator {
   // When a poll first found nothing. Time in which the scan was not polled is no stall.
   private @Nullable Long stallStartNanos;
 
-  public KafkaScanOperator(PlanNode.TableScan scan, List<Split> splits, OperatorContext context) {
-    source = ((ScanSource.Kafka) scan.source()).definition();
+  public KafkaScanOperator(
+      PlanNode.TableScan scan, List<Split> splits, SecretCipher cipher, OperatorContext context) {
+    source = cipher.decryptOptions(((ScanSource.Kafka) scan.source()).definition());
     List<String> names = source.columns().stream().map(DataType.Field::name).toList();
     decoder =
         new JsonDecoder(

@@ -10,6 +10,7 @@ import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.Pipeline;
 import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class PlanCompiler {
   private final TaskOperatorFactory factory;
   private final SharedJoinBuilds sharedBuilds;
   private final OperatorContext context;
+  private final OperatorProfiler profiler = new OperatorProfiler();
 
   public PlanCompiler(
       TaskOperatorFactory factory, SharedJoinBuilds sharedBuilds, OperatorContext context) {
@@ -49,7 +51,21 @@ public final class PlanCompiler {
     }
   }
 
+  /**
+   * Returns the metrics of the nodes below {@code root} in pre-order, or none without profiling.
+   */
+  List<OperatorMetrics> listMetrics(PlanNode root) {
+    return context.getEvaluationContext().isProfiled() ? profiler.listMetrics(root) : List.of();
+  }
+
   private SourceOperator createSource(PlanNode node, List<RuntimeFilter> filters) {
+    SourceOperator source = compileNode(node, filters);
+    return context.getEvaluationContext().isProfiled()
+        ? profiler.measureSource(node, source)
+        : source;
+  }
+
+  private SourceOperator compileNode(PlanNode node, List<RuntimeFilter> filters) {
     return switch (node) {
       case PlanNode.TableScan scan -> factory.createScan(scan, filters);
       case PlanNode.ExchangeRead read -> factory.createExchangeRead(read);

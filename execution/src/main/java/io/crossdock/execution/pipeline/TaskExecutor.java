@@ -5,7 +5,9 @@ import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.scheduler.CooperativeTask;
+import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.plan.PlanNode;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,11 @@ public final class TaskExecutor implements CooperativeTask {
               compiler.createSource(root), () -> factory.createSink(root.getOutputColumns()));
     }
     return driveSource(pipeline, deadlineNanos);
+  }
+
+  /** Returns the metrics of the plan's nodes in pre-order, or none unless the job is profiled. */
+  public List<OperatorMetrics> listOperatorMetrics() {
+    return compiler.listMetrics(root);
   }
 
   @Override

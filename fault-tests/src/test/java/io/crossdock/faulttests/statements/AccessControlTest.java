@@ -167,6 +167,8 @@ class AccessControlTest {
       Map.of(
               "CREATE SECRET broker AS 'hunter2'",
               "42710",
+              "ALTER SECRET missing AS 'hunter2'",
+              "42704",
               "CREATE SECRET other 'hunter2'",
               "42601",
               "CREATE USER fay 'hunter2'",

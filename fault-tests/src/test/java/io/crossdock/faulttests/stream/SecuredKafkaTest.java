@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.stream;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.cluster.CommandResult;
@@ -68,6 +69,11 @@ class SecuredKafkaTest {
         assertThat(waitForError(cluster, "rejected_view"))
             .containsIgnoringCase("authentication failed");
         assertThat(waitForError(cluster, "untrusted_view")).containsIgnoringCase("handshake");
+        cluster.executeSql(
+            "ALTER SECRET wrong_password AS '%s'".formatted(PASSWORD.replace("'", "''")));
+        TestCluster.waitUntil(
+            "the source uses the changed secret",
+            () -> cluster.queryRows("SELECT * FROM rejected_view").equals(List.of("7")));
         assertThat(cluster.queryRows("EXPLAIN SELECT * FROM plain"))
             .noneMatch(line -> line.contains(PASSWORD));
         assertThat(cluster.queryRows("SELECT sql, error FROM system.jobs"))
@@ -75,6 +81,17 @@ class SecuredKafkaTest {
         try (Stream<Path> logs = Files.list(cluster.getCommands().getDirectory().resolve("logs"))) {
           assertThat(logs)
               .allSatisfy(log -> assertThat(Files.readString(log)).doesNotContain(PASSWORD));
+        }
+        cluster.executeSql(
+            "CREATE JOB copy AS CREATE TABLE copied AS SELECT * FROM plain", "WAIT FOR JOB copy");
+        cluster.getCommands().stopCluster();
+        try (Stream<Path> files =
+            Files.walk(cluster.getCommands().getDirectory().resolve("nodes"))) {
+          for (Path file : files.filter(Files::isRegularFile).toList()) {
+            assertThat(Files.readString(file, ISO_8859_1).contains(PASSWORD))
+                .as("%s contains the password", file)
+                .isFalse();
+          }
         }
       } finally {
         broker.destroyForcibly().waitFor();

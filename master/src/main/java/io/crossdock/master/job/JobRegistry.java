@@ -20,9 +20,12 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Admits and starts the jobs of this master's sessions, and remembers the recent ones. */
 public final class JobRegistry {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JobRegistry.class);
   private static final int HISTORY_SIZE = 5000;
   private static final int MAX_REMEMBERED_SQL_LENGTH = 4000;
 
@@ -89,6 +92,18 @@ public final class JobRegistry {
       }
       ticket.close();
       JobSummary summary = buildSummary(JobState.ofOutcome(error), error);
+      if (error != null) {
+        LOGGER.info(
+            "Job {} of user {} ended with {} after {} ms: {}",
+            jobId,
+            userName,
+            error.getSqlState().getCode(),
+            summary.elapsedMs(),
+            error.getMessage().replaceAll("\\R", " "));
+      } else if (workloadClass == WorkloadClass.BATCH) {
+        LOGGER.info(
+            "Job {} of user {} succeeded after {} ms", jobId, userName, summary.elapsedMs());
+      }
       synchronized (history) {
         activeJobs.remove(jobId);
         history.add(summary);

@@ -1,6 +1,9 @@
 package io.crossdock.master.query;
 
+import com.google.common.collect.Streams;
+import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.protocol.TaskMetrics;
+import java.util.List;
 import java.util.Locale;
 
 /** Totals over the successful attempts of a stage, for EXPLAIN ANALYZE. */
@@ -13,8 +16,9 @@ public record StageMetrics(
     long cpuNanos,
     long blockedNanos,
     long maxElapsedNanos,
-    long maxInputRowCount) {
-  static final StageMetrics ZERO = new StageMetrics(0, 0, 0, 0, 0, 0, 0, 0, 0);
+    long maxInputRowCount,
+    List<OperatorMetrics> operators) {
+  static final StageMetrics ZERO = new StageMetrics(0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
 
   StageMetrics addAttempt(TaskMetrics metrics) {
     return new StageMetrics(
@@ -26,7 +30,12 @@ public record StageMetrics(
         cpuNanos + metrics.cpuNanos(),
         blockedNanos + metrics.blockedNanos(),
         Math.max(maxElapsedNanos, metrics.elapsedNanos()),
-        Math.max(maxInputRowCount, metrics.inputRowCount()));
+        Math.max(maxInputRowCount, metrics.inputRowCount()),
+        operators.isEmpty()
+            ? metrics.operators()
+            : Streams.zip(
+                    operators.stream(), metrics.operators().stream(), OperatorMetrics::addMetrics)
+                .toList());
   }
 
   @Override

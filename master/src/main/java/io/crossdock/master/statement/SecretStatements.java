@@ -1,32 +1,31 @@
 package io.crossdock.master.statement;
 
+import static io.crossdock.plan.SecretCipher.SECRET_OPTIONS;
+
 import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataView;
+import io.crossdock.master.stream.SourceCredentials;
+import io.crossdock.plan.SecretCipher;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
-/** Stages CREATE and DROP SECRET, and gives a new source the values of its secrets. */
+/** Stages CREATE, ALTER and DROP SECRET, and gives a new source the ciphertexts of its secrets. */
 final class SecretStatements {
   /** No statement returns the value. */
-  record Secret(Statement.Credential value) {}
+  record Secret(String ciphertext) {}
 
   private static final Keyspace<Secret> KEYSPACE = new Keyspace<>("secrets", Secret.class);
-
-  /** These options take only a secret, and no other option takes one: errors quote their values. */
-  private static final List<String> SECRET_OPTIONS =
-      List.of("sasl_password", "properties.ssl.key.password", "properties.ssl.keystore.key");
 
   private SecretStatements() {}
 
   static void createSecret(Statement.CreateSecret create, StatementScope scope) {
     if (scope.transaction().get(KEYSPACE, create.name()).isEmpty()) {
-      scope.transaction().put(KEYSPACE, create.name(), new Secret(create.value()));
+      scope.transaction().put(KEYSPACE, create.name(), encryptSecret(create.value(), scope));
     } else {
       CatalogStatements.reportProblem(
           create.ifNotExists(),
@@ -34,6 +33,26 @@ final class SecretStatements {
           "secret \"%s\" already exists".formatted(create.name()),
           scope);
     }
+  }
+
+  static void alterSecret(Statement.AlterSecret alter, StatementScope scope) {
+    Secret oldSecret = getSecret(scope.transaction(), alter.name());
+    Secret newSecret = encryptSecret(alter.value(), scope);
+    scope.transaction().put(KEYSPACE, alter.name(), newSecret);
+    SourceCredentials.replaceCiphertext(
+        scope.transaction(), oldSecret.ciphertext(), newSecret.ciphertext());
+  }
+
+  private static Secret encryptSecret(Statement.Credential credential, StatementScope scope) {
+    return new Secret(
+        new SecretCipher(scope.services().context().config().nodeSecret())
+            .encryptValue(credential.value()));
+  }
+
+  private static Secret getSecret(MetadataView view, String name) {
+    return view.get(KEYSPACE, name)
+        .orElseThrow(
+            () -> new QueryException(SqlState.UNDEFINED_OBJECT, describeMissingSecret(name)));
   }
 
   static void dropSecrets(Statement.Drop drop, StatementScope scope) {
@@ -47,8 +66,9 @@ final class SecretStatements {
   }
 
   /**
-   * Returns {@code parsed}, with the values of the secrets among the options if it creates a
-   * source.
+   * Returns {@code parsed}, with the ciphertexts of the secrets among the options if it creates a
+   * source. The secret options take only a secret, and no other option takes one, because errors
+   * quote their values.
    */
   static ParsedStatement resolveSecrets(ParsedStatement parsed, MetadataView view) {
     if (!(parsed.statement() instanceof Statement.CreateSource create)) {
@@ -70,12 +90,7 @@ final class SecretStatements {
                 SqlState.INVALID_PARAMETER_VALUE,
                 "option \"%s\" takes no secret; only %s do".formatted(optionName, SECRET_OPTIONS));
           }
-          Secret secret =
-              view.get(KEYSPACE, secretName)
-                  .orElseThrow(() ->
-                      new QueryException(
-                          SqlState.UNDEFINED_OBJECT, describeMissingSecret(secretName)));
-          options.put(optionName, secret.value().value());
+          options.put(optionName, getSecret(view, secretName).ciphertext());
         });
     return new ParsedStatement(
         parsed.sql(),

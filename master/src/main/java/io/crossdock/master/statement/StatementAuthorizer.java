@@ -67,6 +67,7 @@ final class StatementAuthorizer {
       case Statement.CreateSchema _ -> access.checkSuperuser("create a schema");
       case Statement.CreateSource _ -> access.checkSuperuser("create a source");
       case Statement.CreateSecret _ -> access.checkSuperuser("create a secret");
+      case Statement.AlterSecret _ -> access.checkSuperuser("change a secret");
       case Statement.Call call -> access.checkSuperuser("call " + call.name());
       case Statement.GrantRoles _ -> access.checkSuperuser("change the members of a role");
       case Statement.DefineRole role -> {

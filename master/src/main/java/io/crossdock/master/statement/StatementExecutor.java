@@ -8,8 +8,8 @@ import io.crossdock.master.catalog.Role;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.job.Cancellation;
 import io.crossdock.master.job.JobRegistry.TrackedJob;
+import io.crossdock.master.query.JobPlan;
 import io.crossdock.master.query.RunningJob;
-import io.crossdock.master.query.StageMetrics;
 import io.crossdock.master.session.CopyChannel;
 import io.crossdock.master.session.PreparedStatement;
 import io.crossdock.master.session.ResultColumn;
@@ -200,7 +200,7 @@ public final class StatementExecutor {
       WritePlan plan = planned.get();
       try {
         return plan.formatCommandTag(
-            runWrite(parsed.sql(), plan, scope, cancellation).getCompletion().join());
+            runWrite(parsed.sql(), plan, plan.job(), scope, cancellation).getCompletion().join());
       } catch (WritePlan.RewriteConflictException conflict) {
         if (attempt == MAX_REWRITE_ATTEMPTS) {
           throw conflict;
@@ -222,7 +222,11 @@ public final class StatementExecutor {
 
   /** Writes the files and stages their commit. */
   private RunningJob runWrite(
-      String sql, WritePlan plan, StatementScope scope, Cancellation cancellation) {
+      String sql,
+      WritePlan plan,
+      JobPlan jobPlan,
+      StatementScope scope,
+      Cancellation cancellation) {
     transaction.beginWrite(
         plan.writeId(),
         services.createIntent(plan.getAbortDirectory(), plan.getRewrittenTableId()));
@@ -237,7 +241,7 @@ public final class StatementExecutor {
                 sql,
                 cancellation);
     transaction.addEndListener(error -> tracked.finish(error.orElse(null)));
-    RunningJob job = tracked.start(plan.job());
+    RunningJob job = tracked.start(jobPlan);
     List<WrittenFile> files = cancellation.waitFor(job.getCompletion());
     job.release();
     transaction.getStatementPin().widen();
@@ -273,7 +277,12 @@ public final class StatementExecutor {
         return MaterializedResult.ofRows(EXPLAIN_COLUMNS, List.of(), "EXPLAIN");
       }
       plan = write.get().job().plan();
-      execution = () -> runWrite(sql, write.get(), scope, cancellation);
+      JobPlan job =
+          new JobPlan(
+              plan.withProfiling(),
+              write.get().job().splitsByScanId(),
+              write.get().job().sizeFactor());
+      execution = () -> runWrite(sql, write.get(), job, scope, cancellation);
     } else {
       PlannedQuery query =
           PlannedQuery.planStatement(explain.statement(), parameters, scope)
@@ -286,7 +295,7 @@ public final class StatementExecutor {
                 QueryResult.startQuery(
                     sql,
                     query.getColumns(),
-                    plan,
+                    plan.withProfiling(),
                     WorkloadClass.INTERACTIVE,
                     scope,
                     cancellation)) {
@@ -296,12 +305,12 @@ public final class StatementExecutor {
           };
     }
     long plannedNanos = System.nanoTime();
-    List<String> lines = new ArrayList<>(PlanPrinter.formatPlan(plan));
+    List<String> lines =
+        new ArrayList<>(
+            explain.isAnalyze()
+                ? AnalyzedPlanPrinter.formatPlan(plan, execution.get().getStageMetrics())
+                : PlanPrinter.formatPlan(plan));
     if (explain.isAnalyze()) {
-      List<StageMetrics> metrics = execution.get().getStageMetrics();
-      for (int id = metrics.size() - 1; id >= 0; id--) {
-        lines.add("Stage %d: %s".formatted(id, metrics.get(id)));
-      }
       lines.add(
           String.format(Locale.ROOT, "Planning Time: %.3f ms", (plannedNanos - startNanos) / 1e6));
       lines.add(
@@ -367,6 +376,8 @@ public final class StatementExecutor {
               view -> RoleStatements.grantPrivileges(grant, view));
       case Statement.CreateSecret create ->
           stageChange("CREATE SECRET", scope, view -> SecretStatements.createSecret(create, view));
+      case Statement.AlterSecret alter ->
+          stageChange("ALTER SECRET", scope, view -> SecretStatements.alterSecret(alter, view));
       case Statement.Drop drop when drop.kind() == ObjectKind.SECRET ->
           stageChange("DROP SECRET", scope, view -> SecretStatements.dropSecrets(drop, view));
       case Statement.CreateJob create ->

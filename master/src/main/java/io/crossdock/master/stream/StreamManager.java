@@ -13,6 +13,7 @@ import io.crossdock.master.statement.StatementContext;
 import io.crossdock.master.statement.StreamService;
 import io.crossdock.master.stream.CheckpointCoordinator.Event;
 import io.crossdock.master.system.SystemTable;
+import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.stream.JobEpoch;
@@ -43,7 +44,7 @@ public final class StreamManager implements StreamService {
 
   private final MasterContext context;
   private final StreamTables tables;
-  private final TopicInspector topics = new TopicInspector();
+  private final TopicInspector topics;
 
   private final Map<JobEpoch, BlockingQueue<Event>> eventQueues = new ConcurrentHashMap<>();
   private final Map<String, JobHistory> histories = new ConcurrentHashMap<>();
@@ -56,6 +57,7 @@ public final class StreamManager implements StreamService {
 
   private StreamManager(MasterContext context) {
     this.context = context;
+    topics = new TopicInspector(new SecretCipher(context.config().nodeSecret()));
     tables = new IcebergStreamTables(context.tableStore());
   }
 

@@ -2,6 +2,7 @@ package io.crossdock.master.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.stream.KafkaSettings;
@@ -45,6 +46,12 @@ final class TopicInspector implements AutoCloseable {
   }
 
   private final Map<Map<String, Object>, Admin> clients = new ConcurrentHashMap<>();
+
+  private final SecretCipher cipher;
+
+  TopicInspector(SecretCipher cipher) {
+    this.cipher = cipher;
+  }
 
   TopicState inspectTopic(SourceDefinition source, Duration timeout) {
     TopicDescription description =
@@ -166,7 +173,8 @@ final class TopicInspector implements AutoCloseable {
     String servers = StreamOptions.getBootstrapServers(source);
     try {
       return call.call(
-          clients.computeIfAbsent(KafkaSettings.createClientProperties(source), Admin::create),
+          clients.computeIfAbsent(
+              KafkaSettings.createClientProperties(cipher.decryptOptions(source)), Admin::create),
           topic);
     } catch (ExecutionException | KafkaException e) {
       Throwable cause = Failures.unwrap(e);

@@ -58,6 +58,12 @@ public final class PlanPrinter {
 
   /** Returns the lines of all stages, the root stage first. */
   public static List<String> formatPlan(DistributedPlan plan) {
+    return formatPlan(plan, _ -> "");
+  }
+
+  /** Like {@link #formatPlan(DistributedPlan)}, and appends a suffix to the line of each node. */
+  public static List<String> formatPlan(
+      DistributedPlan plan, Function<PlanNode, String> suffixFormatter) {
     List<String> lines = new ArrayList<>();
     for (Stage stage : plan.stages().reversed()) {
       lines.add(
@@ -68,7 +74,7 @@ public final class PlanPrinter {
                   : ": %d partitions by %s"
                       .formatted(stage.partitionCount(), formatList(stage.partitionKeys())))
               + (stage.isIndeterminate() ? " (indeterminate)" : ""));
-      appendTree(stage.root(), 1, lines);
+      appendTree(stage.root(), 1, suffixFormatter, lines);
     }
     return lines;
   }
@@ -76,13 +82,14 @@ public final class PlanPrinter {
   /** Returns one line per node, indented by depth. A join's probe side precedes its build side. */
   public static List<String> formatTree(PlanNode root) {
     List<String> lines = new ArrayList<>();
-    appendTree(root, 0, lines);
+    appendTree(root, 0, _ -> "", lines);
     return lines;
   }
 
-  private static void appendTree(PlanNode node, int depth, List<String> lines) {
-    lines.add("  ".repeat(depth) + formatNode(node));
-    node.getInputs().forEach(input -> appendTree(input, depth + 1, lines));
+  private static void appendTree(
+      PlanNode node, int depth, Function<PlanNode, String> suffixFormatter, List<String> lines) {
+    lines.add("  ".repeat(depth) + formatNode(node) + suffixFormatter.apply(node));
+    node.getInputs().forEach(input -> appendTree(input, depth + 1, suffixFormatter, lines));
   }
 
   /** Returns the line of one node, without its inputs. */

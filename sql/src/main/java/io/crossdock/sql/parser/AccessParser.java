@@ -74,12 +74,12 @@ final class AccessParser {
     return new Statement.DefineRole(name, isCreate, isSuperuser, canLogin, password, groupNames);
   }
 
-  Statement parseSecret(String name, boolean ifNotExists) throws ParseException {
+  Credential parseSecretValue() throws ParseException {
     Credential value = cursor.acceptTokens("as") ? parseCredential("AS") : null;
     if (value == null || !cursor.isAtEnd()) {
-      throw TokenCursor.createSyntaxError("expected CREATE SECRET name AS 'text'");
+      throw TokenCursor.createSyntaxError("expected SECRET name AS 'text'");
     }
-    return new Statement.CreateSecret(name, ifNotExists, value);
+    return value;
   }
 
   private Credential parseCredential(String precedingKeyword) throws ParseException {

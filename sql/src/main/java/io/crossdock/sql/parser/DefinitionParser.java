@@ -91,7 +91,9 @@ final class DefinitionParser {
               ifNotExists,
               cursor.acceptTokens("authorization") ? cursor.parseIdentifier() : null);
       case ROLE -> new AccessParser(cursor).parseRole(name.name(), true, isUser ? true : null);
-      case SECRET -> new AccessParser(cursor).parseSecret(name.name(), ifNotExists);
+      case SECRET ->
+          new Statement.CreateSecret(
+              name.name(), ifNotExists, new AccessParser(cursor).parseSecretValue());
     };
   }
 
@@ -110,7 +112,7 @@ final class DefinitionParser {
     if (kind == ObjectKind.ROLE) {
       return new AccessParser(cursor).parseRole(name.name(), false, null);
     } else if (kind == ObjectKind.SECRET) {
-      throw QueryException.createUnsupported("ALTER SECRET");
+      return new Statement.AlterSecret(name.name(), new AccessParser(cursor).parseSecretValue());
     } else if (cursor.acceptTokens("rename", "to")) {
       return new Statement.Rename(kind, name, cursor.parseIdentifier());
     } else if (cursor.acceptTokens("add")) {

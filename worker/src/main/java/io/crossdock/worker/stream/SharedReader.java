@@ -5,6 +5,7 @@ import io.crossdock.connectors.kafka.LogPosition;
 import io.crossdock.connectors.kafka.RecordChunk;
 import io.crossdock.connectors.kafka.TopicReader;
 import io.crossdock.execution.operator.Resources;
+import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.vector.DataType;
@@ -95,7 +96,10 @@ final class SharedReader implements AutoCloseable {
             .orElse(null);
     reader =
         new TopicReader(
-            source, topicId, partitionId -> isLocalPartition(deploy, partitionId), startPositions);
+            new SecretCipher(job.getWorker().config().nodeSecret()).decryptOptions(source),
+            topicId,
+            partitionId -> isLocalPartition(deploy, partitionId),
+            startPositions);
   }
 
   static boolean isLocalPartition(StreamCommand.Deploy deploy, int partitionId) {

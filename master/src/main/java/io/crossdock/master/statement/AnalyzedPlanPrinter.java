@@ -1,0 +1,57 @@
+package io.crossdock.master.statement;
+
+import io.crossdock.master.query.StageMetrics;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.OperatorMetrics;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Stage;
+import io.crossdock.sql.optimizer.PlanPrinter;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Locale;
+
+/** Formats a plan with the metrics of its execution, as the text of EXPLAIN ANALYZE. */
+final class AnalyzedPlanPrinter {
+  private final IdentityHashMap<PlanNode, OperatorMetrics> metricsByNode = new IdentityHashMap<>();
+
+  private AnalyzedPlanPrinter() {}
+
+  /** {@code stageMetrics} is indexed by stage id. */
+  static List<String> formatPlan(DistributedPlan plan, List<StageMetrics> stageMetrics) {
+    AnalyzedPlanPrinter printer = new AnalyzedPlanPrinter();
+    for (Stage stage : plan.stages()) {
+      List<PlanNode> nodes = stage.root().findNodes(PlanNode.class);
+      List<OperatorMetrics> operators = stageMetrics.get(stage.id()).operators();
+      for (int i = 0; i < operators.size(); i++) {
+        printer.metricsByNode.put(nodes.get(i), operators.get(i));
+      }
+    }
+    List<String> lines = new ArrayList<>(PlanPrinter.formatPlan(plan, printer::formatMetrics));
+    for (Stage stage : plan.stages().reversed()) {
+      lines.add("Stage %d: %s".formatted(stage.id(), stageMetrics.get(stage.id())));
+    }
+    return lines;
+  }
+
+  /** Prints the node's own time, without that of its inputs. */
+  private String formatMetrics(PlanNode node) {
+    OperatorMetrics metrics = metricsByNode.getOrDefault(node, OperatorMetrics.ZERO);
+    return metrics.instanceCount() == 0
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            "  (rows=%d time=%.1fms)",
+            metrics.outputRowCount(),
+            Math.max(0, metrics.busyNanos() - sumInputNanos(node)) / 1e6);
+  }
+
+  private long sumInputNanos(PlanNode node) {
+    long nanos = 0;
+    for (PlanNode input : node.getInputs()) {
+      OperatorMetrics metrics = metricsByNode.getOrDefault(input, OperatorMetrics.ZERO);
+      nanos += metrics.instanceCount() == 0 ? sumInputNanos(input) : metrics.busyNanos();
+    }
+    return nanos;
+  }
+}
