@@ -72,6 +72,25 @@ public final class DataFileWriter implements AutoCloseable {
 
   public void appendBatch(RowBatch batch) {
     encoder.appendBatch(batch);
+    writeOutput();
+  }
+
+  /** See {@link ParquetEncoder#bufferBatch}. */
+  void bufferBatch(RowBatch batch) {
+    encoder.bufferBatch(batch);
+    writeOutput();
+  }
+
+  boolean hasPendingPart() {
+    return encoder.hasPendingPart();
+  }
+
+  void encodeNextPart() {
+    encoder.encodeNextPart();
+    writeOutput();
+  }
+
+  private void writeOutput() {
     List<ByteSink> parts = encoder.takeOutput();
     if (!parts.isEmpty()) {
       queueWrite(parts, false);

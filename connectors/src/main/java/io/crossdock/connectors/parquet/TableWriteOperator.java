@@ -39,12 +39,12 @@ final class TableWriteOperator implements Operator {
 
   @Override
   public boolean needsInput() {
-    return result == null && writer.getBlockedFuture() == null;
+    return result == null && !writer.hasPendingPart() && writer.getBlockedFuture() == null;
   }
 
   @Override
   public void addInput(RowBatch batch) {
-    writer.appendBatch(batch.selectColumns(columnIndexes));
+    writer.bufferBatch(batch.selectColumns(columnIndexes));
     reservation.forceResize(
         Math.ceilDiv(writer.getRetainedBytes(), RESERVATION_STEP_BYTES) * RESERVATION_STEP_BYTES);
   }
@@ -56,7 +56,9 @@ final class TableWriteOperator implements Operator {
 
   @Override
   public @Nullable RowBatch pollOutput() {
-    if (result != null && result.isDone() && !isFinished) {
+    if (writer.hasPendingPart()) {
+      writer.encodeNextPart();
+    } else if (result != null && result.isDone() && !isFinished) {
       List<WrittenFile> files = result.join();
       files.forEach(fileConsumer);
       context.addMetric("written_bytes", files.stream().mapToLong(WrittenFile::sizeBytes).sum());

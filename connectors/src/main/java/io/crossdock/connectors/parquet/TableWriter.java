@@ -1,5 +1,7 @@
 package io.crossdock.connectors.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.plan.table.PartitionTransforms;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
@@ -49,6 +51,7 @@ public final class TableWriter implements AutoCloseable {
 
   private final Deque<FinishingFile> finishingFiles = new ArrayDeque<>();
   private final List<CompletableFuture<WrittenFile>> results = new ArrayList<>();
+  private @Nullable DataFileWriter pendingFile;
 
   /** Creates a writer for rows whose partitions are interleaved. */
   public TableWriter(
@@ -79,6 +82,15 @@ public final class TableWriter implements AutoCloseable {
   }
 
   public void appendBatch(RowBatch batch) {
+    bufferBatch(batch);
+    encodePendingRows();
+  }
+
+  /**
+   * Like {@link #appendBatch}, but may leave full pages to {@link #encodeNextPart}. A page of every
+   * column takes several CPU quanta, for which a query would have to wait.
+   */
+  void bufferBatch(RowBatch batch) {
     if (partitionColumns.isEmpty()) {
       appendToPartition(List.of(), batch);
       return;
@@ -134,6 +146,7 @@ public final class TableWriter implements AutoCloseable {
     if (rows.rowCount() == 0) {
       return;
     }
+    encodePendingRows();
     DataFileWriter writer = openFiles.get(partition);
     if (writer == null) {
       if (openFiles.size() == maxOpenFileCount) {
@@ -142,10 +155,32 @@ public final class TableWriter implements AutoCloseable {
       writer = new DataFileWriter(target, partition, blobStore, ioScheduler, ioClass);
       openFiles.put(partition, writer);
     }
-    writer.appendBatch(rows);
-    if (writer.getSizeBytes() >= target.targetFileSizeBytes()) {
-      openFiles.remove(partition);
-      finishFile(writer);
+    writer.bufferBatch(rows);
+    updatePendingFile(writer);
+  }
+
+  boolean hasPendingPart() {
+    return pendingFile != null;
+  }
+
+  /** Requires {@link #hasPendingPart}. */
+  void encodeNextPart() {
+    DataFileWriter writer = requireNonNull(pendingFile);
+    writer.encodeNextPart();
+    updatePendingFile(writer);
+  }
+
+  private void encodePendingRows() {
+    while (hasPendingPart()) {
+      encodeNextPart();
+    }
+  }
+
+  /** {@code writer} is the last of {@code openFiles}. */
+  private void updatePendingFile(DataFileWriter writer) {
+    pendingFile = writer.hasPendingPart() ? writer : null;
+    if (pendingFile == null && writer.getSizeBytes() >= target.targetFileSizeBytes()) {
+      finishFile(openFiles.pollLastEntry().getValue());
     }
   }
 
@@ -179,6 +214,7 @@ public final class TableWriter implements AutoCloseable {
 
   /** Ends all files. The future completes when they are durable. */
   public CompletableFuture<List<WrittenFile>> finish() {
+    encodePendingRows();
     while (!openFiles.isEmpty()) {
       finishFile(openFiles.pollFirstEntry().getValue());
     }

@@ -14,9 +14,11 @@ import io.crossdock.vector.encoding.ByteSink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnOrder;
@@ -48,6 +50,7 @@ public final class ParquetEncoder {
   private final List<ParquetField> fields;
   private final PageBuffers buffers = new PageBuffers();
   private final List<LeafWriter> leafWriters = new ArrayList<>();
+  private final Queue<LeafWriter> leavesWithFullPage = new ArrayDeque<>();
   private final List<FieldWriter> fieldWriters;
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final List<ChunkIndexes> indexes = new ArrayList<>();
@@ -88,7 +91,17 @@ public final class ParquetEncoder {
   }
 
   public void appendBatch(RowBatch batch) {
+    bufferBatch(batch);
+    encodePendingRows();
+  }
+
+  /**
+   * Copies the rows of {@code batch}. If they end a page, the caller can encode it one column at a
+   * time with {@link #encodeNextPart}; otherwise the next call encodes all columns.
+   */
+  public void bufferBatch(RowBatch batch) {
     for (int offset = 0; offset < batch.rowCount(); ) {
+      encodePendingRows();
       int count =
           Math.min(batch.rowCount() - offset, PAGE_ROW_COUNT - rowGroupRowCount % PAGE_ROW_COUNT);
       for (int i = 0; i < fieldWriters.size(); i++) {
@@ -99,12 +112,31 @@ public final class ParquetEncoder {
       rowGroupRowCount += count;
       for (LeafWriter leaf : leafWriters) {
         if (rowGroupRowCount % PAGE_ROW_COUNT == 0 || leaf.getPageBytes() > MAX_PAGE_BYTES) {
-          leaf.flushPage();
+          leavesWithFullPage.add(leaf);
         }
       }
-      if (rowGroupRowCount == ROW_GROUP_ROW_COUNT || getRowGroupBytes() >= MAX_ROW_GROUP_BYTES) {
-        flushRowGroup();
-      }
+    }
+  }
+
+  /** Returns whether a page or a row group is full, and not encoded yet. */
+  public boolean hasPendingPart() {
+    return !leavesWithFullPage.isEmpty()
+        || rowGroupRowCount == ROW_GROUP_ROW_COUNT
+        || getRowGroupBytes() >= MAX_ROW_GROUP_BYTES;
+  }
+
+  /** Encodes one column's page, or ends the row group. Requires {@link #hasPendingPart}. */
+  public void encodeNextPart() {
+    if (leavesWithFullPage.isEmpty()) {
+      flushRowGroup();
+    } else {
+      leavesWithFullPage.remove().flushPage();
+    }
+  }
+
+  private void encodePendingRows() {
+    while (hasPendingPart()) {
+      encodeNextPart();
     }
   }
 
@@ -168,6 +200,7 @@ public final class ParquetEncoder {
 
   /** Encodes the remaining rows and the footer. */
   public void finishFile() {
+    encodePendingRows();
     flushRowGroup();
     ByteSink tail = new ByteSink();
     try {
