@@ -1,7 +1,13 @@
 package io.crossdock.sql;
 
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Resolves the names of one statement. Calls can block, and can throw {@code QueryException}. */
 public interface RelationResolver {
@@ -14,6 +20,19 @@ public interface RelationResolver {
    * @param functionName {@code read_parquet}, {@code read_csv} or {@code read_json}
    */
   Relation resolveFiles(String functionName, String pattern, Map<String, String> options);
+
+  /**
+   * Runs a plan whose rows the rest of the statement's plan depends on. Returns no rows if the
+   * statement is planned only for its types.
+   *
+   * @param ids the allocator of the plan's columns
+   * @param feature names the construct that needs the rows, for an error message
+   * @param rowConsumer can throw to end the plan
+   */
+  default void evaluatePlan(
+      PlanNode plan, IdAllocator ids, String feature, Consumer<List<ScalarValue>> rowConsumer) {
+    throw QueryException.createUnsupported(feature + " in this kind of statement");
+  }
 
   /**
    * Returns a session variable, for {@code current_setting}. The planner also asks for {@code

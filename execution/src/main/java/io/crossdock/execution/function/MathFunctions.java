@@ -126,6 +126,21 @@ final class MathFunctions {
             mapToDouble(_ -> ThreadLocalRandom.current().nextDouble()),
             VOLATILE,
             INFALLIBLE);
+    table
+        .define(
+            "sample_row",
+            "The condition of `TABLESAMPLE`: true with the given probability in percent.")
+        .addRowFunction(
+            "double -> boolean",
+            row -> {
+              if (!(row.getDouble(0) >= 0 && row.getDouble(0) <= 100)) {
+                throw new QueryException(
+                    SqlState.INVALID_TABLESAMPLE_ARGUMENT,
+                    "sample percentage must be between 0 and 100");
+              }
+              return ThreadLocalRandom.current().nextDouble(100) < row.getDouble(0);
+            },
+            VOLATILE);
     defineTrigonometry(table);
   }
 

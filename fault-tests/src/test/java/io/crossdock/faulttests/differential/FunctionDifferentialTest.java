@@ -56,7 +56,8 @@ class FunctionDifferentialTest {
     "dates, Europe/Berlin",
     "formatting, America/New_York",
     "collections, UTC",
-    "aggregates, UTC"
+    "aggregates, UTC",
+    "queries, UTC"
   })
   void agreesWithPostgres(String fileName, String timeZone) throws IOException, SQLException {
     pair.executeSql("SET TIME ZONE '" + timeZone + "'");
@@ -76,7 +77,7 @@ class FunctionDifferentialTest {
 
   private static String compareExpression(String expression, boolean isApproximate) {
     String sql =
-        expression.startsWith("SELECT ")
+        expression.startsWith("SELECT ") || expression.startsWith("WITH ")
             ? expression
             : "SELECT id, %s FROM samples ORDER BY id".formatted(expression);
     Outcome expected = Outcome.runQuery(pair.postgres(), sql);

@@ -9,6 +9,7 @@ import io.crossdock.master.session.SessionFactory;
 import io.crossdock.master.system.PostgresCatalog;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.TextFormat;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Resolves the planner's names against a statement's view of the metadata. */
@@ -164,6 +166,19 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
     return new Scan(
         new ScanSource.ParquetFiles(pattern),
         scope.services().context().tableStore().openParquetFiles(pattern).getColumns());
+  }
+
+  @Override
+  public void evaluatePlan(
+      PlanNode plan, IdAllocator ids, String feature, Consumer<List<ScalarValue>> rowConsumer) {
+    hasUnversionedInput = true;
+    PlanEvaluator evaluator =
+        IS_DESCRIBING_VIEW.isBound() ? PlanEvaluator.DESCRIBING : scope.planEvaluator();
+    if (evaluator == null) {
+      PostgresCatalog.SessionView.super.evaluatePlan(plan, ids, feature, rowConsumer);
+    } else {
+      evaluator.evaluatePlan(plan, ids, scope, rowConsumer);
+    }
   }
 
   @Override

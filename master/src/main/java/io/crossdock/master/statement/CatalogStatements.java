@@ -153,7 +153,10 @@ final class CatalogStatements {
 
   static void createView(Statement.CreateView create, StatementScope scope) {
     checkDistinctNames(
-        PlannedQuery.planQuery(create.query(), List.of(), scope).getColumns().stream()
+        PlannedQuery.planQuery(
+                create.query(), List.of(), scope.withPlanEvaluator(PlanEvaluator.DESCRIBING))
+            .getColumns()
+            .stream()
             .map(ResultColumn::name)
             .toList());
     String schemaName = scope.resolveCreationSchema(create.name());

@@ -52,7 +52,8 @@ final class JobStatements {
       schedule =
           new CronSchedule(create.schedule(), Objects.requireNonNullElse(create.timeZone(), "UTC"));
       // An error in the query is reported now, and not at the first due time.
-      PlannedQuery.planStatement(create.statement(), List.of(), scope);
+      PlannedQuery.planStatement(
+          create.statement(), List.of(), scope.withPlanEvaluator(PlanEvaluator.DESCRIBING));
     }
     JobOwnership ownership = scope.services().context().ownership();
     DurableJob job =

@@ -74,7 +74,9 @@ public final class StatementExecutor {
     Statement statement = parsed.statement();
     Optional<PlannedQuery> query =
         PlannedQuery.planStatement(
-            statement, declaredTypes.stream().map(Expression.Literal::ofNull).toList(), scope);
+            statement,
+            declaredTypes.stream().map(Expression.Literal::ofNull).toList(),
+            scope.withPlanEvaluator(PlanEvaluator.DESCRIBING));
     if (query.isPresent()
         && declaredTypes.isEmpty()
         && query.get().isReusable()
@@ -171,7 +173,11 @@ public final class StatementExecutor {
                 && last.relationsVersion() == getRelationsVersion(scope)
                 && !transaction.hasChanges()
             ? last.query()
-            : PlannedQuery.planQuery(statement.query(), parameters, scope);
+            : PlannedQuery.planQuery(
+                statement.query(),
+                parameters,
+                scope.withPlanEvaluator(
+                    new PlanEvaluator(sql, WorkloadClass.INTERACTIVE, cancellation)));
     DistributedPlan plan = query.distribute(query.logical().root(), scope);
     if (LocalEvaluator.canEvaluate(plan.getRootStage().root())) {
       List<List<ScalarValue>> rows =
@@ -285,7 +291,11 @@ public final class StatementExecutor {
       execution = () -> runWrite(sql, write.get(), job, scope, cancellation);
     } else {
       PlannedQuery query =
-          PlannedQuery.planStatement(explain.statement(), parameters, scope)
+          PlannedQuery.planStatement(
+                  explain.statement(),
+                  parameters,
+                  scope.withPlanEvaluator(
+                      new PlanEvaluator(sql, WorkloadClass.INTERACTIVE, cancellation)))
               .orElseThrow(
                   () -> QueryException.createUnsupported("EXPLAIN of this kind of statement"));
       plan = query.distribute(query.logical().root(), scope);

@@ -21,11 +21,13 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one statement sees: its user, settings and times, and one view of the metadata.
  *
  * @param scheduledTime the result of {@code scheduled_time()}
+ * @param planEvaluator null if the planner must refuse a construct that needs a query's rows
  */
 public record StatementScope(
     StatementServices services,
@@ -34,8 +36,25 @@ public record StatementScope(
     SessionSettings settings,
     Instant startTime,
     Instant scheduledTime,
-    Consumer<String> noticeSink)
+    Consumer<String> noticeSink,
+    @Nullable PlanEvaluator planEvaluator)
     implements StatementContext {
+
+  public StatementScope(
+      StatementServices services,
+      MetadataTransaction transaction,
+      String userName,
+      SessionSettings settings,
+      Instant startTime,
+      Instant scheduledTime,
+      Consumer<String> noticeSink) {
+    this(services, transaction, userName, settings, startTime, scheduledTime, noticeSink, null);
+  }
+
+  StatementScope withPlanEvaluator(PlanEvaluator evaluator) {
+    return new StatementScope(
+        services, transaction, userName, settings, startTime, scheduledTime, noticeSink, evaluator);
+  }
 
   /** Returns the scope for applying this statement again to {@code view}, without notices. */
   StatementScope withTransaction(MetadataTransaction view) {

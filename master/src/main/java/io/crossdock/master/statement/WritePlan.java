@@ -25,6 +25,7 @@ import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -124,9 +125,12 @@ public record WritePlan(
               null,
               scope));
     }
+    // UPDATE, DELETE and MERGE plan twice, so their evaluations could differ.
+    StatementScope queryScope =
+        scope.withPlanEvaluator(new PlanEvaluator(parsed.sql(), WorkloadClass.BATCH, cancellation));
     if (statement instanceof Statement.Insert insert) {
       Relation table = scope.getWritableTable(insert.table());
-      PlannedQuery query = PlannedQuery.planStatement(insert, parameters, scope).orElseThrow();
+      PlannedQuery query = PlannedQuery.planStatement(insert, parameters, queryScope).orElseThrow();
       if (insert.replaceCondition() == null) {
         return Optional.of(
             buildPlan(
@@ -135,7 +139,7 @@ public record WritePlan(
                 table,
                 query,
                 null,
-                scope));
+                queryScope));
       }
       RowReplacement replacement =
           RowReplacement.planReplaceWhere(
@@ -148,7 +152,7 @@ public record WritePlan(
         && !CatalogStatements.checkCreatable(create.name(), create.ifNotExists(), scope)) {
       return Optional.empty();
     }
-    PlannedQuery query = PlannedQuery.planQuery(create.query(), parameters, scope);
+    PlannedQuery query = PlannedQuery.planQuery(create.query(), parameters, queryScope);
     List<TableColumn> columns =
         query.logical().fields().stream()
             .map(field -> TableColumn.of(field.name(), field.type()))
@@ -183,11 +187,13 @@ public record WritePlan(
     WriteTarget target =
         scope.services().context().tableStore().loadTable(location).createWriteTarget(writeId);
     PlanNode input = query.logical().root();
+    PlanEvaluator evaluator = scope.planEvaluator();
     boolean readsTable =
-        input.findNodes(PlanNode.TableScan.class).stream()
-            .anyMatch(scan ->
-                scan.source() instanceof ScanSource.IcebergTable source
-                    && source.metadataLocation().equals(location));
+        (evaluator != null && evaluator.hasScanned(location))
+            || input.findNodes(PlanNode.TableScan.class).stream()
+                .anyMatch(scan ->
+                    scan.source() instanceof ScanSource.IcebergTable source
+                        && source.metadataLocation().equals(location));
     DistributedPlan plan =
         query.distribute(new PlanNode.TableWrite(input, target, input.getOutputColumns()), scope);
     JobPlan job = scope.resolveSplits(plan);

@@ -87,7 +87,7 @@ final class GroupingConverter {
     if (grouping.getGroupingSets().size() == 1) {
       node =
           LogicalNodes.appendColumns(
-              LogicalNodes.createAggregate(builder.getNode(), keys, calls),
+              OrderedSetRewriter.createAggregate(context, builder.getNode(), keys, calls),
               groupingCalls.keySet().stream()
                   .map(column ->
                       new PlanNode.Assignment(column, Literal.ofLong(DataType.INTEGER, 0)))
@@ -246,7 +246,7 @@ final class GroupingConverter {
                         outputs.stream().map(context::copyColumn).toList(), emptyGroupRows)),
                 outputs)
             : new PlanNode.Expand(builder.getNode(), outputs, projections);
-    return LogicalNodes.createAggregate(expanded, groupKeys, expandedCalls);
+    return OrderedSetRewriter.createAggregate(context, expanded, groupKeys, expandedCalls);
   }
 
   /** Returns the keys of one grouping set, its number, and the results of GROUPING(). */

@@ -10,6 +10,8 @@ import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.decorrelation.Decorrelator;
 import io.crossdock.sql.decorrelation.PlanSize;
 import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.validation.AlgebraNodes.RecursiveUnion;
+import io.crossdock.sql.validation.AlgebraNodes.WithQuery;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import java.util.HashMap;
@@ -34,6 +36,12 @@ final class QueryContext {
   /** The columns that replace the keys of an aggregation with grouping sets. */
   private final Map<Column, Column> groupedColumns = new HashMap<>();
 
+  /** The rows of the work tables and of the evaluated WITH queries. */
+  private final Map<WithQuery, EvaluatedRows> withQueryRows = new HashMap<>();
+
+  private final Map<WithQuery, EvaluatedRows> recursionResults = new HashMap<>();
+  private final boolean isRecursiveTerm;
+
   QueryContext(
       RelationResolver resolver,
       EvaluationContext evaluationContext,
@@ -44,6 +52,49 @@ final class QueryContext {
     this.ids = ids;
     coercions = new Coercions(evaluationContext, parameters);
     decorrelator = new Decorrelator(ids);
+    isRecursiveTerm = false;
+  }
+
+  private QueryContext(QueryContext parent) {
+    resolver = parent.resolver;
+    evaluationContext = parent.evaluationContext;
+    ids = new IdAllocator();
+    coercions = parent.coercions;
+    decorrelator = new Decorrelator(ids);
+    withQueryRows.putAll(parent.withQueryRows);
+    isRecursiveTerm = true;
+  }
+
+  /** Returns the state of one iteration of a recursive term, which is a plan of its own. */
+  QueryContext startIteration(WithQuery workTable, EvaluatedRows rows) {
+    QueryContext iteration = new QueryContext(this);
+    iteration.withQueryRows.put(workTable, rows);
+    return iteration;
+  }
+
+  /** Returns the rows of a recursive query, which all its references share. */
+  EvaluatedRows evaluateRecursion(RecursiveUnion union) {
+    EvaluatedRows rows = recursionResults.get(union.getWorkTable());
+    if (rows == null) {
+      rows = new RecursionEvaluator(this, union).evaluateUnion();
+      recursionResults.put(union.getWorkTable(), rows);
+    }
+    return rows;
+  }
+
+  EvaluatedRows getWorkTableRows(WithQuery workTable) {
+    return Objects.requireNonNull(withQueryRows.get(workTable));
+  }
+
+  /** Returns the rows of the first evaluation of a WITH query whose evaluations could differ. */
+  EvaluatedRows evaluateOnce(WithQuery query, ConvertedPlan plan) {
+    String feature =
+        "several evaluations of a WITH query that has a volatile function or LIMIT without ORDER BY";
+    if (isRecursiveTerm) {
+      throw QueryException.createUnsupported(feature + " in a recursive term");
+    }
+    return withQueryRows.computeIfAbsent(
+        query, _ -> EvaluatedRows.evaluatePlan(this, plan.node(), plan.fields(), feature));
   }
 
   Column createColumn(String name, DataType type) {
@@ -63,8 +114,11 @@ final class QueryContext {
   }
 
   Column getOuterColumn(Construct.OuterColumn reference) {
-    Column column =
-        Objects.requireNonNull(fromItemColumns.get(reference.fromItem())).get(reference.index());
+    List<Column> columns = fromItemColumns.get(reference.fromItem());
+    if (columns == null && isRecursiveTerm) {
+      throw QueryException.createUnsupported("columns of an enclosing query in a recursive query");
+    }
+    Column column = Objects.requireNonNull(columns).get(reference.index());
     return groupedColumns.getOrDefault(column, column);
   }
 

@@ -54,13 +54,19 @@ final class RelationConverter {
       case AlgebraNodes.RelationScan scan -> convertScan(scan.getRelation());
       case AlgebraNodes.FromItem item -> {
         ConvertedPlan plan = convertNode(item.getInput());
-        if (item.isRepeatedWithQuery() && !LogicalNodes.isRepeatable(plan.node())) {
-          throw QueryException.createUnsupported(
-              "several references to a WITH query that has a volatile function or LIMIT without ORDER BY");
+        AlgebraNodes.WithQuery withQuery = item.getWithQuery();
+        if (withQuery != null
+            && withQuery.isRepeated()
+            && !LogicalNodes.isRepeatable(plan.node())) {
+          plan = context.evaluateOnce(withQuery, plan).createPlan(context);
         }
         context.registerFromItem(item.getNamespace(), plan.fields());
         yield new ConvertedPlan(plan.node(), plan.fields());
       }
+      case AlgebraNodes.RecursiveUnion union ->
+          context.evaluateRecursion(union).createPlan(context);
+      case AlgebraNodes.WorkTableScan scan ->
+          context.getWorkTableRows(scan.getWorkTable()).createPlan(context);
       case AlgebraNodes.Grouping grouping ->
           new GroupingConverter(context, grouping).convertGrouping();
       case LogicalValues _ -> new ConvertedPlan(LogicalNodes.SINGLE_ROW, List.of());
@@ -184,7 +190,7 @@ final class RelationConverter {
   private ConvertedPlan convertJoin(LogicalJoin join) {
     ConvertedPlan left = convertNode(join.getLeft());
     ConvertedPlan right = convertNode(join.getRight());
-    List<Column> fields = Stream.concat(left.fields().stream(), right.fields().stream()).toList();
+    List<Column> fields = concatenateFields(left, right);
     JoinType type = JoinType.valueOf(join.getJoinType().name());
     RexNode condition = join.getCondition();
     Decorrelator decorrelator = context.decorrelator;
@@ -201,32 +207,76 @@ final class RelationConverter {
           decorrelator.createJoin(type, left.node(), right.node(), conjuncts, null), fields);
     }
     // An outer join's condition becomes a correlated filter on the side that can be unmatched.
-    PlanNode node =
-        switch (type) {
-          case INNER ->
+    return switch (type) {
+      case INNER ->
+          new ConvertedPlan(
               applyCondition(
                   decorrelator.createJoin(type, left.node(), right.node(), List.of(), null),
                   fields,
                   condition,
-                  "JOIN/ON");
-          case LEFT ->
-              decorrelator.createJoin(
-                  type,
-                  left.node(),
-                  applyCondition(right.node(), fields, condition, "JOIN/ON"),
-                  List.of(),
-                  null);
-          case RIGHT ->
-              decorrelator.createJoin(
-                  JoinType.LEFT,
-                  right.node(),
-                  applyCondition(left.node(), fields, condition, "JOIN/ON"),
-                  List.of(),
-                  null);
-          default ->
-              throw QueryException.createUnsupported("subqueries in the condition of a FULL JOIN");
-        };
-    return new ConvertedPlan(node, fields);
+                  "JOIN/ON"),
+              fields);
+      case LEFT -> joinMatches(JoinType.LEFT, left, right, fields, condition);
+      case RIGHT -> joinMatches(JoinType.LEFT, right, left, fields, condition);
+      default ->
+          addUnmatchedRightRows(join, joinMatches(JoinType.LEFT, left, right, fields, condition));
+    };
+  }
+
+  private ConvertedPlan joinMatches(
+      JoinType type,
+      ConvertedPlan outer,
+      ConvertedPlan inner,
+      List<Column> fields,
+      RexNode condition) {
+    return new ConvertedPlan(
+        context.decorrelator.createJoin(
+            type,
+            outer.node(),
+            applyCondition(inner.node(), fields, condition, "JOIN/ON"),
+            List.of(),
+            null),
+        fields);
+  }
+
+  /** Completes a FULL JOIN with an anti join of a second evaluation of its inputs. */
+  private ConvertedPlan addUnmatchedRightRows(LogicalJoin join, ConvertedPlan leftJoin) {
+    if (!LogicalNodes.isRepeatable(leftJoin.node())) {
+      throw QueryException.createUnsupported(
+          "a subquery in the condition of a FULL JOIN that has a volatile function or LIMIT without ORDER BY");
+    }
+    ConvertedPlan left = convertNode(join.getLeft());
+    ConvertedPlan right = convertNode(join.getRight());
+    List<Column> antiFields = concatenateFields(left, right);
+    PlanNode antiJoin =
+        joinMatches(JoinType.ANTI, right, left, antiFields, join.getCondition()).node();
+    // A later subquery reads the columns of the latest conversion, so the union defines those.
+    List<Column> fields =
+        concatenateFields(convertNode(join.getLeft()), convertNode(join.getRight()));
+    List<Column> outputs = fields.stream().distinct().toList();
+    List<Assignment> matched = new ArrayList<>();
+    List<Assignment> unmatched = new ArrayList<>();
+    for (Column output : outputs) {
+      int index = fields.indexOf(output);
+      matched.add(new Assignment(context.copyColumn(output), leftJoin.fields().get(index)));
+      unmatched.add(
+          new Assignment(
+              context.copyColumn(output),
+              index < left.fields().size()
+                  ? Expression.Literal.ofNull(output.type())
+                  : antiFields.get(index)));
+    }
+    return new ConvertedPlan(
+        new PlanNode.UnionAll(
+            List.of(
+                new PlanNode.Project(leftJoin.node(), matched),
+                new PlanNode.Project(antiJoin, unmatched)),
+            outputs),
+        fields);
+  }
+
+  private static List<Column> concatenateFields(ConvertedPlan left, ConvertedPlan right) {
+    return Stream.concat(left.fields().stream(), right.fields().stream()).toList();
   }
 
   private ConvertedPlan convertSort(LogicalSort sort) {
@@ -283,15 +333,19 @@ final class RelationConverter {
     if (rowCount == null) {
       return OptionalLong.empty();
     }
+    PlanBuilder builder = new PlanBuilder(context, LogicalNodes.SINGLE_ROW);
     Expression expression =
-        new ExpressionConverter(
-                context, new PlanBuilder(context, LogicalNodes.SINGLE_ROW), List.of(), null)
-            .convertExpression(rowCount);
-    expression =
         context.coercions.convertForAssignment(
-            expression, new DataType.Field(clauseName, DataType.BIGINT));
-    if (!(context.evaluateConstant(expression, clauseName).value()
-        instanceof ScalarValue.LongValue(long value))) {
+            new ExpressionConverter(context, builder, List.of(), null).convertExpression(rowCount),
+            new DataType.Field(clauseName, DataType.BIGINT));
+    List<List<ScalarValue>> rows =
+        AlgebraNodes.containsSubquery(rowCount)
+            ? EvaluatedRows.evaluatePlan(
+                    context, builder.getNode(), List.of(expression), "a subquery in " + clauseName)
+                .getRows()
+            : List.of(List.of(context.evaluateConstant(expression, clauseName).value()));
+    if (rows.isEmpty()
+        || !(rows.getFirst().getFirst() instanceof ScalarValue.LongValue(long value))) {
       return OptionalLong.empty();
     } else if (value < 0) {
       throw new QueryException(negativeCountState, clauseName + " must not be negative");

@@ -29,7 +29,7 @@ import org.apache.calcite.rex.RexNode;
 final class WindowConverter {
   private static final Set<String> PEER_FUNCTIONS =
       Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
-  private static final WindowCall.Frame WHOLE_PARTITION =
+  static final WindowCall.Frame WHOLE_PARTITION =
       new WindowCall.Frame(
           WindowCall.FrameMode.ROWS,
           new WindowCall.Bound(BoundKind.UNBOUNDED_PRECEDING, null),

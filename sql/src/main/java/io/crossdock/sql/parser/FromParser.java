@@ -12,6 +12,7 @@ import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.syntax.TableReference;
+import io.crossdock.sql.syntax.WorkTable;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
@@ -26,6 +27,8 @@ import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.jspecify.annotations.Nullable;
@@ -80,12 +83,37 @@ final class FromParser {
         && referencedNames
             .subList(referenceCount, referencedNames.size())
             .contains(new QualifiedName(null, name))) {
-      throw QueryException.createUnsupported("recursive queries");
-    }
-    if (!columnNames.isEmpty()) {
-      query = Queries.selectRenamed(addAlias(query, name), name, columnNames);
+      cursor.refuseTokens("search");
+      cursor.refuseTokens("cycle");
+      query = addWorkTable(query, name, columnNames);
+    } else {
+      query = renameColumns(query, name, columnNames);
     }
     return new SqlWithItem(ZERO, identifier, null, query, SqlLiteral.createBoolean(false, ZERO));
+  }
+
+  private static SqlNode renameColumns(SqlNode query, String name, List<String> columnNames) {
+    return columnNames.isEmpty()
+        ? query
+        : Queries.selectRenamed(addAlias(query, name), name, columnNames);
+  }
+
+  private SqlNode addWorkTable(SqlNode query, String name, List<String> columnNames) {
+    if (query instanceof SqlWith with) {
+      with.body = addWorkTable(with.body, name, columnNames);
+      return with;
+    } else if (query.getKind() != SqlKind.UNION) {
+      throw new QueryException(
+          SqlState.INVALID_RECURSION,
+          "recursive query \"%s\" does not have the form non-recursive-term UNION [ALL] recursive-term, without ORDER BY or LIMIT"
+              .formatted(name));
+    }
+    SqlCall union = (SqlCall) query;
+    WorkTable workTable =
+        new WorkTable(createIdentifier(name), renameColumns(union.operand(0), name, columnNames));
+    union.setOperand(
+        0, Queries.selectAll(addAlias(createReference(new QualifiedName(null, name)), name)));
+    return new SqlWith(ZERO, Queries.createList(List.of(workTable)), union);
   }
 
   /**
@@ -187,9 +215,24 @@ final class FromParser {
     if (item instanceof ConstructCall call) {
       return parseFunctionItem(call, name.name());
     }
-    item = applyAlias(item, parseAlias(name.name()), false);
-    cursor.refuseTokens("tablesample");
-    return item;
+    Alias alias = parseAlias(name.name());
+    return applyAlias(cursor.acceptTokens("tablesample") ? parseSample(item) : item, alias, false);
+  }
+
+  /** Both methods select each row independently, which is a valid result of either. */
+  private SqlNode parseSample(SqlNode table) throws ParseException {
+    String method = cursor.parseIdentifier();
+    if (!method.equals("bernoulli") && !method.equals("system")) {
+      throw new QueryException(
+          SqlState.UNDEFINED_OBJECT, "tablesample method " + method + " does not exist");
+    }
+    cursor.expectTokens("(");
+    SqlNode percentage = parseExpression();
+    cursor.expectTokens(")");
+    cursor.refuseTokens("repeatable");
+    SqlSelect sample = Queries.selectAll(addAlias(table, createAnonymousName()));
+    sample.setWhere(SyntaxNodes.createFunction("sample_row", percentage));
+    return sample;
   }
 
   /** Returns a table reference, a query, or the call of a set-returning or scalar function. */

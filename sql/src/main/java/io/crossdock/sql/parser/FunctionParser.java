@@ -231,6 +231,9 @@ final class FunctionParser {
     }
     ignoresNulls |= parseNullTreatment();
 
+    if (isWithinGroup && HypotheticalAggregates.hasFunction(name)) {
+      return HypotheticalAggregates.expandCall(name, arguments, sortItems, filter);
+    }
     boolean isAggregate = name.equals("grouping") || AggregateRegistry.isAggregate(name);
     if (!isAggregate && (isDistinct || hasStar || !sortItems.isEmpty() || filter != null)) {
       throw isWithinGroup

@@ -6,7 +6,9 @@ import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -88,8 +90,7 @@ final class SelectParser {
               String name = cursor.parseIdentifier();
               cursor.expectTokens("as");
               return SyntaxNodes.addAlias(
-                  refuseSubqueries(cursor.expressionParser.functionParser.parseWindow(), "WINDOW"),
-                  name);
+                  refuseSubqueries(cursor.expressionParser.functionParser.parseWindow()), name);
             }));
   }
 
@@ -122,20 +123,20 @@ final class SelectParser {
     if (!cursor.acceptTokens("offset")) {
       return null;
     }
-    SqlNode offset = refuseSubqueries(parseExpression(), "OFFSET");
+    SqlNode offset = parseExpression();
     acceptRowKeyword();
     return offset;
   }
 
   private @Nullable SqlNode parseCount() throws ParseException {
     if (cursor.acceptTokens("limit")) {
-      return cursor.acceptTokens("all") ? null : refuseSubqueries(parseExpression(), "LIMIT");
+      return cursor.acceptTokens("all") ? null : parseExpression();
     } else if (!cursor.acceptTokens("fetch", "first") && !cursor.acceptTokens("fetch", "next")) {
       return null;
     }
     SqlNode count = SyntaxNodes.createConstant(Construct.ConstantKind.NUMBER, "1");
     if (!acceptRowKeyword()) {
-      count = refuseSubqueries(parseExpression(), "FETCH");
+      count = parseExpression();
       if (!acceptRowKeyword()) {
         throw new ParseException();
       }
@@ -178,6 +179,16 @@ final class SelectParser {
     }
     select.setOffset(offset);
     select.setFetch(count);
+    // Calcite registers no subquery of these clauses, so they are also ORDER BY items until
+    // SelectResolver removes them.
+    for (SqlNode rowCount : Arrays.asList(offset, count)) {
+      if (rowCount != null && containsSubquery(rowCount)) {
+        if (select.getOrderList() == null) {
+          select.setOrderBy(Queries.createList(List.of()));
+        }
+        Objects.requireNonNull(select.getOrderList()).add(rowCount);
+      }
+    }
     return select;
   }
 
@@ -191,9 +202,13 @@ final class SelectParser {
         && !(hasOrderBy && select.hasOrderBy());
   }
 
-  private static SqlNode refuseSubqueries(SqlNode expression, String clauseName) {
-    if (SyntaxNodes.containsConstruct(expression, construct -> construct == Form.QUERY)) {
-      throw QueryException.createUnsupported("subqueries in " + clauseName);
+  private static boolean containsSubquery(SqlNode expression) {
+    return SyntaxNodes.containsConstruct(expression, construct -> construct == Form.QUERY);
+  }
+
+  private static SqlNode refuseSubqueries(SqlNode expression) {
+    if (containsSubquery(expression)) {
+      throw QueryException.createUnsupported("subqueries in WINDOW");
     }
     return expression;
   }

@@ -1,12 +1,14 @@
 package io.crossdock.sql.validation;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Sets;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.sql.syntax.WorkTable;
+import io.crossdock.sql.validation.AlgebraNodes.WithQuery;
 import io.crossdock.sql.validation.QueryAnalyzer.ResolvedRelation;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -22,9 +24,11 @@ import org.apache.calcite.rel.logical.LogicalJoin;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexSubQuery;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSetOperator;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
@@ -49,7 +53,14 @@ final class AlgebraConverter extends SqlToRelConverter {
 
   private final QueryValidator queryValidator;
   private final Function<String, ResolvedRelation> relationLoader;
-  private final Set<SqlNode> referencedWithItems = Sets.newIdentityHashSet();
+  private final IdentityHashMap<SqlWithItem, WithQuery> withQueries = new IdentityHashMap<>();
+
+  /**
+   * The work tables of the recursive terms that are being converted, and their reference counts.
+   */
+  private final IdentityHashMap<SqlWithItem, Integer> workTableReferenceCounts =
+      new IdentityHashMap<>();
+
   private int fromItemCount;
 
   AlgebraConverter(
@@ -75,7 +86,27 @@ final class AlgebraConverter extends SqlToRelConverter {
 
   @Override
   public RelRoot convertWith(SqlWith with, boolean isTop) {
-    return convertQueryRecursive(with.body, false, null);
+    if (!(with.withList.getFirst() instanceof WorkTable workTable)) {
+      return convertQueryRecursive(with.body, false, null);
+    }
+    SqlCall union = (SqlCall) with.body;
+    RelNode first = convertToAlgebra(workTable.query);
+    workTableReferenceCounts.put(workTable, 0);
+    RelNode next = convertToAlgebra(union.operand(1));
+    if (!Objects.equals(workTableReferenceCounts.remove(workTable), 1)) {
+      throw new QueryException(
+          SqlState.INVALID_RECURSION,
+          "the recursive term of query \"%s\" must refer to that query exactly once"
+              .formatted(workTable.name.getSimple()));
+    }
+    return RelRoot.of(
+        new AlgebraNodes.RecursiveUnion(
+            first, next, getWithQuery(workTable), !((SqlSetOperator) union.getOperator()).isAll()),
+        SqlKind.UNION);
+  }
+
+  private WithQuery getWithQuery(SqlWithItem item) {
+    return withQueries.computeIfAbsent(item, _ -> new WithQuery());
   }
 
   @Override
@@ -93,17 +124,28 @@ final class AlgebraConverter extends SqlToRelConverter {
     }
     SqlValidatorNamespace namespace = queryValidator.getItemNamespace(from);
     SqlNode definition = namespace.resolve().getNode();
-    RelNode input =
-        definition == null
-            ? new AlgebraNodes.RelationScan(
-                cluster, relationLoader.apply(((SqlIdentifier) SqlUtil.stripAs(from)).getSimple()))
-            : convertToAlgebra(definition instanceof SqlWithItem item ? item.query : definition);
-    blackboard.setRoot(
-        new AlgebraNodes.FromItem(
-            input,
-            namespace,
-            definition instanceof SqlWithItem && !referencedWithItems.add(definition)),
-        true);
+    WithQuery withQuery = null;
+    RelNode input;
+    switch (definition) {
+      case null ->
+          input =
+              new AlgebraNodes.RelationScan(
+                  cluster,
+                  relationLoader.apply(((SqlIdentifier) SqlUtil.stripAs(from)).getSimple()));
+      case WorkTable table -> {
+        workTableReferenceCounts.merge(table, 1, Integer::sum);
+        input =
+            new AlgebraNodes.WorkTableScan(cluster, getWithQuery(table), namespace.getRowType());
+      }
+      case SqlWithItem item -> {
+        withQuery = getWithQuery(item);
+        // Each iteration evaluates a recursive term again.
+        withQuery.addEvaluations(workTableReferenceCounts.isEmpty() ? 1 : 2);
+        input = convertToAlgebra(item.query);
+      }
+      default -> input = convertToAlgebra(definition);
+    }
+    blackboard.setRoot(new AlgebraNodes.FromItem(input, namespace, withQuery), true);
   }
 
   @Override

@@ -7,9 +7,11 @@ import java.util.Collections;
 import java.util.List;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.rel.AbstractRelNode;
+import org.apache.calcite.rel.BiRel;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.SingleRel;
 import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexSubQuery;
@@ -52,20 +54,70 @@ public final class AlgebraNodes {
     }
   }
 
+  /** The identity of a WITH query, which all its references share. */
+  public static final class WithQuery {
+    private int evaluationCount;
+
+    void addEvaluations(int count) {
+      evaluationCount += count;
+    }
+
+    /** Returns true if the query has several evaluations, which must return the same rows. */
+    public boolean isRepeated() {
+      return evaluationCount > 1;
+    }
+  }
+
+  /** The rows of the previous iteration of a {@link RecursiveUnion}. */
+  public static final class WorkTableScan extends AbstractRelNode {
+    private final WithQuery workTable;
+
+    WorkTableScan(RelOptCluster cluster, WithQuery workTable, RelDataType rowType) {
+      super(cluster, cluster.traitSet());
+      this.workTable = workTable;
+      this.rowType = rowType;
+    }
+
+    public WithQuery getWorkTable() {
+      return workTable;
+    }
+  }
+
+  /** A recursive WITH query. The left input is the first term and the right the recursive one. */
+  public static final class RecursiveUnion extends BiRel {
+    private final WithQuery workTable;
+    private final boolean isDistinct;
+
+    RecursiveUnion(RelNode first, RelNode next, WithQuery workTable, boolean isDistinct) {
+      super(first.getCluster(), first.getTraitSet(), first, next);
+      this.workTable = workTable;
+      this.isDistinct = isDistinct;
+      rowType = first.getRowType();
+    }
+
+    public WithQuery getWorkTable() {
+      return workTable;
+    }
+
+    public boolean isDistinct() {
+      return isDistinct;
+    }
+  }
+
   /** Marks the FROM item that an outer column with the same namespace reads. */
   public static final class FromItem extends SingleRel {
     private final SqlValidatorNamespace namespace;
-    private final boolean isRepeatedWithQuery;
+    private final @Nullable WithQuery withQuery;
 
-    FromItem(RelNode input, SqlValidatorNamespace namespace, boolean isRepeatedWithQuery) {
+    FromItem(RelNode input, SqlValidatorNamespace namespace, @Nullable WithQuery withQuery) {
       super(input.getCluster(), input.getTraitSet(), input);
       this.namespace = namespace;
-      this.isRepeatedWithQuery = isRepeatedWithQuery;
+      this.withQuery = withQuery;
     }
 
-    /** Returns true for a further reference to a WITH query, which must return the same rows. */
-    public boolean isRepeatedWithQuery() {
-      return isRepeatedWithQuery;
+    /** Returns the WITH query to which the item refers, if any. */
+    public @Nullable WithQuery getWithQuery() {
+      return withQuery;
     }
 
     public SqlValidatorNamespace getNamespace() {

@@ -83,6 +83,7 @@ final class SelectResolver {
     nameResolver.setOutputFinder(this::findOutput);
     List<SqlNode> sortItems =
         Objects.requireNonNullElse(select.getOrderList(), SqlNodeList.EMPTY).stream()
+            .filter(item -> !(item instanceof ConstructCall)) // A LIMIT or OFFSET with a subquery.
             .map(this::resolveSortItem)
             .toList();
     select.setOrderBy(Queries.createList(sortItems));
@@ -273,12 +274,15 @@ final class SelectResolver {
         SyntaxNodes.createConstant(Construct.ConstantKind.NUMBER, "1"));
   }
 
-  private static void validateRowCount(@Nullable SqlNode rowCount) {
+  private void validateRowCount(@Nullable SqlNode rowCount) {
     if (rowCount instanceof SqlIdentifier) {
       throw QueryException.createUnsupported("columns in LIMIT or OFFSET");
+    } else if (rowCount instanceof ConstructCall call
+        && call.getConstruct() == Construct.Form.QUERY) {
+      nameResolver.resolveExpression(call);
     } else if (rowCount instanceof SqlCall call) {
       refuseAggregates(call, "LIMIT or OFFSET");
-      call.getOperandList().forEach(SelectResolver::validateRowCount);
+      call.getOperandList().forEach(this::validateRowCount);
     }
   }
 

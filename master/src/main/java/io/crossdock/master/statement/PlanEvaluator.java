@@ -1,0 +1,69 @@
+package io.crossdock.master.statement;
+
+import io.crossdock.master.job.Cancellation;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.sql.LogicalPlan;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.WorkloadClass;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the queries whose rows the plan of one statement depends on, such as the iterations of a
+ * recursive query. Each is a job of its own, on the statement's snapshot.
+ */
+public final class PlanEvaluator {
+  /** Returns no rows, for a statement that is planned only for its types. */
+  static final PlanEvaluator DESCRIBING = new PlanEvaluator("", WorkloadClass.INTERACTIVE, null);
+
+  private final String sql;
+  private final WorkloadClass defaultClass;
+  private final @Nullable Cancellation cancellation;
+  private final Set<String> scannedVersions = new HashSet<>();
+
+  PlanEvaluator(String sql, WorkloadClass defaultClass, @Nullable Cancellation cancellation) {
+    this.sql = sql;
+    this.defaultClass = defaultClass;
+    this.cancellation = cancellation;
+  }
+
+  /** Returns whether a query has read the table version at {@code metadataLocation}. */
+  boolean hasScanned(String metadataLocation) {
+    return scannedVersions.contains(metadataLocation);
+  }
+
+  void evaluatePlan(
+      PlanNode root,
+      IdAllocator ids,
+      StatementScope scope,
+      Consumer<List<ScalarValue>> rowConsumer) {
+    if (cancellation == null) {
+      return;
+    }
+    cancellation.throwIfCancelled();
+    DistributedPlan plan =
+        new PlannedQuery(new LogicalPlan(root, List.of(), List.of()), ids, false)
+            .distribute(root, scope);
+    if (LocalEvaluator.canEvaluate(plan.getRootStage().root())) {
+      LocalEvaluator.evaluateRows(plan.getRootStage().root(), plan.context()).forEach(rowConsumer);
+      return;
+    }
+    scannedVersions.addAll(plan.listScannedVersions());
+    try (QueryResult result =
+        QueryResult.startQuery(sql, List.of(), plan, defaultClass, scope, cancellation)) {
+      for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
+        for (int row = 0; row < batch.rowCount(); row++) {
+          int index = row;
+          rowConsumer.accept(
+              batch.columns().stream().map(column -> ScalarValue.readRow(column, index)).toList());
+        }
+      }
+    }
+  }
+}

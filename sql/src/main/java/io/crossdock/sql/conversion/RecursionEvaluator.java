@@ -1,0 +1,122 @@
+package io.crossdock.sql.conversion;
+
+import io.crossdock.execution.function.TypeCoercion;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.sql.validation.AlgebraNodes.RecursiveUnion;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.ValueOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Evaluates a recursive WITH query during planning. Each iteration is a query of its own over the
+ * rows of the previous one, and the rows of all become constants of the plan.
+ */
+final class RecursionEvaluator {
+  private static final String FEATURE = "a recursive query";
+
+  private final QueryContext context;
+  private final RecursiveUnion union;
+  private final ConvertedPlan firstTerm;
+  private final List<DataType> types;
+  private final EvaluatedRows result;
+  private final Set<List<ScalarValue>> distinctRows = new TreeSet<>(this::compareRows);
+
+  RecursionEvaluator(QueryContext context, RecursiveUnion union) {
+    this.context = context;
+    this.union = union;
+    firstTerm = new RelationConverter(context).convertNode(union.getLeft());
+    types = deriveTypes();
+    result = new EvaluatedRows(types, FEATURE);
+  }
+
+  EvaluatedRows evaluateUnion() {
+    EvaluatedRows workTable = evaluateTerm(context, firstTerm);
+    while (!workTable.getRows().isEmpty()) {
+      QueryContext iteration = context.startIteration(union.getWorkTable(), workTable);
+      workTable =
+          evaluateTerm(iteration, new RelationConverter(iteration).convertNode(union.getRight()));
+    }
+    return result;
+  }
+
+  /** Adds the rows of a term to the result, and returns those that are new. */
+  private EvaluatedRows evaluateTerm(QueryContext termContext, ConvertedPlan term) {
+    EvaluatedRows newRows = new EvaluatedRows(types, FEATURE);
+    EvaluatedRows.runPlan(
+        termContext,
+        term.node(),
+        IntStream.range(0, types.size())
+            .mapToObj(i -> context.coercions.convertType(term.getUntypedField(i), types.get(i)))
+            .toList(),
+        FEATURE,
+        row -> {
+          if (!union.isDistinct() || distinctRows.add(row)) {
+            result.addRow(row);
+            newRows.addRow(row);
+          }
+        });
+    return newRows;
+  }
+
+  /**
+   * The types are those of the first term. A NUMERIC takes the scale of the recursive term, and if
+   * that grows with each iteration, the scale of a NUMERIC without a precision.
+   */
+  private List<DataType> deriveTypes() {
+    List<DataType> current =
+        firstTerm.fields().stream().map(Column::type).map(type -> widenType(type, 0)).toList();
+    for (int minScale = 0; ; minScale = Decimals.UNCONSTRAINED.scale()) {
+      ConvertedPlan next =
+          new RelationConverter(
+                  context.startIteration(union.getWorkTable(), new EvaluatedRows(current, FEATURE)))
+              .convertNode(union.getRight());
+      List<DataType> widened = new ArrayList<>();
+      for (DataType type : current) {
+        DataType common = matchType(widened.size(), type, next.getUntypedField(widened.size()));
+        widened.add(common.equals(type) ? type : widenType(common, minScale));
+      }
+      if (widened.equals(current)) {
+        return current;
+      }
+      current = widened;
+    }
+  }
+
+  private static DataType matchType(int index, DataType type, Expression value) {
+    DataType common = TypeCoercion.getCommonType(List.of(type, value.type()));
+    if (!TypeCoercion.canCastImplicitly(common, type)) {
+      throw new QueryException(
+          SqlState.DATATYPE_MISMATCH,
+          "column %d of a recursive query has type %s in the non-recursive term but type %s overall"
+              .formatted(index + 1, type, common));
+    }
+    return common;
+  }
+
+  private static DataType widenType(DataType type, int minScale) {
+    return type.kind() == TypeKind.NUMERIC
+        ? DataType.ofNumeric(DataType.MAX_PRECISION, Math.max(type.scale(), minScale))
+        : type;
+  }
+
+  private int compareRows(List<ScalarValue> left, List<ScalarValue> right) {
+    int order = 0;
+    for (int i = 0; order == 0 && i < types.size(); i++) {
+      order =
+          left.get(i).isNull() || right.get(i).isNull()
+              ? Boolean.compare(left.get(i).isNull(), right.get(i).isNull())
+              : ValueOrder.compareValues(types.get(i), left.get(i), right.get(i));
+    }
+    return order;
+  }
+}
