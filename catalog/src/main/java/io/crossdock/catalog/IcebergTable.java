@@ -3,6 +3,9 @@ package io.crossdock.catalog;
 import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import io.crossdock.parquet.pruning.ColumnBounds;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.KeyBounds;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.TableStatistics.ColumnStatistics;
 import io.crossdock.plan.table.DeletionVectorLocation;
@@ -57,6 +60,11 @@ public final class IcebergTable {
 
   public TableStatistics getStatistics() {
     return statistics.get();
+  }
+
+  /** See {@link io.crossdock.plan.ScanPlanner#listKeyBounds}. */
+  public List<KeyBounds> listKeyBounds(PlanNode.TableScan scan, Column key) {
+    return new SplitPlanner(this, scan).listKeyBounds(key);
   }
 
   /** Returns a target whose files go to the directory {@code data/<writeId>} of the table. */

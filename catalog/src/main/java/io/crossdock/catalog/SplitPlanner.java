@@ -1,16 +1,20 @@
 package io.crossdock.catalog;
 
+import com.google.common.collect.Sets;
 import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.parquet.pruning.StatisticsFilter;
 import io.crossdock.parquet.pruning.StatisticsFilter.EqualityConstraint;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
+import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue.LongValue;
+import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -80,6 +84,39 @@ final class SplitPlanner {
       }
     }
     return splits;
+  }
+
+  /** See {@link io.crossdock.plan.ScanPlanner#listKeyBounds}. */
+  List<KeyBounds> listKeyBounds(Column key) {
+    NestedField field = fields.get(key);
+    TypeKind kind = key.type().kind();
+    if (field == null
+        || !(key.type().isInteger()
+            || kind == TypeKind.DATE
+            || kind == TypeKind.TIMESTAMP
+            || kind == TypeKind.TIMESTAMPTZ)) {
+      return List.of();
+    }
+    Set<DataFile> selected = Sets.newIdentityHashSet();
+    selected.addAll(selectFiles());
+    List<KeyBounds> result = new ArrayList<>();
+    for (ManifestContents manifest : table.getManifests()) {
+      List<DataFile> files = manifest.getDataFiles();
+      for (int i = 0; i < files.size(); i++) {
+        DataFile file = files.get(i);
+        if (!selected.contains(file) || file.recordCount() == 0) {
+          continue;
+        }
+        ColumnBounds bounds = manifest.getSummary(field).fileBounds().get(i);
+        if ((bounds.mayHaveNulls() && field.isOptional())
+            || !(bounds.min() instanceof LongValue(long minimum))
+            || !(bounds.max() instanceof LongValue(long maximum))) {
+          return List.of();
+        }
+        result.add(new KeyBounds(file.location(), file.recordCount(), minimum, maximum));
+      }
+    }
+    return result;
   }
 
   private static List<Long> getSplitOffsets(DataFile file) {

@@ -70,8 +70,18 @@ public sealed interface PlanNode {
     SINGLE,
     /** Rows to states. It can return a group any number of times, and never spills. */
     PARTIAL,
+    /** States to states, in the same columns; otherwise like PARTIAL. */
+    INTERMEDIATE,
     /** States to results. */
-    FINAL
+    FINAL;
+
+    public boolean readsStates() {
+      return this == INTERMEDIATE || this == FINAL;
+    }
+
+    public boolean outputsStates() {
+      return this == PARTIAL || this == INTERMEDIATE;
+    }
   }
 
   /**
@@ -219,9 +229,7 @@ public sealed interface PlanNode {
         List<Column> columns = new ArrayList<>(aggregate.groupKeys());
         for (AggregateCall call : aggregate.calls()) {
           columns.addAll(
-              aggregate.step() == AggregateStep.PARTIAL
-                  ? call.stateColumns()
-                  : List.of(call.output()));
+              aggregate.step().outputsStates() ? call.stateColumns() : List.of(call.output()));
         }
         yield columns;
       }

@@ -9,4 +9,12 @@ public interface ScanPlanner {
 
   /** Returns, in a stable order, splits that cover all rows that can pass the scan's filter. */
   List<Split> planSplits(PlanNode.TableScan scan);
+
+  /**
+   * Returns the bounds of an integer, date or timestamp column for each file that has a split of
+   * the scan. The list is empty if a file lacks bounds or may have a NULL.
+   */
+  default List<KeyBounds> listKeyBounds(PlanNode.TableScan scan, Column key) {
+    return List.of();
+  }
 }

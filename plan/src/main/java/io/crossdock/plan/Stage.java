@@ -1,13 +1,15 @@
 package io.crossdock.plan;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A plan fragment between exchanges. Its tasks divide the leaves that are not replicated, which are
- * of one of three kinds:
+ * of one of these kinds:
  *
  * <ul>
  *   <li>Scans: each split of each scan goes to one task. A task can have no splits of some scans.
+ *   <li>Scans with {@code ranges}: each key range goes to one task, which reads it from all scans.
  *   <li>Exchange reads, whose stages have the same partition count: each partition goes to one
  *       task, which reads it from all of them.
  *   <li>None: the stage has one task.
@@ -24,7 +26,17 @@ public record Stage(
     PlanNode root,
     List<Column> partitionKeys,
     int partitionCount,
-    boolean isIndeterminate) {
+    boolean isIndeterminate,
+    @Nullable RangePartitioning ranges) {
+  public Stage(
+      int id,
+      PlanNode root,
+      List<Column> partitionKeys,
+      int partitionCount,
+      boolean isIndeterminate) {
+    this(id, root, partitionKeys, partitionCount, isIndeterminate, null);
+  }
+
   public List<PlanNode.TableScan> getScans() {
     return root.findNodes(PlanNode.TableScan.class);
   }

@@ -10,7 +10,7 @@ import java.util.Map;
  * @param splits by scan id, for the scans that are not replicated; a scan without splits may be
  *     absent
  * @param firstPartition with {@code endPartition} (exclusive), the partitions that it reads from
- *     each input stage that is not replicated
+ *     each input stage that is not replicated; in a stage with key ranges, the index of its range
  * @param producerRanges by input stage id, the part of the commit list to read; all of it if absent
  */
 public record TaskAssignment(

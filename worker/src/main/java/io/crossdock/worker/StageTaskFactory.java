@@ -13,6 +13,7 @@ import io.crossdock.execution.shuffle.ShuffleReadOperator;
 import io.crossdock.execution.shuffle.ShuffleWriteOperator;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.MasterMessage.StartStage;
@@ -70,8 +71,13 @@ final class StageTaskFactory implements TaskOperatorFactory {
     List<Split> splits =
         (scan.isReplicated() ? stage.replicatedSplits() : assignment.splits())
             .getOrDefault(scan.scanId(), List.of());
+    RangePartitioning ranges = stage.stage().ranges();
+    PlanNode.TableScan restricted =
+        ranges == null || scan.isReplicated()
+            ? scan
+            : ranges.restrictScan(scan, assignment.firstPartition());
     return new CountingSource(
-        worker.connectors().createScan(scan, splits, runtimeFilters, context), inputRowCount);
+        worker.connectors().createScan(restricted, splits, runtimeFilters, context), inputRowCount);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.crossdock.execution.aggregate;
 
+import com.google.common.primitives.Ints;
 import io.crossdock.execution.hash.GroupTable;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.Column;
@@ -39,16 +40,16 @@ final class GroupedStates {
   GroupedStates(PlanNode.Aggregate node, long maxBytes) {
     this.node = node;
     List<Column> inputColumns = node.input().getOutputColumns();
-    boolean isFinal = node.step() == PlanNode.AggregateStep.FINAL;
+    boolean readsStates = node.step().readsStates();
     keyIndexes = ColumnLayout.getIndexes(inputColumns, node.groupKeys());
     stateIndexes =
-        isFinal
+        readsStates
             ? ColumnLayout.getIndexes(
                 inputColumns,
                 node.calls().stream().flatMap(call -> call.stateColumns().stream()).toList())
             : new int[0];
     table = new GroupTable(ColumnLayout.getTypes(node.groupKeys()), maxBytes / 3);
-    aggregates = new AggregateSet(node.calls(), isFinal ? List.of() : inputColumns);
+    aggregates = new AggregateSet(node.calls(), readsStates ? List.of() : inputColumns);
     outputKeys = new RowBuffer(ColumnLayout.getTypes(node.groupKeys()));
     for (int i = 0; i < keyIndexes.length; i++) {
       Column key = node.groupKeys().get(i);
@@ -107,6 +108,9 @@ final class GroupedStates {
    * are no groups.
    */
   RowBatch convertToStates(RowBatch batch) {
+    if (node.step().readsStates()) {
+      return batch.selectColumns(Ints.concat(keyIndexes, stateIndexes));
+    }
     ensureScratchCapacity(batch.rowCount());
     for (int row = 0; row < batch.rowCount(); row++) {
       groupIds[row] = row;
@@ -157,7 +161,7 @@ final class GroupedStates {
     outputOffset += count;
     List<ColumnVector> columns = new ArrayList<>(outputKeys.getBatch().columns());
     columns.addAll(
-        node.step() == PlanNode.AggregateStep.PARTIAL
+        node.step().outputsStates()
             ? aggregates.readStates(outputGroupIds, count)
             : aggregates.readResults(outputGroupIds, count));
     return new RowBatch(columns, count);
@@ -184,7 +188,7 @@ final class GroupedStates {
       minimum.ensureGroupCount(table.getGroupCount());
       minimum.addRows(groupIds, List.of(batch.getColumn(keyIndexes[position])), batch.rowCount());
     });
-    if (node.step() == PlanNode.AggregateStep.FINAL) {
+    if (node.step().readsStates()) {
       aggregates.mergeStates(
           groupIds, batch.selectColumns(stateIndexes).columns(), batch.rowCount());
     } else {

@@ -33,7 +33,7 @@ public final class Operators {
               filter.getOutputColumns(), filter.predicate(), filter.getOutputColumns(), evaluation);
       case PlanNode.Project project -> createProjection(project, null, evaluation);
       case PlanNode.Aggregate aggregate ->
-          aggregate.step() == PlanNode.AggregateStep.PARTIAL
+          aggregate.step().outputsStates()
               ? new PartialAggregationOperator(aggregate, context)
               : new HashAggregationOperator(aggregate, context);
       case PlanNode.Expand expand -> new ExpandOperator(expand, evaluation);

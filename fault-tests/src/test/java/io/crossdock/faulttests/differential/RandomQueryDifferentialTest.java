@@ -2,6 +2,8 @@ package io.crossdock.faulttests.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.crossdock.faulttests.TestCluster;
 import io.crossdock.faulttests.sql.PostgresServer;
 import java.sql.SQLException;
@@ -16,7 +18,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -26,13 +30,26 @@ import org.junit.jupiter.api.Test;
  */
 class RandomQueryDifferentialTest {
   private static final long FIRST_SEED = Long.getLong("differential.seed", 1);
-  private static final int QUERY_COUNT = Integer.getInteger("differential.queries", 600);
+  private static final int QUERY_COUNT = Integer.getInteger("differential.queries", 900);
   private static final int THREAD_COUNT = Integer.getInteger("differential.threads", 2);
   private static final List<Integer> SIZE_FACTORS = List.of(1, 3_000, 1_000_000);
+  private static final List<Integer> REWRITE_SIZE_FACTORS = List.of(600, 3_000, 20_000);
+
+  /** What EXPLAIN shows of each cost-based rewrite. A shared stage has two reads. */
+  private static final List<Pattern> REWRITE_PATTERNS =
+      Stream.of(
+              "Aggregate intermediate",
+              "key ranges of k\\)",
+              "key ranges of k, k",
+              "(?s)Read stage (\\d+)\\b.*Read stage \\1\\b")
+          .map(Pattern::compile)
+          .toList();
+
   private static final int MAX_RESULT_ROWS = 50_000;
 
   private final AtomicLong nextSeed = new AtomicLong(FIRST_SEED);
   private final AtomicInteger comparedCount = new AtomicInteger();
+  private final Multiset<Pattern> rewriteCounts = ConcurrentHashMultiset.create();
   private final Queue<String> differences = new ConcurrentLinkedQueue<>();
 
   @Test
@@ -70,8 +87,8 @@ class RandomQueryDifferentialTest {
                   """));
     }
     System.out.printf(
-        "Compared %d of %d random queries; %d differ%n",
-        comparedCount.get(), QUERY_COUNT, differences.size());
+        "Compared %d of %d random queries; %d differ; rewrites: %s%n",
+        comparedCount.get(), QUERY_COUNT, differences.size(), rewriteCounts);
     assertThat(
             differences.stream()
                 .sorted(Comparator.comparingInt(String::length))
@@ -79,6 +96,7 @@ class RandomQueryDifferentialTest {
                 .collect(Collectors.joining("\n")))
         .isEmpty();
     assertThat(comparedCount.get()).isGreaterThan(QUERY_COUNT * 8 / 10);
+    assertThat(rewriteCounts).containsAll(REWRITE_PATTERNS);
   }
 
   private Void compareQueries(DatabasePair pair) throws SQLException {
@@ -88,14 +106,28 @@ class RandomQueryDifferentialTest {
       for (long seed = nextSeed.getAndIncrement();
           seed < FIRST_SEED + QUERY_COUNT;
           seed = nextSeed.getAndIncrement()) {
-        String sql = new QueryGenerator(seed).createQuery() + " LIMIT " + MAX_RESULT_ROWS;
+        boolean targetsRewrites = seed / SIZE_FACTORS.size() % 3 == 2;
+        String sql =
+            (targetsRewrites
+                    ? new RewriteQueryGenerator(seed).createQuery()
+                    : new QueryGenerator(seed).createQuery())
+                + " LIMIT "
+                + MAX_RESULT_ROWS;
         Outcome expected = Outcome.runQuery(pair.postgres(), sql);
         // PostgreSQL refuses some FULL JOIN conditions, and times out on a few queries.
         if (!expected.isError()) {
           comparedCount.incrementAndGet();
           // Small tables get the partitioned plans and the task counts of larger ones.
-          int sizeFactor = SIZE_FACTORS.get((int) (seed % SIZE_FACTORS.size()));
+          int sizeFactor =
+              (targetsRewrites ? REWRITE_SIZE_FACTORS : SIZE_FACTORS)
+                  .get((int) (seed % SIZE_FACTORS.size()));
           DatabasePair.executeSql(pair.crossdock(), "SET size_estimate_factor = " + sizeFactor);
+          if (targetsRewrites) {
+            String plan = Outcome.runQuery(pair.crossdock(), "EXPLAIN " + sql).rows().toString();
+            REWRITE_PATTERNS.stream()
+                .filter(pattern -> pattern.matcher(plan).find())
+                .forEach(rewriteCounts::add);
+          }
           String difference =
               expected.findDifference(Outcome.runQuery(pair.crossdock(), sql), true);
           if (difference != null) {

@@ -3,6 +3,9 @@ package io.crossdock.master.query;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.KeyBounds;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
@@ -14,21 +17,36 @@ import java.util.Map;
  * Everything that determines a job's answer: the stages, their time and their splits.
  *
  * @param splitsByScanId the splits of every scan of the plan
+ * @param keyBoundsByScanId the files' bounds, for the scans that are divided by key range
  * @param sizeFactor divides the minimum size of a task; above 1 only in tests of distributed plans
  */
 public record JobPlan(
-    DistributedPlan plan, Map<Integer, List<Split>> splitsByScanId, int sizeFactor) {
+    DistributedPlan plan,
+    Map<Integer, List<Split>> splitsByScanId,
+    Map<Integer, List<KeyBounds>> keyBoundsByScanId,
+    int sizeFactor) {
   /** Lists the splits of {@code plan}'s scans. Blocks. */
   public static JobPlan resolveSplits(
       DistributedPlan plan, ScanPlanner scanPlanner, int sizeFactor) {
     Map<Integer, List<Split>> splits = new HashMap<>();
+    Map<Integer, List<KeyBounds>> keyBounds = new HashMap<>();
     for (Stage stage : plan.stages()) {
-      stage.getScans().forEach(scan -> splits.put(scan.scanId(), scanPlanner.planSplits(scan)));
+      RangePartitioning ranges = stage.ranges();
+      for (PlanNode.TableScan scan : stage.getScans()) {
+        splits.put(scan.scanId(), scanPlanner.planSplits(scan));
+        if (ranges != null && !scan.isReplicated()) {
+          keyBounds.put(scan.scanId(), scanPlanner.listKeyBounds(scan, ranges.getKey(scan)));
+        }
+      }
     }
-    return new JobPlan(plan, splits, sizeFactor);
+    return new JobPlan(plan, splits, keyBounds, sizeFactor);
   }
 
   List<Split> getSplits(int scanId) {
     return requireNonNull(splitsByScanId.get(scanId));
+  }
+
+  List<KeyBounds> getKeyBounds(int scanId) {
+    return requireNonNull(keyBoundsByScanId.get(scanId));
   }
 }

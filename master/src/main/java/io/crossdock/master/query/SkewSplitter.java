@@ -53,7 +53,7 @@ final class SkewSplitter {
               true;
           // In a stage of several tasks, a later stage repeats it on all rows.
           case PlanNode.TopN _ -> true;
-          case PlanNode.Aggregate aggregate -> aggregate.step() == PlanNode.AggregateStep.PARTIAL;
+          case PlanNode.Aggregate aggregate -> aggregate.step().outputsStates();
           case PlanNode.Join join -> !join.type().tracksBuildMatches();
           case PlanNode.ExchangeRead _,
               PlanNode.TableScan _,

@@ -7,6 +7,7 @@ import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.FileSplit;
@@ -173,7 +174,10 @@ final class StageRun {
   /** Requires complete inputs. */
   StageLayout chooseLayout(TaskSizer sizer, Map<NodeAddress, WorkerSlots> workers) {
     List<Integer> scanIds = listDividedScanIds();
-    if (!scanIds.isEmpty()) {
+    RangePartitioning ranges = stage.ranges();
+    if (ranges != null) {
+      return sizer.divideRanges(job.plan(), ranges, scanIds);
+    } else if (!scanIds.isEmpty()) {
       return needsCacheAffinity
           ? sizer.divideSplitsByWorker(job.plan(), scanIds)
           : sizer.divideSplits(job.plan(), scanIds, isRoot());

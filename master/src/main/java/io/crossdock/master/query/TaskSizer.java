@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.query.StageLayout.SplitReference;
 import io.crossdock.master.query.StageLayout.TaskInput;
+import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
 import java.util.ArrayList;
@@ -93,6 +94,10 @@ final class TaskSizer {
       tasks.addAll(cutSplits(unplacedSplits, coreCount));
     }
     return new StageLayout(tasks);
+  }
+
+  StageLayout divideRanges(JobPlan plan, RangePartitioning ranges, List<Integer> scanIds) {
+    return RangeLayouts.divideRanges(plan, ranges, scanIds, workers);
   }
 
   private List<SizedSplit> listSplits(JobPlan plan, List<Integer> scanIds) {

@@ -2,6 +2,8 @@ package io.crossdock.master.session;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
+import io.crossdock.sql.optimizer.Rewrite;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
@@ -17,9 +19,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The values of SET and SHOW. Immutable, so that a rollback restores an earlier instance. */
@@ -40,9 +44,19 @@ public record SessionSettings(Map<String, String> values) {
   private static final Pattern DURATION =
       Pattern.compile("\\s*([0-9]{1,10})\\s*(ms|s|min|h|d)?\\s*");
 
+  private static final String REWRITE_NAME =
+      Arrays.stream(Rewrite.values())
+          .map(rewrite -> rewrite.name().toLowerCase(Locale.ROOT))
+          .collect(Collectors.joining("|", "(", ")"));
+
   private static final Map<String, Definition> DEFINITIONS =
       indexByName(
           new Definition("application_name", "", true, value -> value),
+          new Definition(
+              "disabled_rewrites",
+              "",
+              false,
+              allowAny("(" + REWRITE_NAME + "(, *" + REWRITE_NAME + ")*)?")),
           new Definition(
               "client_encoding", "UTF8", true, allowOnly("UTF8", "utf-?8|unicode|sql_ascii")),
           new Definition(
@@ -156,6 +170,15 @@ public record SessionSettings(Map<String, String> values) {
   /** Returns the statement timeout; zero means none. */
   public Duration getStatementTimeout() {
     return parseDuration(getValue("statement_timeout"));
+  }
+
+  public Set<Rewrite> getDisabledRewrites() {
+    return Splitter.on(',')
+        .trimResults()
+        .omitEmptyStrings()
+        .splitToStream(getValue("disabled_rewrites").toUpperCase(Locale.ROOT))
+        .map(Rewrite::valueOf)
+        .collect(Collectors.toSet());
   }
 
   public int getSizeEstimateFactor() {

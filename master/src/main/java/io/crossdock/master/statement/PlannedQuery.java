@@ -98,7 +98,8 @@ record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
         new OptimizerSettings(
             Math.max(1, workers.size()),
             Math.max(1, workers.stream().mapToInt(LiveWorker::coreCount).sum()),
-            workers.stream().mapToLong(LiveWorker::memoryBytes).min().orElse(1L << 30));
+            workers.stream().mapToLong(LiveWorker::memoryBytes).min().orElse(1L << 30),
+            scope.settings().getDisabledRewrites());
     return new Optimizer(scope.getScanPlanner(), ids, scope.getEvaluationContext(), settings)
         .optimize(root);
   }

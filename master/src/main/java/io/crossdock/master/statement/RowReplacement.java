@@ -79,7 +79,7 @@ record RowReplacement(
                 scan.scanId(),
                 (_, all) ->
                     all.stream().filter(split -> affectedFiles.contains(getPath(split))).toList()));
-    return new JobPlan(job.plan(), splits, job.sizeFactor());
+    return new JobPlan(job.plan(), splits, job.keyBoundsByScanId(), job.sizeFactor());
   }
 
   private static String getPath(Split split) {

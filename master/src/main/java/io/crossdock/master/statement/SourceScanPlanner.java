@@ -2,6 +2,8 @@ package io.crossdock.master.statement;
 
 import com.google.common.math.LongMath;
 import io.crossdock.catalog.TableStore;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
@@ -45,6 +47,17 @@ record SourceScanPlanner(TableStore files, StreamService streams, int sizeFactor
                     ScalarValue.ofNull(),
                     ScalarValue.ofNull())));
     return new TableStatistics(scaleCount(actual.rowCount()), columns);
+  }
+
+  @Override
+  public List<KeyBounds> listKeyBounds(PlanNode.TableScan scan, Column key) {
+    return scan.source() instanceof ScanSource.IcebergTable table
+        ? files.loadTable(table.metadataLocation()).listKeyBounds(scan, key).stream()
+            .map(file ->
+                new KeyBounds(
+                    file.filePath(), scaleCount(file.rowCount()), file.minimum(), file.maximum()))
+            .toList()
+        : List.of();
   }
 
   private long scaleCount(long count) {

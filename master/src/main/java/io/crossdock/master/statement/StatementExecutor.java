@@ -287,6 +287,7 @@ public final class StatementExecutor {
           new JobPlan(
               plan.withProfiling(),
               write.get().job().splitsByScanId(),
+              write.get().job().keyBoundsByScanId(),
               write.get().job().sizeFactor());
       execution = () -> runWrite(sql, write.get(), job, scope, cancellation);
     } else {

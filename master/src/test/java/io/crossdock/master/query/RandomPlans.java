@@ -34,6 +34,7 @@ final class RandomPlans {
     return new JobPlan(
         new DistributedPlan(generator.stages, new EvaluationContext(0, 0, "UTC", "user")),
         generator.splits,
+        Map.of(),
         1);
   }
 

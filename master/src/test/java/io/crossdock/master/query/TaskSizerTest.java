@@ -73,7 +73,7 @@ class TaskSizerTest {
         IntStream.range(0, splitCount)
             .<Split>mapToObj(i -> new Split.File(FileSplit.ofFile("file-" + i, 1, 100_000, null)))
             .toList();
-    return new JobPlan(null, Map.of(0, splits), 1);
+    return new JobPlan(null, Map.of(0, splits), Map.of(), 1);
   }
 
   private static Map<Integer, String> getPlacement(StageLayout layout) {

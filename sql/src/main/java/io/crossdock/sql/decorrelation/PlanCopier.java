@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies a logical plan with new ids for the columns that it defines. Outer columns keep theirs.
  */
-final class PlanCopier {
+public final class PlanCopier {
   private final IdAllocator ids;
   private final Map<Column, Column> copies = new HashMap<>();
 
-  PlanCopier(IdAllocator ids) {
+  public PlanCopier(IdAllocator ids) {
     this.ids = ids;
   }
 
@@ -29,7 +29,7 @@ final class PlanCopier {
     return copies.getOrDefault(column, column);
   }
 
-  PlanNode copyPlan(PlanNode original) {
+  public PlanNode copyPlan(PlanNode original) {
     PlanNode node = original.mapInputs(this::copyPlan);
     for (Column column : original.getOutputColumns()) {
       copies.computeIfAbsent(
@@ -37,12 +37,15 @@ final class PlanCopier {
     }
     return switch (node) {
       case PlanNode.TableScan scan ->
-          PlanNode.TableScan.of(
+          new PlanNode.TableScan(
               ids.createScanId(),
               scan.source(),
               scan.columns().stream()
                   .map(column -> new PlanNode.ScanColumn(getCopy(column.column()), column.source()))
-                  .toList());
+                  .toList(),
+              scan.filter() == null ? null : copyExpression(scan.filter()),
+              getCopies(scan.outputs()),
+              false);
       case PlanNode.Values values ->
           new PlanNode.Values(getCopies(values.outputs()), values.rows());
       case PlanNode.Filter filter ->

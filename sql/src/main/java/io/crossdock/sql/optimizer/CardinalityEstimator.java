@@ -61,14 +61,18 @@ final class CardinalityEstimator {
     return new CostModel.InputSize(getRowCount(node), getRowBytes(node));
   }
 
-  /** Records the estimate of an exchange read, which cannot be derived from the node. */
-  void putEstimate(ExchangeRead read, Estimate estimate) {
-    estimates.put(read, estimate);
+  /** Records the estimate of a node from which it cannot be derived, such as an exchange read. */
+  void putEstimate(PlanNode node, Estimate estimate) {
+    estimates.put(node, estimate);
   }
 
   static double getRowBytes(PlanNode node) {
+    return getRowBytes(node.getOutputColumns());
+  }
+
+  static double getRowBytes(List<Column> columns) {
     double byteCount = 1;
-    for (Column column : node.getOutputColumns()) {
+    for (Column column : columns) {
       byteCount +=
           switch (column.type().getPhysicalType()) {
             case BOOLEAN -> 1;

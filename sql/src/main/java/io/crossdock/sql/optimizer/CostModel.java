@@ -1,5 +1,8 @@
 package io.crossdock.sql.optimizer;
 
+import io.crossdock.plan.Column;
+import java.util.List;
+
 /** The relative CPU costs of joins and exchanges on one cluster, in units of one hash probe. */
 final class CostModel {
   /** One task handles this many rows in about the time that another stage takes to start. */
@@ -8,6 +11,8 @@ final class CostModel {
   /** Row estimates are often low, and a single task is slow if they are. */
   private static final double ESTIMATE_MARGIN = 10;
 
+  private static final double MAX_TASK_ROW_COUNT = 4e6;
+  private static final double SCAN_ROW_COST = 0.3;
   private static final double BUILD_ROW_COST = 3;
   private static final double SHUFFLE_ROW_COST = 1;
   private static final double COPY_BYTE_COST = 1.0 / 32;
@@ -66,8 +71,54 @@ final class CostModel {
         <= SINGLE_TASK_ROW_COUNT;
   }
 
+  /** Returns what a join saves if equal keys of its inputs are already in the same task. */
+  double getExchangeCost(InputSize probe, InputSize build, boolean allowsBroadcast) {
+    double probeCost = getShuffleCost(probe);
+    return SINGLE_TASK_ROW_COUNT
+        + getShuffleCost(build)
+        + (allowsBroadcast
+            ? Math.min(probeCost, getBroadcastCost(build) - getBuildCost(build))
+            : probeCost);
+  }
+
+  double getScanCost(double rowCount) {
+    return rowCount * SCAN_ROW_COST;
+  }
+
+  double getAggregationCost(double rowCount, List<Column> keys) {
+    return rowCount * (1 + 2 * CardinalityEstimator.getRowBytes(keys) * COPY_BYTE_COST);
+  }
+
+  /** Returns the rows that the tasks of a partial aggregation output, for uniform keys. */
+  double estimatePartialRowCount(double inputRowCount, double groupCount) {
+    double taskCount =
+        Math.max(
+            Math.min(2.0 * settings.coreCount(), inputRowCount / SINGLE_TASK_ROW_COUNT + 1),
+            inputRowCount / MAX_TASK_ROW_COUNT);
+    double slotCount = taskCount * groupCount;
+    return slotCount * -Math.expm1(-inputRowCount / slotCount);
+  }
+
+  /** Returns the waves of one task per core for hash tables of {@code stateBytes} to fit memory. */
+  int countWaves(double stateBytes, double minTaskCount) {
+    double forMemory = 4 * stateBytes / settings.workerMemoryBytes() / settings.workerCount();
+    return (int)
+        Math.clamp(
+            Math.ceil(Math.max(forMemory, minTaskCount / settings.coreCount())),
+            1,
+            Math.max(1, MAX_PARTITION_COUNT / settings.coreCount()));
+  }
+
+  int getTaskCount(int waveCount) {
+    return waveCount * settings.coreCount();
+  }
+
+  static double getHashTableBytes(InputSize rows) {
+    return rows.rowCount() * (rows.rowBytes() + HASH_ENTRY_BYTES);
+  }
+
   boolean fitsBroadcast(InputSize build) {
-    return build.rowCount() * (build.rowBytes() + HASH_ENTRY_BYTES)
+    return getHashTableBytes(build)
         <= (double) Math.min(MAX_BROADCAST_BYTES, settings.workerMemoryBytes() / 8);
   }
 
@@ -91,7 +142,7 @@ final class CostModel {
     return build.rowCount() * (BUILD_ROW_COST + build.rowBytes() * COPY_BYTE_COST);
   }
 
-  private static double getShuffleCost(InputSize input) {
+  static double getShuffleCost(InputSize input) {
     return input.rowCount() * (SHUFFLE_ROW_COST + 4 * input.rowBytes() * COPY_BYTE_COST);
   }
 }

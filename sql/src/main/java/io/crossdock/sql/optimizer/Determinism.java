@@ -39,25 +39,33 @@ final class Determinism {
           case Aggregate aggregate ->
               aggregate.calls().stream()
                   .anyMatch(call -> !AggregateRegistry.resolve(call).isMergeable());
-          case Filter filter -> hasVolatileCall(List.of(filter.predicate()));
-          case Join join -> hasVolatileCall(Expressions.splitConjuncts(join.filter()));
-          case Project project ->
-              hasVolatileCall(project.assignments().stream().map(Assignment::expression).toList());
-          case Expand expand ->
-              expand.projections().stream().anyMatch(Determinism::hasVolatileCall);
-          case Unnest unnest -> hasVolatileCall(unnest.arrays());
-          case TableScan _,
-              ExchangeRead _,
-              Values _,
-              Sort _,
-              TopN _,
-              Window _,
-              UnionAll _,
-              TimeWindow _,
-              TableWrite _ ->
-              false;
+          default -> hasVolatileCall(node);
         };
     return isIndeterminate || node.getInputs().stream().anyMatch(Determinism::isIndeterminate);
+  }
+
+  /** Returns true if an expression of {@code node} itself has a function such as random(). */
+  static boolean hasVolatileCall(PlanNode node) {
+    return switch (node) {
+      case Filter filter -> hasVolatileCall(List.of(filter.predicate()));
+      case Join join -> hasVolatileCall(Expressions.splitConjuncts(join.filter()));
+      case Project project ->
+          hasVolatileCall(project.assignments().stream().map(Assignment::expression).toList());
+      case Expand expand -> expand.projections().stream().anyMatch(Determinism::hasVolatileCall);
+      case Unnest unnest -> hasVolatileCall(unnest.arrays());
+      case TableScan _,
+          ExchangeRead _,
+          Values _,
+          Aggregate _,
+          Limit _,
+          Sort _,
+          TopN _,
+          Window _,
+          UnionAll _,
+          TimeWindow _,
+          TableWrite _ ->
+          false;
+    };
   }
 
   private static boolean hasVolatileCall(List<Expression> expressions) {

@@ -15,6 +15,7 @@ import io.crossdock.plan.Expression.IsNull;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.Expression.Not;
 import io.crossdock.plan.Expression.Or;
+import io.crossdock.vector.TypeKind;
 import java.util.Set;
 
 /** Facts about expressions that decide whether a rewrite is valid. */
@@ -62,5 +63,21 @@ final class ExpressionProperties {
           expression.getChildren().stream().allMatch(ExpressionProperties::isNeverNull);
       default -> false;
     };
+  }
+
+  /** Returns false if equal values can differ (0.0 and -0.0, 1 month and 30 days). */
+  static boolean hasExactEquality(Column column) {
+    return !column.type().isFloatingPoint()
+        && !column.type().isNested()
+        && column.type().kind() != TypeKind.INTERVAL;
+  }
+
+  /** Limits substitution, which can double an expression at each of several nested projections. */
+  static boolean isSmall(Expression expression) {
+    return countNodes(expression) < 200;
+  }
+
+  private static int countNodes(Expression expression) {
+    return 1 + expression.getChildren().stream().mapToInt(ExpressionProperties::countNodes).sum();
   }
 }

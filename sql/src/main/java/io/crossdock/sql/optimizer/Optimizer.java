@@ -30,15 +30,26 @@ public final class Optimizer {
    */
   public DistributedPlan optimize(PlanNode plan) {
     CardinalityEstimator estimator = new CardinalityEstimator(scanPlanner, false);
+    StagePlanner stagePlanner = new StagePlanner(scanPlanner, estimator, settings, idAllocator);
+    PlanNode result = pushPredicates(new TableWriteSorter(idAllocator).sortWrite(plan));
+    if (settings.isEnabled(Rewrite.SHARED_SUBPLANS)) {
+      result =
+          new SubplanSharing(
+                  estimator,
+                  subplan -> stagePlanner.planSharedStage(planOperators(subplan, estimator)))
+              .shareSubplans(result);
+    }
+    return new DistributedPlan(stagePlanner.planStages(planOperators(result, estimator)), context);
+  }
+
+  private PlanNode planOperators(PlanNode plan, CardinalityEstimator estimator) {
     PlanNode result =
-        new ExpressionSimplifier(context)
-            .simplifyPlan(new TableWriteSorter(idAllocator).sortWrite(plan));
-    result = rewriteJoins(result, estimator);
-    result = new DistinctAggregateRewriter(idAllocator).rewritePlan(result);
-    result = ColumnPruner.prunePlan(result);
-    return new DistributedPlan(
-        new StagePlanner(estimator, new CostModel(settings), idAllocator).planStages(result),
-        context);
+        new DistinctAggregateRewriter(idAllocator).rewritePlan(planJoins(plan, estimator));
+    result = ColumnPruner.prunePlan(Plans.selectColumns(result, plan.getOutputColumns()));
+    return settings.isEnabled(Rewrite.AGGREGATION_PUSHDOWN)
+        ? new AggregationPushdown(estimator, new CostModel(settings), idAllocator)
+            .rewritePlan(result)
+        : result;
   }
 
   /**
@@ -46,15 +57,18 @@ public final class Optimizer {
    * the probe side of every inner join.
    */
   public PlanNode optimizeLogical(PlanNode plan) {
-    PlanNode simplified = new ExpressionSimplifier(context).simplifyPlan(plan);
     return ColumnPruner.prunePlan(
-        rewriteJoins(simplified, new CardinalityEstimator(scanPlanner, true)));
+        planJoins(pushPredicates(plan), new CardinalityEstimator(scanPlanner, true)));
   }
 
-  private PlanNode rewriteJoins(PlanNode plan, CardinalityEstimator estimator) {
-    PlanNode result = new AliasRemover(idAllocator).removeAliases(plan);
-    result = new PredicatePushdown(new ExpressionSimplifier(context)).pushPredicates(result);
-    result = ColumnPruner.prunePlan(LimitPushdown.pushLimits(result));
-    return new JoinPlanner(estimator, new CostModel(settings), idAllocator).planJoins(result);
+  private PlanNode pushPredicates(PlanNode plan) {
+    ExpressionSimplifier simplifier = new ExpressionSimplifier(context);
+    PlanNode result = new AliasRemover(idAllocator).removeAliases(simplifier.simplifyPlan(plan));
+    return new PredicatePushdown(simplifier).pushPredicates(result);
+  }
+
+  private PlanNode planJoins(PlanNode plan, CardinalityEstimator estimator) {
+    return new JoinPlanner(estimator, new CostModel(settings), idAllocator)
+        .planJoins(ColumnPruner.prunePlan(LimitPushdown.pushLimits(plan)));
   }
 }

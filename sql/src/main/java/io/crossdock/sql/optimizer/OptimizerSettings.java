@@ -1,14 +1,25 @@
 package io.crossdock.sql.optimizer;
 
+import java.util.Set;
+
 /**
  * The cluster for which a plan is made.
  *
  * @param coreCount the cores of all workers together
  * @param workerMemoryBytes the memory pool of one worker
  */
-public record OptimizerSettings(int workerCount, int coreCount, long workerMemoryBytes) {
+public record OptimizerSettings(
+    int workerCount, int coreCount, long workerMemoryBytes, Set<Rewrite> disabledRewrites) {
   public OptimizerSettings {
     workerCount = Math.max(1, workerCount);
     coreCount = Math.max(workerCount, coreCount);
+  }
+
+  public OptimizerSettings(int workerCount, int coreCount, long workerMemoryBytes) {
+    this(workerCount, coreCount, workerMemoryBytes, Set.of());
+  }
+
+  boolean isEnabled(Rewrite rewrite) {
+    return !disabledRewrites.contains(rewrite);
   }
 }

@@ -36,6 +36,7 @@ import io.crossdock.plan.PlanNode.UnionAll;
 import io.crossdock.plan.PlanNode.Unnest;
 import io.crossdock.plan.PlanNode.Values;
 import io.crossdock.plan.PlanNode.Window;
+import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.Stage;
@@ -46,6 +47,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -73,10 +75,20 @@ public final class PlanPrinter {
                   ? ""
                   : ": %d partitions by %s"
                       .formatted(stage.partitionCount(), formatList(stage.partitionKeys())))
+              + formatRanges(stage.ranges())
               + (stage.isIndeterminate() ? " (indeterminate)" : ""));
       appendTree(stage.root(), 1, suffixFormatter, lines);
     }
     return lines;
+  }
+
+  private static String formatRanges(@Nullable RangePartitioning ranges) {
+    return ranges == null
+        ? ""
+        : " (%d key ranges of %s)"
+            .formatted(
+                ranges.getRangeCount(),
+                formatList(List.copyOf(new TreeMap<>(ranges.keysByScanId()).values())));
   }
 
   /** Returns one line per node, indented by depth. A join's probe side precedes its build side. */

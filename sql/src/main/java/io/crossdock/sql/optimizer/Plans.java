@@ -1,10 +1,13 @@
 package io.crossdock.sql.optimizer;
 
+import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Comparison;
 import io.crossdock.plan.Expressions;
+import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.JoinKey;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
@@ -19,6 +22,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Constructors of plan fragments that several passes use. */
@@ -92,5 +98,51 @@ final class Plans {
     List<T> result = new ArrayList<>(first);
     result.addAll(second);
     return result;
+  }
+
+  static Map<Column, Column> zipColumns(List<Column> keys, List<Column> values) {
+    return IntStream.range(0, keys.size())
+        .boxed()
+        .collect(Collectors.toMap(keys::get, values::get));
+  }
+
+  /**
+   * Like {@link PlanNode#mapInputs}, but an unchanged node keeps its identity and so its estimate.
+   */
+  static PlanNode mapChangedInputs(PlanNode node, UnaryOperator<PlanNode> mapper) {
+    PlanNode result = node.mapInputs(mapper);
+    List<PlanNode> oldInputs = node.getInputs();
+    List<PlanNode> newInputs = result.getInputs();
+    return IntStream.range(0, oldInputs.size()).allMatch(i -> newInputs.get(i) == oldInputs.get(i))
+        ? node
+        : result;
+  }
+
+  /** Returns true if {@code call} can run in a partial and a final step. */
+  static boolean isMergeable(AggregateCall call) {
+    return !call.isDistinct() && AggregateRegistry.resolve(call).isMergeable();
+  }
+
+  /** Returns {@code calls} with new state columns. */
+  static List<AggregateCall> addStateColumns(List<AggregateCall> calls, IdAllocator idAllocator) {
+    return calls.stream()
+        .map(call ->
+            call.withStateColumns(
+                AggregateRegistry.resolve(call).stateTypes().stream()
+                    .map(type -> idAllocator.createColumn(call.output().name() + "_state", type))
+                    .toList()))
+        .toList();
+  }
+
+  static Join replaceInputs(Join join, PlanNode left, PlanNode right, boolean isBroadcast) {
+    return new Join(
+        join.type(),
+        left,
+        right,
+        join.keys(),
+        join.filter(),
+        join.markColumn(),
+        join.outputs(),
+        isBroadcast);
   }
 }

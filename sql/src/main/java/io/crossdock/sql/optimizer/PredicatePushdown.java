@@ -16,7 +16,6 @@ import io.crossdock.plan.PlanNode.TimeWindow;
 import io.crossdock.plan.PlanNode.UnionAll;
 import io.crossdock.plan.PlanNode.Unnest;
 import io.crossdock.plan.PlanNode.Window;
-import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,7 +23,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Moves each conjunct as close to the scans as its columns allow, and strengthens the joins that it
@@ -75,7 +73,8 @@ final class PredicatePushdown {
                       pushInto(
                           input,
                           substituteColumns(
-                              conjuncts, zipColumns(union.outputs(), input.getOutputColumns()))))
+                              conjuncts,
+                              Plans.zipColumns(union.outputs(), input.getOutputColumns()))))
                   .toList(),
               union.outputs());
       // Without keys an aggregation returns a row for empty input, so even a constant must stay
@@ -91,18 +90,8 @@ final class PredicatePushdown {
     };
   }
 
-  /**
-   * Equal keys can differ (0.0 and -0.0, 1 month and 30 days), and a predicate could tell them
-   * apart.
-   */
   private PlanNode pushThroughKeys(PlanNode node, List<Column> keys, List<Expression> conjuncts) {
-    List<Column> exactKeys =
-        keys.stream()
-            .filter(key ->
-                !key.type().isFloatingPoint()
-                    && !key.type().isNested()
-                    && key.type().kind() != TypeKind.INTERVAL)
-            .toList();
+    List<Column> exactKeys = keys.stream().filter(ExpressionProperties::hasExactEquality).toList();
     return pushMatches(node, conjuncts, conjunct -> Plans.readsOnly(conjunct, exactKeys));
   }
 
@@ -130,15 +119,10 @@ final class PredicatePushdown {
         remaining);
   }
 
-  /** Substitution through nested projections can double a predicate at each level. */
   private static boolean staysSmall(Expression conjunct, Map<Column, Expression> definitions) {
     return Expressions.findColumns(conjunct).stream()
             .allMatch(column -> definitions.get(column) instanceof Column)
-        || countNodes(conjunct) < 200;
-  }
-
-  private static int countNodes(Expression expression) {
-    return 1 + expression.getChildren().stream().mapToInt(PredicatePushdown::countNodes).sum();
+        || ExpressionProperties.isSmall(conjunct);
   }
 
   private static boolean isMovableInnerJoin(Join join) {
@@ -293,11 +277,5 @@ final class PredicatePushdown {
                 simplifier.simplifyExpression(Expressions.replaceColumns(conjunct, definitions)))
                 .stream())
         .toList();
-  }
-
-  private static Map<Column, Column> zipColumns(List<Column> keys, List<Column> values) {
-    return IntStream.range(0, keys.size())
-        .boxed()
-        .collect(Collectors.toMap(keys::get, values::get));
   }
 }

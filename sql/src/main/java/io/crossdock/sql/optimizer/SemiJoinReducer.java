@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * Filters the scans below a join's probe side by the keys of its build side, before their rows are
@@ -82,25 +81,19 @@ final class SemiJoinReducer {
     if (keys.isEmpty()) {
       return node;
     }
-    PlanNode result =
-        switch (node) {
-          case TableScan scan -> isOutOfReach ? reduceScan(scan, keys) : scan;
-          case Filter _, Project _ ->
-              node.mapInputs(input -> reduceNode(input, keys, isOutOfReach));
-          case Aggregate aggregate ->
-              node.mapInputs(
-                  input -> reduceNode(input, retainKeys(keys, aggregate.groupKeys()), true));
-          case Window window ->
-              node.mapInputs(
-                  input -> reduceNode(input, retainKeys(keys, window.partitionKeys()), true));
-          case Join lower -> reduceJoin(lower, keys, isOutOfReach);
-          default -> node;
-        };
-    boolean isUnchanged =
-        result.getClass() == node.getClass()
-            && IntStream.range(0, node.getInputs().size())
-                .allMatch(i -> result.getInputs().get(i) == node.getInputs().get(i));
-    return isUnchanged ? node : result;
+    return switch (node) {
+      case TableScan scan -> isOutOfReach ? reduceScan(scan, keys) : scan;
+      case Filter _, Project _ ->
+          Plans.mapChangedInputs(node, input -> reduceNode(input, keys, isOutOfReach));
+      case Aggregate aggregate ->
+          Plans.mapChangedInputs(
+              node, input -> reduceNode(input, retainKeys(keys, aggregate.groupKeys()), true));
+      case Window window ->
+          Plans.mapChangedInputs(
+              node, input -> reduceNode(input, retainKeys(keys, window.partitionKeys()), true));
+      case Join lower -> reduceJoin(lower, keys, isOutOfReach);
+      default -> node;
+    };
   }
 
   private PlanNode reduceJoin(Join lower, List<JoinKey> keys, boolean isOutOfReach) {
@@ -127,8 +120,11 @@ final class SemiJoinReducer {
       }
     }
     List<JoinKey> inputKeys = List.copyOf(inferredKeys);
-    return lower.mapInputs(input ->
-        reduceNode(input, inputKeys, isOutOfReach || input != lower.left() || !isBroadcast(lower)));
+    return Plans.mapChangedInputs(
+        lower,
+        input ->
+            reduceNode(
+                input, inputKeys, isOutOfReach || input != lower.left() || !isBroadcast(lower)));
   }
 
   private PlanNode reduceScan(TableScan scan, List<JoinKey> keys) {

@@ -1,7 +1,8 @@
 package io.crossdock.sql.optimizer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
-import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.IdAllocator;
@@ -25,10 +26,14 @@ import io.crossdock.plan.PlanNode.UnionAll;
 import io.crossdock.plan.PlanNode.Unnest;
 import io.crossdock.plan.PlanNode.Values;
 import io.crossdock.plan.PlanNode.Window;
+import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.Stage;
+import io.crossdock.sql.optimizer.CostModel.InputSize;
+import io.crossdock.sql.optimizer.Fragment.Distribution;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -36,56 +41,78 @@ import java.util.stream.IntStream;
 
 /** Chooses the distribution of each node and cuts the plan into stages at the exchanges. */
 final class StagePlanner {
-  /** How the tasks of a stage divide their input; see {@link Stage}. */
-  private enum Distribution {
-    SINGLE,
-    SPLITS,
-    PARTITIONS
-  }
-
-  /**
-   * The part of a stage that is planned so far.
-   *
-   * @param partitionKeys for each key of the hash partitioning, the columns that hold its value;
-   *     empty if the rows are not placed by hash
-   */
-  private record Fragment(
-      PlanNode root, Distribution distribution, List<Set<Column>> partitionKeys) {
-    Fragment withRoot(PlanNode newRoot) {
-      return new Fragment(newRoot, distribution, partitionKeys);
-    }
-
-    /** Returns true if rows that are equal in {@code columns} are in the same task. */
-    boolean isGroupedBy(List<Column> columns) {
-      return distribution == Distribution.SINGLE
-          || (!partitionKeys.isEmpty()
-              && partitionKeys.stream().noneMatch(key -> Collections.disjoint(key, columns)));
-    }
-  }
+  /** A shared stage with more rows is partitioned, so that several tasks can read it. */
+  private static final double MAX_GATHERED_ROW_COUNT = 10_000;
 
   private final CardinalityEstimator estimator;
+  private final OptimizerSettings settings;
   private final CostModel costModel;
   private final IdAllocator idAllocator;
-  private final List<Stage> stages = new ArrayList<>();
-  private final List<Double> stageByteCounts = new ArrayList<>();
+  private final RangeAligner rangeAligner;
+  private final StageList stages;
 
-  StagePlanner(CardinalityEstimator estimator, CostModel costModel, IdAllocator idAllocator) {
+  /** The fragment that starts with each read of a shared stage. */
+  private final Map<ExchangeRead, Fragment> sharedReaders = new HashMap<>();
+
+  StagePlanner(
+      ScanPlanner scanPlanner,
+      CardinalityEstimator estimator,
+      OptimizerSettings settings,
+      IdAllocator idAllocator) {
     this.estimator = estimator;
-    this.costModel = costModel;
+    this.settings = settings;
     this.idAllocator = idAllocator;
+    costModel = new CostModel(settings);
+    rangeAligner =
+        new RangeAligner(
+            new RangePlanner(scanPlanner, estimator, costModel), estimator, costModel, settings);
+    stages = new StageList(costModel);
   }
 
   List<Stage> planStages(PlanNode plan) {
-    addStage(planNode(plan).root(), List.of(), 0);
-    return List.copyOf(stages);
+    stages.addStage(planNode(plan), List.of(), 0);
+    return stages.buildStages();
+  }
+
+  /** Makes {@code plan} a stage that later plans can read any number of times. */
+  SubplanSharing.SharedStage planSharedStage(PlanNode plan) {
+    Fragment fragment = planNode(plan);
+    Estimate estimate = estimator.getEstimate(plan);
+    List<Column> columns = plan.getOutputColumns();
+    List<Column> ownKeys =
+        fragment.partitionKeys().stream()
+            .flatMap(key -> columns.stream().filter(key::contains).limit(1))
+            .toList();
+    List<Column> keys =
+        fragment.distribution() == Distribution.SINGLE
+                || estimate.rowCount() <= MAX_GATHERED_ROW_COUNT
+            ? List.of()
+            : ownKeys.isEmpty() ? columns : ownKeys;
+    int stageId = stages.addStage(fragment, keys, estimator.getByteCount(plan));
+    return outputs -> {
+      Map<Column, Column> copies = Plans.zipColumns(columns, outputs);
+      Fragment reader =
+          StageList.createReader(
+              stageId, outputs, keys.stream().map(key -> requireNonNull(copies.get(key))).toList());
+      Map<Column, ColumnEstimate> estimates = new HashMap<>();
+      copies.forEach((column, copy) -> estimates.put(copy, estimate.getColumn(column)));
+      estimator.putEstimate(reader.root(), new Estimate(estimate.rowCount(), estimates));
+      sharedReaders.put((ExchangeRead) reader.root(), reader);
+      return reader.root();
+    };
   }
 
   private Fragment planNode(PlanNode node) {
     return switch (node) {
+      case ExchangeRead read when sharedReaders.containsKey(read) -> sharedReaders.get(read);
       case Values _, ExchangeRead _ -> new Fragment(node, Distribution.SINGLE, List.of());
       case TableScan scan -> new Fragment(scan, Distribution.SPLITS, List.of());
       case Filter _, Project _, Expand _, Unnest _, TimeWindow _ ->
           applyNode(node, planNode(node.getInputs().getFirst()));
+      case Aggregate aggregate when aggregate.step().outputsStates() ->
+          applyNode(node, planNode(aggregate.input()));
+      case Aggregate aggregate when aggregate.step() == AggregateStep.FINAL ->
+          planFinalStep(aggregate);
       case Aggregate aggregate -> planAggregate(aggregate);
       case Join join -> planJoin(join);
       case UnionAll union -> planUnion(union);
@@ -128,41 +155,88 @@ final class StagePlanner {
   private Fragment planAggregate(Aggregate aggregate) {
     Fragment input = preferSingleTask(planNode(aggregate.input()));
     List<Column> keys = aggregate.groupKeys();
-    if (input.isGroupedBy(keys)
-        || !aggregate.calls().stream().allMatch(StagePlanner::isMergeable)) {
+    if (!input.isGroupedBy(keys) && !prefersSingleFinalStep(aggregate)) {
+      input =
+          rangeAligner.alignGroups(
+              input, keys, estimateStates(aggregate), estimator.getSize(aggregate));
+    }
+    if (input.isGroupedBy(keys) || !aggregate.calls().stream().allMatch(Plans::isMergeable)) {
       return applyNode(aggregate, groupBy(input, aggregate.input(), keys));
     }
-    List<AggregateCall> calls =
-        aggregate.calls().stream()
-            .map(call ->
-                call.withStateColumns(
-                    AggregateRegistry.resolve(call).stateTypes().stream()
-                        .map(
-                            type -> idAllocator.createColumn(call.output().name() + "_state", type))
-                        .toList()))
-            .toList();
-    PlanNode partialStep = new Aggregate(input.root(), keys, calls, AggregateStep.PARTIAL);
-    double groupCount = estimator.getRowCount(aggregate);
-    double inputRowCount = estimator.getRowCount(aggregate.input());
-    boolean isSingle =
-        keys.isEmpty() || costModel.prefersSingleFinalStep(groupCount, inputRowCount);
-    double byteCount =
-        Math.min(inputRowCount, 4 * groupCount) * CardinalityEstimator.getRowBytes(partialStep);
-    Fragment states = addExchange(partialStep, isSingle ? List.of() : keys, byteCount);
+    List<AggregateCall> calls = Plans.addStateColumns(aggregate.calls(), idAllocator);
+    Fragment states =
+        exchangeStates(
+            input.withRoot(new Aggregate(input.root(), keys, calls, AggregateStep.PARTIAL)),
+            keys,
+            aggregate);
     return states.withRoot(new Aggregate(states.root(), keys, calls, AggregateStep.FINAL));
   }
 
-  private static boolean isMergeable(AggregateCall call) {
-    return !call.isDistinct() && AggregateRegistry.resolve(call).isMergeable();
+  /** Plans an aggregation that {@link AggregationPushdown} has split. */
+  private Fragment planFinalStep(Aggregate aggregate) {
+    List<Column> keys = aggregate.groupKeys();
+    if (!(aggregate.input() instanceof UnionAll union)) {
+      Fragment input = preferSingleTask(planNode(aggregate.input()));
+      return applyNode(
+          aggregate, input.isGroupedBy(keys) ? input : exchangeStates(input, keys, aggregate));
+    }
+    List<Fragment> inputs =
+        union.inputs().stream().map(input -> preferSingleTask(planNode(input))).toList();
+    boolean isSingle =
+        prefersSingleFinalStep(aggregate)
+            || inputs.stream().allMatch(input -> input.distribution() == Distribution.SINGLE);
+    // Each branch starts with the keys.
+    List<PlanNode> branches =
+        inputs.stream()
+            .map(input ->
+                isSingle && input.distribution() == Distribution.SINGLE
+                    ? input
+                    : exchangeStates(
+                        input, input.root().getOutputColumns().subList(0, keys.size()), aggregate))
+            .map(Fragment::root)
+            .toList();
+    return applyNode(
+        aggregate,
+        new Fragment(
+            new UnionAll(branches, union.outputs()),
+            isSingle ? Distribution.SINGLE : Distribution.PARTITIONS,
+            isSingle ? List.of() : keys.stream().map(Set::of).toList()));
+  }
+
+  private Fragment exchangeStates(Fragment states, List<Column> keys, Aggregate aggregate) {
+    return stages.addExchange(
+        states,
+        prefersSingleFinalStep(aggregate) ? List.of() : keys,
+        Math.min(
+                estimator.getRowCount(aggregate.input()) * (aggregate.step().readsStates() ? 4 : 1),
+                4 * estimator.getRowCount(aggregate))
+            * CardinalityEstimator.getRowBytes(states.root()));
+  }
+
+  private InputSize estimateStates(Aggregate aggregate) {
+    return new InputSize(
+        costModel.estimatePartialRowCount(
+            estimator.getRowCount(aggregate.input()), estimator.getRowCount(aggregate)),
+        CardinalityEstimator.getRowBytes(aggregate));
+  }
+
+  private boolean prefersSingleFinalStep(Aggregate aggregate) {
+    return aggregate.groupKeys().isEmpty()
+        || costModel.prefersSingleFinalStep(
+            estimator.getRowCount(aggregate), estimator.getRowCount(aggregate.input()));
   }
 
   /** Plans the build side first, as a stage of its own if it reduces scans of the probe side. */
   private Fragment planJoin(Join join) {
     Fragment build = planNode(join.right());
+    if (!settings.isEnabled(Rewrite.SEMI_JOIN_REDUCTION)
+        || rangeAligner.mayAlignJoin(join, build)) {
+      return distributeJoin(join, planNode(join.left()), build);
+    }
     Supplier<Fragment> buildStage =
         Suppliers.memoize(() ->
-            addExchange(
-                build.root(),
+            stages.addExchange(
+                build,
                 join.keys().stream().map(JoinKey::right).toList(),
                 estimator.getByteCount(join.right())));
     PlanNode reduced =
@@ -176,7 +250,7 @@ final class StagePlanner {
     return reduced == join.left()
         ? distributeJoin(join, planNode(reduced), build)
         : distributeJoin(
-            replaceInputs(join, reduced, join.right(), join.isBroadcast()),
+            Plans.replaceInputs(join, reduced, join.right(), join.isBroadcast()),
             planNode(reduced),
             buildStage.get());
   }
@@ -187,6 +261,10 @@ final class StagePlanner {
         join.keys().stream()
             .filter(key -> key.matchesNull() || join.type() != JoinType.MARK)
             .toList();
+    Fragment aligned = rangeAligner.alignJoin(join, keys, probe, build);
+    if (aligned != null) {
+      return aligned;
+    }
     boolean isProbePartitioned = !findPartitionKeys(probe, keys, JoinKey::left).isEmpty();
     boolean prefersBroadcast =
         keys.isEmpty()
@@ -203,14 +281,14 @@ final class StagePlanner {
         && prefersBroadcast
         && !join.type().tracksBuildMatches()) {
       return probe.withRoot(
-          replaceInputs(join, probe.root(), broadcastRows(build, join.right()), true));
+          Plans.replaceInputs(join, probe.root(), broadcastRows(build, join.right()), true));
     }
     if (keys.isEmpty()
         || isSmall
         || (probe.distribution() == Distribution.SINGLE && prefersBroadcast)) {
       Fragment single = gatherRows(probe, join.left());
       return single.withRoot(
-          replaceInputs(join, single.root(), gatherRows(build, join.right()).root(), false));
+          Plans.replaceInputs(join, single.root(), gatherRows(build, join.right()).root(), false));
     }
     List<JoinKey> partitionKeys = findPartitionKeys(probe, keys, JoinKey::left);
     if (partitionKeys.isEmpty()) {
@@ -222,26 +300,9 @@ final class StagePlanner {
     probe = partitionBy(probe, join.left(), partitionKeys.stream().map(JoinKey::left).toList());
     build = partitionBy(build, join.right(), partitionKeys.stream().map(JoinKey::right).toList());
     return new Fragment(
-        replaceInputs(join, probe.root(), build.root(), false),
+        Plans.replaceInputs(join, probe.root(), build.root(), false),
         Distribution.PARTITIONS,
-        getOutputPartitioning(join.type(), probe, build));
-  }
-
-  /** The key of a NULL-extended row is not where its hash would place it. */
-  private static List<Set<Column>> getOutputPartitioning(
-      JoinType type, Fragment probe, Fragment build) {
-    return switch (type) {
-      case LEFT, SEMI, ANTI, MARK -> probe.partitionKeys();
-      case RIGHT, RIGHT_SEMI, RIGHT_ANTI -> build.partitionKeys();
-      case FULL -> List.of();
-      case INNER ->
-          IntStream.range(0, probe.partitionKeys().size())
-              .mapToObj(i ->
-                  Set.<Column>copyOf(
-                      Plans.concatenate(
-                          probe.partitionKeys().get(i), build.partitionKeys().get(i))))
-              .toList();
-    };
+        Fragment.getJoinPartitioning(join.type(), probe, build));
   }
 
   /**
@@ -251,29 +312,19 @@ final class StagePlanner {
   private static List<JoinKey> findPartitionKeys(
       Fragment fragment, List<JoinKey> keys, Function<JoinKey, Column> side) {
     List<JoinKey> matches =
-        fragment.partitionKeys().stream()
+        fragment.getHashKeys().stream()
             .flatMap(
                 columns -> keys.stream().filter(key -> columns.contains(side.apply(key))).limit(1))
             .toList();
-    return matches.size() == fragment.partitionKeys().size() ? matches : List.of();
-  }
-
-  private static Join replaceInputs(Join join, PlanNode left, PlanNode right, boolean isBroadcast) {
-    return new Join(
-        join.type(),
-        left,
-        right,
-        join.keys(),
-        join.filter(),
-        join.markColumn(),
-        join.outputs(),
-        isBroadcast);
+    return matches.size() == fragment.getHashKeys().size() ? matches : List.of();
   }
 
   private Fragment planUnion(UnionAll union) {
     List<Fragment> inputs = new ArrayList<>(union.inputs().stream().map(this::planNode).toList());
     Distribution distribution = inputs.getFirst().distribution();
-    if (inputs.stream().map(Fragment::distribution).distinct().count() > 1) {
+    // Each input with key ranges has its own.
+    if (inputs.stream().anyMatch(input -> input.distribution() == Distribution.RANGES)
+        || inputs.stream().map(Fragment::distribution).distinct().count() > 1) {
       boolean isSingle =
           union.outputs().isEmpty()
               || estimator.getRowCount(union) <= CostModel.SINGLE_TASK_ROW_COUNT;
@@ -304,9 +355,14 @@ final class StagePlanner {
       return input;
     }
     Fragment single = preferSingleTask(input);
-    return single.distribution() == Distribution.SINGLE
-        ? single
-        : addExchange(input.root(), keys, estimator.getByteCount(logicalNode));
+    if (single.distribution() == Distribution.SINGLE) {
+      return single;
+    }
+    InputSize size = estimator.getSize(logicalNode);
+    Fragment aligned = rangeAligner.alignGroups(input, keys, size, size);
+    return aligned.isGroupedBy(keys)
+        ? aligned
+        : stages.addExchange(input, keys, estimator.getByteCount(logicalNode));
   }
 
   private Fragment gatherRows(Fragment input, PlanNode logicalNode) {
@@ -315,12 +371,12 @@ final class StagePlanner {
 
   private Fragment partitionBy(Fragment input, PlanNode logicalNode, List<Column> keys) {
     boolean isPartitioned =
-        input.partitionKeys().size() == keys.size()
+        input.getHashKeys().size() == keys.size()
             && IntStream.range(0, keys.size())
                 .allMatch(i -> input.partitionKeys().get(i).contains(keys.get(i)));
     return isPartitioned
         ? input
-        : addExchange(input.root(), keys, estimator.getByteCount(logicalNode));
+        : stages.addExchange(input, keys, estimator.getByteCount(logicalNode));
   }
 
   /**
@@ -341,7 +397,7 @@ final class StagePlanner {
             && countScannedRows(root)
                 <= Math.max(
                     2 * CostModel.SINGLE_TASK_ROW_COUNT, 2 * estimator.getRowCount(logicalNode));
-    return isLocal ? replicateScans(root) : addExchange(root, List.of(), 0).root();
+    return isLocal ? replicateScans(root) : stages.addExchange(input, List.of(), 0).root();
   }
 
   /** Runs a fragment that scans few rows as one task, which saves the stage of an exchange. */
@@ -364,46 +420,8 @@ final class StagePlanner {
       case TableScan scan ->
           new TableScan(
               scan.scanId(), scan.source(), scan.columns(), scan.filter(), scan.outputs(), true);
-      case Join join -> replaceInputs(join, join.left(), join.right(), false);
+      case Join join -> Plans.replaceInputs(join, join.left(), join.right(), false);
       case PlanNode other -> other;
     };
-  }
-
-  /**
-   * Ends a stage at {@code root} and starts one that reads it: by hash of {@code keys}, or whole if
-   * there are none.
-   */
-  private Fragment addExchange(PlanNode root, List<Column> keys, double byteCount) {
-    // The whole output of a stage can be read as it is, however it is partitioned.
-    int stageId =
-        keys.isEmpty() && root instanceof ExchangeRead existing
-            ? existing.stageId()
-            : addStage(root, keys, byteCount);
-    ExchangeRead read = new ExchangeRead(stageId, root.getOutputColumns(), keys.isEmpty());
-    return new Fragment(
-        read,
-        keys.isEmpty() ? Distribution.SINGLE : Distribution.PARTITIONS,
-        keys.stream().map(Set::of).toList());
-  }
-
-  /** Adds a stage, and gives the stages that it reads by partition one partition count. */
-  private int addStage(PlanNode root, List<Column> keys, double byteCount) {
-    List<Integer> inputIds =
-        root.findNodes(ExchangeRead.class).stream()
-            .filter(read -> !read.isReplicated())
-            .map(ExchangeRead::stageId)
-            .toList();
-    int partitionCount =
-        costModel.choosePartitionCount(inputIds.stream().mapToDouble(stageByteCounts::get).sum());
-    for (int id : inputIds) {
-      Stage input = stages.get(id);
-      stages.set(
-          id,
-          new Stage(
-              id, input.root(), input.partitionKeys(), partitionCount, input.isIndeterminate()));
-    }
-    stages.add(new Stage(stages.size(), root, keys, 1, Determinism.isIndeterminate(root)));
-    stageByteCounts.add(byteCount);
-    return stages.size() - 1;
   }
 }

@@ -1,8 +1,10 @@
 package io.crossdock.sql.optimizer;
 
+import io.crossdock.plan.Column;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** The freight tables with their statistics at scale 5, for planning on 4 workers of 4 cores. */
 final class FreightSchema implements RelationResolver, ScanPlanner {
@@ -139,6 +142,17 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
   @Override
   public List<Split> planSplits(PlanNode.TableScan scan) {
     throw new UnsupportedOperationException("the optimizer plans no splits");
+  }
+
+  /** The events have a file per day, in which the shipments of four days occur. */
+  @Override
+  public List<KeyBounds> listKeyBounds(PlanNode.TableScan scan, Column key) {
+    boolean isClustered =
+        ((ScanSource.IcebergTable) scan.source()).name().equals("shipment_events")
+            && key.name().equals("shipment_id");
+    return LongStream.range(0, isClustered ? 90 : 0)
+        .mapToObj(day -> new KeyBounds("day-" + day, 555_000, day * 70_000, (day + 4) * 70_000))
+        .toList();
   }
 
   private static TestColumn createRange(String name, DataType type, long count) {

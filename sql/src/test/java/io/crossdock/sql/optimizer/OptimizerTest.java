@@ -67,7 +67,7 @@ final class OptimizerTest {
   void reusesThePartitioningOfAnAggregationForAJoin() {
     assertThat(
             explainQuery(
-                "SELECT total, consignee FROM (SELECT shipment_id, sum(charge) AS total FROM shipment_events GROUP BY 1) s JOIN route_plans USING (shipment_id)"))
+                "SELECT total, consignee FROM (SELECT event_id, sum(charge) AS total FROM shipment_events GROUP BY 1) s JOIN route_plans ON event_id = shipment_id"))
         .startsWith("Stage 2\n");
   }
 
@@ -133,5 +133,40 @@ final class OptimizerTest {
             .collect(Collectors.joining(" AND "));
     assertThat(explainQuery("SELECT count(*) FROM " + tables + " WHERE " + conditions))
         .doesNotContain("NestedLoopJoin");
+  }
+
+  @Test
+  void groupsByAClusteredKeyWithoutAShuffle() {
+    assertThat(explainQuery("SELECT shipment_id, sum(charge) FROM shipment_events GROUP BY 1"))
+        .startsWith("Stage 0 (16 key ranges of shipment_id)\n");
+    assertThat(explainQuery("SELECT customer_id, sum(charge) FROM shipment_events GROUP BY 1"))
+        .doesNotContain("key ranges");
+  }
+
+  @Test
+  void joinsByKeyRangeOnlyIfBothSidesAreClustered() {
+    String query = "SELECT count(*) FROM shipment_events JOIN %s p USING (shipment_id)";
+    assertThat(explainQuery(query.formatted("shipment_events")))
+        .contains("key ranges of shipment_id, shipment_id");
+    assertThat(explainQuery(query.formatted("route_plans"))).doesNotContain("key ranges");
+  }
+
+  @Test
+  void aggregatesBelowAJoinUnlessAnArgumentCouldFailForADroppedRow() {
+    String query =
+        "SELECT name, sum(%s) FROM shipment_events JOIN carriers USING (carrier_id) GROUP BY ROLLUP (name)";
+    assertThat(explainQuery(query.formatted("charge")))
+        .contains("Aggregate partial by [carrier_id]");
+    assertThat(explainQuery(query.formatted("1 / delay_seconds")))
+        .contains("Aggregate intermediate")
+        .doesNotContain("Aggregate partial by [carrier_id]");
+  }
+
+  @Test
+  void computesARepeatedAggregationOnceUnlessItsFiltersDiffer() {
+    String query =
+        "WITH t AS (SELECT hub_id, sum(charge) AS total FROM shipment_events GROUP BY 1) SELECT hub_id FROM t WHERE total = (SELECT max(total) FROM t%s)";
+    assertThat(explainQuery(query.formatted(""))).containsOnlyOnce("Scan shipment_events");
+    assertThat(explainQuery(query.formatted(" WHERE hub_id = 1"))).contains("where (hub_id = 1)");
   }
 }

@@ -1,0 +1,125 @@
+package io.crossdock.sql.optimizer;
+
+import io.crossdock.plan.Column;
+import io.crossdock.plan.JoinKey;
+import io.crossdock.plan.PlanNode.Join;
+import io.crossdock.plan.RangePartitioning;
+import io.crossdock.sql.optimizer.CostModel.InputSize;
+import io.crossdock.sql.optimizer.Fragment.Distribution;
+import io.crossdock.sql.optimizer.RangePlanner.ScanKey;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Divides fragments that scan tables by key range, if that saves the shuffle of an operator. */
+final class RangeAligner {
+  private final RangePlanner rangePlanner;
+  private final CardinalityEstimator estimator;
+  private final CostModel costModel;
+  private final boolean isEnabled;
+
+  RangeAligner(
+      RangePlanner rangePlanner,
+      CardinalityEstimator estimator,
+      CostModel costModel,
+      OptimizerSettings settings) {
+    this.rangePlanner = rangePlanner;
+    this.estimator = estimator;
+    this.costModel = costModel;
+    isEnabled = settings.isEnabled(Rewrite.RANGE_PARTITIONING);
+  }
+
+  /**
+   * Returns {@code input} divided by ranges of one of {@code keys}, or else unchanged.
+   *
+   * @param shuffledRows what a shuffle would move
+   * @param heldRows what the operator keeps in memory
+   */
+  Fragment alignGroups(
+      Fragment input, List<Column> keys, InputSize shuffledRows, InputSize heldRows) {
+    for (Column key : keys) {
+      List<ScanKey> scanKeys = findScanKeys(input, key);
+      RangePartitioning ranges =
+          scanKeys.isEmpty()
+              ? null
+              : rangePlanner.planRanges(
+                  scanKeys,
+                  CostModel.getShuffleCost(shuffledRows),
+                  CostModel.getHashTableBytes(heldRows));
+      if (ranges != null) {
+        return withRanges(input, key, ranges);
+      }
+    }
+    return input;
+  }
+
+  /** Predicts {@link #alignJoin} before the probe side is planned. */
+  boolean mayAlignJoin(Join join, Fragment build) {
+    return join.keys().stream()
+        .anyMatch(key -> {
+          ScanKey probeKey = rangePlanner.findScanKey(join.left(), key.left());
+          return probeKey != null
+              && planJoinRanges(join, List.of(probeKey), findScanKeys(build, key.right())) != null;
+        });
+  }
+
+  /** Returns the join within ranges of one of {@code keys}, or null. */
+  @Nullable Fragment alignJoin(Join join, List<JoinKey> keys, Fragment probe, Fragment build) {
+    for (JoinKey key : keys) {
+      RangePartitioning ranges =
+          planJoinRanges(join, findScanKeys(probe, key.left()), findScanKeys(build, key.right()));
+      if (ranges != null) {
+        return new Fragment(
+            Plans.replaceInputs(join, probe.root(), build.root(), false),
+            Distribution.RANGES,
+            Fragment.getJoinPartitioning(
+                join.type(),
+                withRanges(probe, key.left(), ranges),
+                withRanges(build, key.right(), ranges)),
+            ranges);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable RangePartitioning planJoinRanges(
+      Join join, List<ScanKey> probeKeys, List<ScanKey> buildKeys) {
+    if (probeKeys.isEmpty() || buildKeys.isEmpty()) {
+      return null;
+    }
+    InputSize build = estimator.getSize(join.right());
+    return rangePlanner.planRanges(
+        Plans.concatenate(probeKeys, buildKeys),
+        costModel.getExchangeCost(
+            estimator.getSize(join.left()), build, !join.type().tracksBuildMatches()),
+        CostModel.getHashTableBytes(build));
+  }
+
+  private static Fragment withRanges(Fragment input, Column key, RangePartitioning ranges) {
+    return new Fragment(
+        input.root(),
+        Distribution.RANGES,
+        input.ranges() == null ? List.of(Set.of(key)) : input.partitionKeys(),
+        ranges);
+  }
+
+  /** Returns the scans to divide so that {@code fragment} is divided by {@code key}, if any do. */
+  private List<ScanKey> findScanKeys(Fragment fragment, Column key) {
+    RangePartitioning ranges = fragment.ranges();
+    if (ranges != null) {
+      return fragment.isGroupedBy(List.of(key))
+          ? fragment.listDividedScans().stream()
+              .map(scan -> new ScanKey(scan, ranges.getKey(scan)))
+              .toList()
+          : List.of();
+    }
+    // Such a fragment never extends the rows of its only divided scan with NULLs.
+    ScanKey scanKey =
+        isEnabled
+                && fragment.distribution() == Distribution.SPLITS
+                && fragment.listDividedScans().size() == 1
+            ? rangePlanner.findScanKey(fragment.root(), key)
+            : null;
+    return scanKey == null ? List.of() : List.of(scanKey);
+  }
+}
