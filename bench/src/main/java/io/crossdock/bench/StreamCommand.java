@@ -4,9 +4,12 @@ import io.crossdock.bench.cluster.CpuAssignment;
 import io.crossdock.bench.cluster.FaultOptions;
 import io.crossdock.bench.cluster.TargetCluster;
 import io.crossdock.bench.cluster.UsageMonitor;
+import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
+import io.crossdock.bench.report.Distribution;
 import io.crossdock.bench.report.Report;
 import io.crossdock.bench.report.ReportText;
+import io.crossdock.bench.stream.CheckpointSampler;
 import io.crossdock.bench.stream.StreamOptions;
 import io.crossdock.bench.stream.StreamReport;
 import io.crossdock.bench.stream.StreamWorkload;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -30,6 +34,8 @@ final class StreamCommand extends BenchmarkCommand {
   /** {@code eventsPerCpuSecond} divides by the CPU time of the master and worker processes. */
   record Result(
       StreamReport streams,
+      Distribution checkpoints,
+      Map<String, Distribution> viewQueries,
       UsageMonitor.Usage usage,
       double eventsPerSecond,
       double eventsPerCpuSecond,
@@ -38,6 +44,9 @@ final class StreamCommand extends BenchmarkCommand {
     @Override
     public void appendText(ReportText text) {
       streams.appendText(text);
+      text.addDistributionHeader("Durations (s)");
+      text.addDistribution("checkpoints", checkpoints);
+      viewQueries.forEach((view, latencies) -> text.addDistribution("scan of " + view, latencies));
       text.addHeading("Throughput");
       text.addValue("events per second", "%,.0f".formatted(eventsPerSecond));
       text.addValue("events per CPU-second", "%,.0f".formatted(eventsPerCpuSecond));
@@ -100,10 +109,22 @@ final class StreamCommand extends BenchmarkCommand {
               .sum();
       return new Result(
           report,
+          measureCheckpoints(cluster),
+          streams.getProbes().summarizeLatencies(beginSeconds),
           usage,
           (double) report.eventCount() / report.allVisibleSeconds(),
           measuredEventCount / cpuSeconds,
           checks);
+    }
+  }
+
+  private static Distribution measureCheckpoints(TargetCluster cluster) throws SQLException {
+    try (SqlClient client = cluster.createClient()) {
+      return Distribution.of(
+          new CheckpointSampler()
+              .readNewCheckpoints(client).stream()
+                  .filter(CheckpointSampler.Sample::isCompleted)
+                  .mapToDouble(CheckpointSampler.Sample::durationSeconds));
     }
   }
 }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
@@ -280,22 +281,41 @@ public final class TableStore implements ScanPlanner {
     if (base.getSnapshotCount() <= retainedSnapshotCount) {
       return new Expiry(baseLocation, List.of());
     }
-    StagedTable staged = new StagedTable(metadataFiles, base.getMetadata());
+    return writeExpiry(
+        baseLocation, new StagedTable(metadataFiles, base.getMetadata()), retainedSnapshotCount);
+  }
+
+  /**
+   * Has the effect of {@link #prepareCommit} and then {@link #expireSnapshots}, with one round of
+   * blob store requests instead of three.
+   */
+  public Expiry prepareCommitAndExpire(
+      String baseLocation, TableChange change, int retainedSnapshotCount) {
+    return change.isEmpty()
+        ? expireSnapshots(baseLocation, retainedSnapshotCount)
+        : writeExpiry(
+            baseLocation, stageChange(loadTable(baseLocation), change), retainedSnapshotCount);
+  }
+
+  private Expiry writeExpiry(String baseLocation, StagedTable staged, int retainedSnapshotCount) {
+    String directory = staged.current().location() + "/metadata";
+    CompletableFuture<List<BlobInfo>> listing =
+        CompletableFuture.supplyAsync(() -> listDirectory(directory), Thread::startVirtualThread);
     Set<String> unreferencedFiles = new TreeSet<>(stageExpiry(staged, retainedSnapshotCount));
+    String location = staged.writeMetadata();
     // Each retained snapshot had a version of its own, and perhaps one more from an expiry.
     long oldestRetainedVersion =
         StagedTable.parseVersion(baseLocation) - 2L * retainedSnapshotCount;
-    for (BlobInfo file : listMetadataDirectory(staged)) {
+    for (BlobInfo file : listing.join()) {
       long version = StagedTable.parseVersion(file.location());
       if (version >= 0 && version < oldestRetainedVersion) {
         unreferencedFiles.add(file.location());
       }
     }
-    return new Expiry(staged.writeMetadata(), new ArrayList<>(unreferencedFiles));
+    return new Expiry(location, new ArrayList<>(unreferencedFiles));
   }
 
-  private List<BlobInfo> listMetadataDirectory(StagedTable table) {
-    String directory = table.current().location() + "/metadata";
+  private List<BlobInfo> listDirectory(String directory) {
     try {
       return blobStore.list(directory);
     } catch (IOException failure) {

@@ -302,10 +302,15 @@ class TableStoreTest {
         expectedFiles.put(addedFiles.getLast().path(), null);
         undeletedFiles.add(addedFiles.getLast().path());
       }
-      location =
-          store.prepareCommit(location, new TableChange(addedFiles, removedPaths, vectors, false));
-      if (commit % 10 == 9) {
-        TableStore.Expiry expiry = store.expireSnapshots(location, commit == 119 ? 1 : 3);
+      TableChange change = new TableChange(addedFiles, removedPaths, vectors, false);
+      if (commit % 10 != 9) {
+        location = store.prepareCommit(location, change);
+      } else {
+        TableStore.Expiry expiry =
+            commit % 20 == 9
+                ? store.prepareCommitAndExpire(location, change, 3)
+                : store.expireSnapshots(
+                    store.prepareCommit(location, change), commit == 119 ? 1 : 3);
         location = expiry.metadataLocation();
         for (String path : expiry.unreferencedFiles()) {
           if (!undeletedFiles.remove(path)) {

@@ -131,6 +131,9 @@ public sealed interface Statement {
   record AddColumn(ObjectKind kind, QualifiedName name, ColumnDefinition column)
       implements Statement {}
 
+  record SetOptions(ObjectKind kind, QualifiedName name, Map<String, String> options)
+      implements Statement {}
+
   record SwapViews(QualifiedName name, QualifiedName otherName) implements Statement {}
 
   /** {@code WATERMARK FOR column AS column - delay}. */

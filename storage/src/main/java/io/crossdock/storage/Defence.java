@@ -30,7 +30,18 @@ public enum Defence {
   /** Adjacent ranges of old stream windows merge, with their files. */
   RANGE_MERGING,
 
-  /** Each user has an admission queue, instead of one queue for all. */
+  /** A stream's source task combines the rows of a key before it sends them. */
+  PRE_AGGREGATION,
+
+  /**
+   * A stream channel sends only with credits, and gets none while its barrier awaits the others.
+   */
+  CHANNEL_CREDITS,
+
+  /** A stream job leaves a worker that is far slower than the others. */
+  SLOW_WORKER_AVOIDANCE,
+
+  /** The master starts the queued job of the user who has the fewest running jobs. */
   FAIR_QUEUES,
 
   /** A join partition that is far larger than the others is divided between several tasks. */

@@ -268,9 +268,9 @@ public final class WorkerServer implements AutoCloseable {
   }
 
   /**
-   * Prepares a planned stop: asks the masters for no new tasks, waits for the running ones and
-   * replicates their output. Returns after a minute at the latest; what remains is recovered as
-   * after a crash.
+   * Prepares a planned stop: asks the masters for no new tasks, waits for the running ones and for
+   * streams to move, and replicates their output. Returns after a minute at the latest; what
+   * remains is recovered as after a crash.
    */
   public void drain() {
     LOG.info("Worker {} is draining", context.config().name());
@@ -280,7 +280,8 @@ public final class WorkerServer implements AutoCloseable {
     try {
       do {
         Thread.sleep(DRAIN_NOTICE_PERIOD);
-      } while (tasks.getTaskCount() > 0 && deadlineNanos - System.nanoTime() > 0);
+      } while ((tasks.getTaskCount() > 0 || streams.hasTasks())
+          && deadlineNanos - System.nanoTime() > 0);
       context
           .segmentStore()
           .flushReplicas()

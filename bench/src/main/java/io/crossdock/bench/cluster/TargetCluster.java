@@ -173,6 +173,12 @@ public final class TargetCluster implements AutoCloseable {
     return bootstrapServers;
   }
 
+  public LocalCluster getLocalCluster() {
+    return findLocalCluster()
+        .orElseThrow(
+            () -> new BenchmarkException("this benchmark needs a local cluster, not --url"));
+  }
+
   public Optional<LocalCluster> findLocalCluster() {
     return Optional.ofNullable(localCluster);
   }

@@ -1,7 +1,6 @@
 package io.crossdock.bench.scenario;
 
 import io.crossdock.bench.BenchmarkCommand;
-import io.crossdock.bench.BenchmarkException;
 import io.crossdock.bench.DataOptions;
 import io.crossdock.bench.FreightWorkload;
 import io.crossdock.bench.Progress;
@@ -77,12 +76,7 @@ final class AlwaysOnScenario extends BenchmarkCommand {
     List<Execution> statements = new ArrayList<>();
     try (TargetCluster cluster = TargetCluster.open(clusterOptions, outputDirectory, true);
         SqlClient client = cluster.createClient()) {
-      ResourceSampler resources =
-          new ResourceSampler(
-              cluster
-                  .findLocalCluster()
-                  .orElseThrow(
-                      () -> new BenchmarkException("this scenario needs a local cluster")));
+      ResourceSampler resources = new ResourceSampler(cluster.getLocalCluster());
       workload.loadTables(client);
       statements.addAll(workload.warmUpCluster(client, 1));
       statements.addAll(runLoad(cluster, workload, resources));

@@ -11,6 +11,9 @@ import picocli.CommandLine.Command;
     description = "Run a failure or overload scenario, and check its answers and its targets.",
     subcommands = {
       AlwaysOnScenario.class,
+      SlowConsumerScenario.class,
+      StreamHotKeyScenario.class,
+      StreamRescaleScenario.class,
       OverloadScenario.class,
       RunawayQueryScenario.class,
       SkewedJoinScenario.class,

@@ -35,7 +35,7 @@ public final class StreamOptions {
       paramLabel = "F",
       defaultValue = "0",
       description = "Fraction of events that have one hub, route and customer (default: 0).")
-  double hotKeyFraction;
+  public double hotKeyFraction;
 
   @Option(
       names = "--history-sink",
@@ -56,6 +56,12 @@ public final class StreamOptions {
       paramLabel = "N",
       description = "The most workers that read the topic (default: the cluster's default).")
   @Nullable Integer sourceParallelism;
+
+  @Option(
+      names = "--checkpoint-interval",
+      paramLabel = "S",
+      description = "Seconds between checkpoints (default: the cluster's default).")
+  @Nullable Double checkpointIntervalSeconds;
 
   @Option(
       names = "--view-option",

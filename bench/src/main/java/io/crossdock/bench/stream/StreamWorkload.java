@@ -88,8 +88,16 @@ public final class StreamWorkload implements AutoCloseable {
 
   /** Adds the options of the command line to a statement that creates the source or a view. */
   private String addOptions(String statement) {
-    if (options.sourceParallelism != null && statement.contains("CREATE SOURCE")) {
-      return statement.replace("WITH (", "WITH (parallelism = " + options.sourceParallelism + ",");
+    if (statement.contains("CREATE SOURCE")) {
+      StringBuilder prefix = new StringBuilder("WITH (");
+      if (options.sourceParallelism != null) {
+        prefix.append("parallelism = %d, ".formatted(options.sourceParallelism));
+      }
+      if (options.checkpointIntervalSeconds != null) {
+        prefix.append(
+            "checkpoint_interval = '%.3f seconds', ".formatted(options.checkpointIntervalSeconds));
+      }
+      return statement.replace("WITH (", prefix);
     }
     for (ViewModel view : ViewModel.VIEWS) {
       Map<String, String> values = new HashMap<>();
@@ -146,6 +154,32 @@ public final class StreamWorkload implements AutoCloseable {
                 }),
             probes,
             Tasks.startTask("view-sampler", () -> sampleDigests(probes, clock)));
+  }
+
+  /**
+   * Like {@link #startEvents}, but writes all events while the views are paused. Returns the time
+   * at which they resume.
+   */
+  public double writeBacklog(RunClock clock, long seed, double durationSeconds)
+      throws SQLException, InterruptedException {
+    executeForEachView("PAUSE JOB %s");
+    startEvents(clock, seed, durationSeconds, false);
+    Tasks.awaitTask(requireNonNull(run).production());
+    executeForEachView("RESUME JOB %s");
+    return clock.getSeconds();
+  }
+
+  /**
+   * Runs {@code template} with the name of each view in place of {@code %s}, in one transaction.
+   */
+  public void executeForEachView(String template) throws SQLException {
+    try (SqlClient client = cluster.createClient()) {
+      client.getConnection().setAutoCommit(false);
+      for (ViewModel view : ViewModel.VIEWS) {
+        client.executeSql(template.replace("%s", view.jobName()));
+      }
+      client.getConnection().commit();
+    }
   }
 
   /** Requires that the events have started. */

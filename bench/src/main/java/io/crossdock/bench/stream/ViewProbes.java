@@ -5,14 +5,18 @@ import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.QueryResult;
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.report.Distribution;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Queries on the views of a running workload, which checks their results. Thread-safe. */
@@ -93,6 +97,19 @@ public final class ViewProbes {
                 && event.eventMillis()
                     <= settings.getScheduledMillis(event.eventId()) - settings.lateMillis())
         .count();
+  }
+
+  /** Returns the latencies of the queries on each view that started after {@code startSeconds}. */
+  public Map<String, Distribution> summarizeLatencies(double startSeconds) {
+    return observations.stream()
+        .filter(observation -> observation.execution().startSeconds() >= startSeconds)
+        .collect(
+            Collectors.groupingBy(
+                observation -> observation.view().jobName(),
+                TreeMap::new,
+                Collectors.collectingAndThen(
+                    Collectors.mapping(Observation::execution, Collectors.toList()),
+                    executions -> Distribution.ofLatencies(executions.stream()))));
   }
 
   List<Observation> getObservations() {

@@ -50,7 +50,7 @@ public final class ChannelManager {
   }
 
   private InputGate getOrCreateGate(GateId id) {
-    return gates.computeIfAbsent(id, _ -> new InputGate(() -> gates.remove(id)));
+    return gates.computeIfAbsent(id, _ -> new InputGate(gates::size, () -> gates.remove(id)));
   }
 
   private void handleMessage(ChannelMessage message, MessageContext context) {

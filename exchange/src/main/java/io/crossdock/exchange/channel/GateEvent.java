@@ -4,8 +4,11 @@ import io.crossdock.vector.RowBatch;
 
 /** What an {@link InputGate} delivers. */
 public sealed interface GateEvent {
-  /** Rows of one sender, valid until the next poll. */
-  record Rows(int senderIndex, RowBatch batch) implements GateEvent {}
+  /**
+   * Rows of one sender, valid until the next poll. They may follow a barrier that is not aligned
+   * yet.
+   */
+  record Rows(int senderIndex, RowBatch batch, boolean isAfterBarrier) implements GateEvent {}
 
   /**
    * Every sender's barrier has arrived, and all rows before it have been delivered and none after

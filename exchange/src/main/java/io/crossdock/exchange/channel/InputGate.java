@@ -11,6 +11,7 @@ import io.crossdock.exchange.channel.ChannelMessage.ToGate;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
+import io.crossdock.storage.Defence;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +41,28 @@ public final class InputGate implements AutoCloseable {
   private static final int MIN_CREDITS = 2;
   private static final int MAX_CREDITS = 64;
 
+  /** The gates of a worker share this limit on their credits, but each gets at least one. */
+  private static final long MAX_WORKER_CREDIT_BYTES = 12 << 20;
+
+  /**
+   * Experimental: the task consumes the rows that follow a channel's barrier during the alignment.
+   * See journal/stream-alignment.md.
+   */
+  private static final boolean READS_PAST_BARRIER =
+      Boolean.getBoolean("crossdock.readsPastBarrier");
+
+  private static final boolean USES_CREDITS = Defence.CHANNEL_CREDITS.isEnabled();
+
   private static final class InputChannel {
     final ChannelId id;
     final Connection connection;
     final Deque<Long> barriers = new ArrayDeque<>();
+
+    /**
+     * The blocks after the channel's barrier. Empty unless {@link Defence#CHANNEL_CREDITS} is off.
+     */
+    final Deque<Entry> heldBlocks = new ArrayDeque<>();
+
     int requestedCreditCount;
 
     InputChannel(ChannelId id, Connection connection) {
@@ -52,8 +72,13 @@ public final class InputGate implements AutoCloseable {
   }
 
   /** A block or an aligned barrier that awaits delivery. */
-  private record Entry(int senderIndex, byte[] block, GateEvent.@Nullable AlignedBarrier barrier) {}
+  private record Entry(
+      int senderIndex,
+      byte[] block,
+      boolean isAfterBarrier,
+      GateEvent.@Nullable AlignedBarrier barrier) {}
 
+  private final IntSupplier workerGateCount;
   private final Runnable closeListener;
   private final Map<Integer, InputChannel> channels = new HashMap<>();
 
@@ -75,11 +100,13 @@ public final class InputGate implements AutoCloseable {
   private long alignmentStartNanos;
   private long bufferedBytes;
   private long maxBufferedBytes;
+  private int maxBlockBytes = 1;
   private long nanosPerBlock = TARGET_DRAIN_NANOS / 8;
   private long lastDeliveryNanos;
   private boolean isConsumingBlock;
 
-  InputGate(Runnable closeListener) {
+  InputGate(IntSupplier workerGateCount, Runnable closeListener) {
+    this.workerGateCount = workerGateCount;
     this.closeListener = closeListener;
   }
 
@@ -104,7 +131,9 @@ public final class InputGate implements AutoCloseable {
     return entry.barrier() != null
         ? entry.barrier()
         : new GateEvent.Rows(
-            entry.senderIndex(), Objects.requireNonNull(decoder).decode(entry.block(), 0));
+            entry.senderIndex(),
+            Objects.requireNonNull(decoder).decode(entry.block(), 0),
+            entry.isAfterBarrier());
   }
 
   private synchronized @Nullable Entry takeEntry() {
@@ -153,7 +182,15 @@ public final class InputGate implements AutoCloseable {
           enqueueIfWaiting(channel);
         }
         case ChannelData _ -> {
-          entries.add(new Entry(senderIndex, context.getPayload(), null));
+          boolean isAfterBarrier = !channel.barriers.isEmpty();
+          (isAfterBarrier && !READS_PAST_BARRIER ? channel.heldBlocks : entries)
+              .add(
+                  new Entry(
+                      senderIndex,
+                      context.getPayload(),
+                      isAfterBarrier && READS_PAST_BARRIER,
+                      null));
+          maxBlockBytes = Math.max(maxBlockBytes, context.getPayload().length);
           bufferedBytes += context.getPayload().length;
           maxBufferedBytes = Math.max(maxBufferedBytes, bufferedBytes);
         }
@@ -173,7 +210,8 @@ public final class InputGate implements AutoCloseable {
   }
 
   private void enqueueIfWaiting(InputChannel channel) {
-    if (channel.requestedCreditCount > 0 && channel.barriers.isEmpty()) {
+    if (channel.requestedCreditCount > 0
+        && (channel.barriers.isEmpty() || READS_PAST_BARRIER || !USES_CREDITS)) {
       waitingChannels.add(channel);
     }
   }
@@ -205,16 +243,31 @@ public final class InputGate implements AutoCloseable {
           new Entry(
               -1,
               new byte[0],
+              false,
               new GateEvent.AlignedBarrier(
                   checkpointIds.first(), nowNanos - alignmentStartNanos, maxBufferedBytes)));
+      for (InputChannel channel : channels.values()) {
+        entries.addAll(channel.heldBlocks);
+        channel.heldBlocks.clear();
+      }
       alignmentStartNanos = nowNanos;
       maxBufferedBytes = bufferedBytes;
     }
   }
 
+  private int getCreditLimit() {
+    if (!USES_CREDITS) {
+      return Integer.MAX_VALUE;
+    }
+    long gateBytes = MAX_WORKER_CREDIT_BYTES / Math.max(1, workerGateCount.getAsInt());
+    return Math.clamp(
+        gateBytes / maxBlockBytes,
+        1,
+        Math.clamp(TARGET_DRAIN_NANOS / Math.max(1, nanosPerBlock), MIN_CREDITS, MAX_CREDITS));
+  }
+
   private void grantCredits() {
-    int creditCount =
-        Math.clamp(TARGET_DRAIN_NANOS / Math.max(1, nanosPerBlock), MIN_CREDITS, MAX_CREDITS);
+    int creditCount = getCreditLimit();
     while (decoder != null && usedCreditCount < creditCount && !waitingChannels.isEmpty()) {
       InputChannel channel = waitingChannels.removeFirst();
       int count =

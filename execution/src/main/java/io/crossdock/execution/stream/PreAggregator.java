@@ -5,6 +5,7 @@ import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.stream.AggregationPlan;
+import io.crossdock.storage.Defence;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.LongVector;
@@ -13,6 +14,7 @@ import io.crossdock.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * Aggregates a source task's rows by slice and key, so that a hot key costs one row per flush. Not
@@ -21,6 +23,11 @@ import java.util.List;
 public final class PreAggregator {
   /** Without windows, hash buckets divide a key group into parts that can leave memory. */
   private static final int BUCKET_MASK = 0xFF;
+
+  /**
+   * Without {@link Defence#PRE_AGGREGATION}, the first key also has the row's index in its batch.
+   */
+  private static final boolean COMBINES_ROWS = Defence.PRE_AGGREGATION.isEnabled();
 
   private final AggregationPlan plan;
   private final List<Column> inputColumns;
@@ -77,14 +84,22 @@ public final class PreAggregator {
   }
 
   public void addRows(RowBatch batch) {
-    computeSlices(batch);
+    long[] values = computeSlices(batch);
+    if (!COMBINES_ROWS) {
+      for (int row = 0; row < batch.rowCount(); row++) {
+        int index = (state.getGroupCount() + row) % RowBatch.MAX_ROW_COUNT;
+        values[row] = Math.multiplyExact(values[row], RowBatch.MAX_ROW_COUNT) + index;
+      }
+    }
     List<ColumnVector> keys = new ArrayList<>(List.of(slices));
     keys.addAll(batch.selectColumns(keyIndexes).columns());
     state.addRows(keys, batch);
   }
 
   public boolean isFull() {
-    return state.getRetainedBytes() > flushThresholdBytes;
+    return COMBINES_ROWS
+        ? state.getRetainedBytes() > flushThresholdBytes
+        : state.getGroupCount() >= RowBatch.MAX_ROW_COUNT;
   }
 
   public long getRetainedBytes() {
@@ -120,10 +135,17 @@ public final class PreAggregator {
               ends[keyGroup] - start,
               (offset, count) -> {
                 RowBatch states = flushed.readStates(sortedIds, start + offset, count);
-                if (!channel.trySend(
-                    plan.window() == null
-                        ? setBuckets(states, hashes, sortedIds, start + offset)
-                        : states)) {
+                if (plan.window() == null) {
+                  states =
+                      replaceSlices(
+                          states, row -> hashes[sortedIds[start + offset + row]] & BUCKET_MASK);
+                } else if (!COMBINES_ROWS) {
+                  ColumnVector keys = states.getColumn(0);
+                  states =
+                      replaceSlices(
+                          states, row -> Math.floorDiv(keys.getLong(row), RowBatch.MAX_ROW_COUNT));
+                }
+                if (!channel.trySend(states)) {
                   throw new IllegalStateException(
                       "a channel that is not blocked refused %d rows".formatted(count));
                 }
@@ -131,7 +153,7 @@ public final class PreAggregator {
               channel::getBlockingFuture));
     }
     steps.addAction(() -> {
-      if (isFull()) {
+      if (state.getRetainedBytes() > flushThresholdBytes) {
         state = new GroupState(plan, inputColumns);
       } else {
         state.clear();
@@ -148,11 +170,11 @@ public final class PreAggregator {
     return hashes;
   }
 
-  private RowBatch setBuckets(RowBatch states, long[] hashes, int[] ids, int offset) {
+  private RowBatch replaceSlices(RowBatch states, IntToLongFunction sliceByRow) {
     slices.reset(states.rowCount());
-    long[] buckets = slices.getValues();
+    long[] values = slices.getValues();
     for (int row = 0; row < states.rowCount(); row++) {
-      buckets[row] = hashes[ids[offset + row]] & BUCKET_MASK;
+      values[row] = sliceByRow.applyAsLong(row);
     }
     List<ColumnVector> columns = new ArrayList<>(states.columns());
     columns.set(0, slices);

@@ -90,6 +90,7 @@ final class StatementAuthorizer {
         checkOwner(rename.kind(), rename.name());
         access.checkSchema(scope.resolveSchema(rename.name()), Privilege.CREATE);
       }
+      case Statement.SetOptions set -> checkOwner(set.kind(), set.name());
       case Statement.SwapViews swap -> {
         checkStreamOwner(swap.name());
         checkStreamOwner(swap.otherName());

@@ -4,14 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.job.JobLease;
 import io.crossdock.master.metadata.MetadataLog;
-import io.crossdock.master.metadata.MetadataSnapshot;
-import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.JobEpoch;
-import io.crossdock.protocol.stream.RangeManifest;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.Defence;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
@@ -22,7 +20,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * STARTING -> IDLE          no output is running
  * RUNNING -> CHECKPOINTING  the interval has passed, or a source task requests a barrier
  * CHECKPOINTING -> RUNNING  every task has acknowledged, and the log entry has committed
- * any -> ENDING             a worker, a task or an operation has failed, a timeout, or more workers are available
+ * any -> ENDING             a worker, a task or an operation has failed, a timeout, or a commit after which the job should move
  * ENDING -> STOPPED         the log has the next epoch
  * any -> STOPPED            the lease is lost
  * </pre>
@@ -81,6 +78,8 @@ final class CheckpointCoordinator {
 
   record WorkerLost(NodeAddress worker) implements Event {}
 
+  record WorkerDraining(NodeAddress worker) implements Event {}
+
   record LeaseLost() implements Event {}
 
   /** The clocks and the workers. No method blocks. */
@@ -91,19 +90,12 @@ final class CheckpointCoordinator {
 
     List<NodeAddress> getLiveWorkers();
 
+    /** Returns true if the worker is alive, but waits for its tasks to move so that it can exit. */
+    boolean isDraining(NodeAddress worker);
+
     /** A command to a worker that is no longer alive is dropped. */
     void sendCommand(NodeAddress worker, StreamCommand command);
   }
-
-  /** The state of an epoch whose tasks have been deployed. */
-  private record Deployment(
-      List<StreamOutput> outputs,
-      List<NodeAddress> workers,
-      int maxWorkerCount,
-      Map<String, List<Integer>> keyGroupWorkers,
-      long intervalMillis,
-      JoinedTableTracker joinedTables,
-      CompactionScheduler compactions) {}
 
   private final JobEpoch job;
   private final Environment environment;
@@ -112,6 +104,7 @@ final class CheckpointCoordinator {
   private final CheckpointLog checkpointLog;
   private final JobHistory history;
   private final Map<String, String> outputErrors = new TreeMap<>();
+  private final SlowWorkerDetector slowWorkers = new SlowWorkerDetector();
   private State state = State.STARTING;
   private long deadlineMillis;
   private CheckpointLog.@Nullable EpochStart start;
@@ -156,6 +149,11 @@ final class CheckpointCoordinator {
         case TimerFired() -> handleTimer();
         case ReportReceived(StreamReport report) -> handleReport(report);
         case LeaseLost() -> stop();
+        case WorkerDraining(NodeAddress worker) -> {
+          if (isDeployed() && getDeployment().workers().contains(worker)) {
+            requestCheckpoint();
+          }
+        }
         case WorkerLost(NodeAddress worker) -> {
           if (isDeployed() && getDeployment().workers().contains(worker)) {
             abortEpoch("worker %s was lost".formatted(worker));
@@ -226,9 +224,12 @@ final class CheckpointCoordinator {
             StreamOptions.getParallelism(epochStart.source()),
             outputs.stream().mapToInt(output -> output.spec().keyGroupCount()).max().orElse(0));
     List<NodeAddress> workers = Placement.selectWorkers(job.jobId(), usableWorkers, maxWorkerCount);
-    Map<String, List<Integer>> keyGroupWorkers = new TreeMap<>();
-    outputs.forEach(output ->
-        keyGroupWorkers.put(output.getId(), Placement.assignKeyGroups(output.spec(), workers)));
+    Map<String, List<Integer>> keyGroupWorkers =
+        Placement.assignKeyGroups(
+            outputs.stream()
+                .collect(
+                    Collectors.toMap(StreamOutput::getId, output -> output.spec().keyGroupCount())),
+            workers);
     long intervalMillis = StreamOptions.getCheckpointInterval(epochStart.source()).toMillis();
     deployment =
         new Deployment(
@@ -242,7 +243,9 @@ final class CheckpointCoordinator {
     interval =
         buildInterval(epochStart.progress().nextCheckpointId(), epochStart.progress().nowMicros());
     List<List<StreamCommand.OutputState>> outputStates =
-        outputs.stream().map(output -> buildOutputStates(epochStart.snapshot(), output)).toList();
+        outputs.stream()
+            .map(output -> getDeployment().buildOutputStates(epochStart.snapshot(), output))
+            .toList();
     for (int i = 0; i < workers.size(); i++) {
       int workerIndex = i;
       environment.sendCommand(
@@ -275,25 +278,6 @@ final class CheckpointCoordinator {
     environment.getLiveWorkers().stream()
         .filter(worker -> !usedWorkers.contains(worker))
         .forEach(worker -> environment.sendCommand(worker, stop));
-  }
-
-  /** Returns what each worker needs to restore {@code output}. */
-  private List<StreamCommand.OutputState> buildOutputStates(
-      MetadataSnapshot snapshot, StreamOutput output) {
-    if (StreamCatalog.findRelationById(snapshot, output.tableId()).isEmpty()) {
-      throw new OutputFailedException(output.getId(), "the target table was dropped");
-    }
-    List<Integer> workerIndexes =
-        requireNonNull(getDeployment().keyGroupWorkers().get(output.getId()));
-    Map<Integer, List<RangeManifest>> ranges =
-        StreamCatalog.listRanges(snapshot, output.getId()).values().stream()
-            .collect(Collectors.groupingBy(range -> workerIndexes.get(range.keyGroup())));
-    SourceOffsets offsets = StreamCatalog.getOffsets(snapshot, output.getId());
-    return IntStream.range(0, getDeployment().workers().size())
-        .mapToObj(i ->
-            new StreamCommand.OutputState(
-                output.spec(), offsets, workerIndexes, ranges.getOrDefault(i, List.of())))
-        .toList();
   }
 
   private CheckpointInterval buildInterval(long checkpointId, long previousNowMicros) {
@@ -341,8 +325,7 @@ final class CheckpointCoordinator {
       }
       case StreamReport.CheckpointRequested request -> {
         if (request.checkpointId() == interval.checkpointId()) {
-          nextTriggerMillis = environment.getMonotonicMillis();
-          deadlineMillis = state == State.RUNNING ? nextTriggerMillis : deadlineMillis;
+          requestCheckpoint();
         }
       }
       case StreamReport.Acknowledgement acknowledgement -> {
@@ -354,6 +337,11 @@ final class CheckpointCoordinator {
         }
       }
     }
+  }
+
+  private void requestCheckpoint() {
+    nextTriggerMillis = environment.getMonotonicMillis();
+    deadlineMillis = state == State.RUNNING ? nextTriggerMillis : deadlineMillis;
   }
 
   private void commitCheckpoint(PendingCheckpoint checkpoint) {
@@ -370,7 +358,14 @@ final class CheckpointCoordinator {
         .filter(micros -> micros != Long.MAX_VALUE)
         .min()
         .ifPresent(micros -> watermarkMicros = micros);
-    if (Math.min(current.maxWorkerCount(), getUsableWorkers().size()) > current.workers().size()) {
+    if (Defence.SLOW_WORKER_AVOIDANCE.isEnabled()) {
+      for (int index :
+          slowWorkers.findSlowWorkers(checkpoint.listKeyedTimes(), checkpoint.listSourceTimes())) {
+        LOGGER.warn("Stream job {} avoids the slow worker {}", job, current.workers().get(index));
+        history.excludeSlowWorker(current.workers().get(index), environment.getMonotonicMillis());
+      }
+    }
+    if (current.isOutdated(getUsableWorkers())) {
       // Right after a commit, a restart repeats the least work.
       endEpoch();
       return;
@@ -446,7 +441,10 @@ final class CheckpointCoordinator {
 
   private List<NodeAddress> getUsableWorkers() {
     return history.filterUsableWorkers(
-        environment.getLiveWorkers(), environment.getMonotonicMillis());
+        environment.getLiveWorkers().stream()
+            .filter(worker -> !environment.isDraining(worker))
+            .toList(),
+        environment.getMonotonicMillis());
   }
 
   private boolean isDeployed() {

@@ -275,14 +275,11 @@ final class CheckpointLog {
     for (StreamReport.KeyGroupCheckpointed keyed : checkpoint.getKeyGroups()) {
       for (String rangeId : keyed.changes().removedRangeIds()) {
         transaction.remove(
-            StreamCatalog.RANGES,
-            StreamCatalog.buildRangeKey(keyed.outputId(), keyed.keyGroup(), rangeId));
+            StreamCatalog.RANGES, StreamCatalog.buildRangeKey(keyed.outputId(), rangeId));
       }
       for (RangeManifest range : keyed.changes().updatedRanges()) {
         transaction.put(
-            StreamCatalog.RANGES,
-            StreamCatalog.buildRangeKey(keyed.outputId(), keyed.keyGroup(), range.id()),
-            range);
+            StreamCatalog.RANGES, StreamCatalog.buildRangeKey(keyed.outputId(), range.id()), range);
       }
       obsoleteSegments.addAll(keyed.changes().obsoleteSegments());
     }

@@ -47,15 +47,14 @@ final class IcebergStreamTables implements StreamTables {
   @Override
   public PreparedCommit prepareCommit(
       String baseLocation, FileChanges changes, boolean expiresSnapshots) {
-    String location =
-        store.prepareCommit(
-            baseLocation,
-            new TableChange(
-                changes.addedFiles(), changes.removedFiles(), changes.deletionVectors(), false));
+    TableChange change =
+        new TableChange(
+            changes.addedFiles(), changes.removedFiles(), changes.deletionVectors(), false);
     if (!expiresSnapshots) {
-      return new PreparedCommit(location, List.of());
+      return new PreparedCommit(store.prepareCommit(baseLocation, change), List.of());
     }
-    TableStore.Expiry expiry = store.expireSnapshots(location, RETAINED_SNAPSHOT_COUNT);
+    TableStore.Expiry expiry =
+        store.prepareCommitAndExpire(baseLocation, change, RETAINED_SNAPSHOT_COUNT);
     return new PreparedCommit(expiry.metadataLocation(), expiry.unreferencedFiles());
   }
 

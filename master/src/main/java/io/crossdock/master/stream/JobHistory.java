@@ -22,8 +22,18 @@ final class JobHistory {
   private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(5);
   private static final Duration EXCLUSION_PERIOD = Duration.ofMinutes(1);
 
+  /**
+   * Only a return shows whether a worker is still slow, and each return delays some checkpoints.
+   */
+  private static final Duration SLOW_EXCLUSION_PERIOD = Duration.ofMinutes(5);
+
+  private static final Duration MAX_SLOW_EXCLUSION_PERIOD = Duration.ofHours(1);
+
+  private record SlowExclusion(long endMillis, long periodMillis) {}
+
   private final Deque<CheckpointSummary> checkpoints = new ArrayDeque<>();
   private final Map<NodeAddress, Long> exclusionEndMillis = new HashMap<>();
+  private final Map<NodeAddress, SlowExclusion> slowExclusions = new HashMap<>();
   private final Map<String, Integer> outputFailureCounts = new HashMap<>();
   private int consecutiveFailureCount;
   private int timeoutDoublings;
@@ -79,7 +89,21 @@ final class JobHistory {
   }
 
   synchronized void excludeWorker(NodeAddress worker, long nowMillis) {
-    exclusionEndMillis.put(worker, nowMillis + EXCLUSION_PERIOD.toMillis());
+    exclusionEndMillis.merge(worker, nowMillis + EXCLUSION_PERIOD.toMillis(), Math::max);
+  }
+
+  /** Doubles the period for a worker that is slow again within one period of its return. */
+  synchronized void excludeSlowWorker(NodeAddress worker, long nowMillis) {
+    slowExclusions.values().removeIf(past -> past.endMillis() + past.periodMillis() <= nowMillis);
+    SlowExclusion previous = slowExclusions.get(worker);
+    if (previous == null || previous.endMillis() <= nowMillis) {
+      long periodMillis =
+          previous == null
+              ? SLOW_EXCLUSION_PERIOD.toMillis()
+              : Math.min(2 * previous.periodMillis(), MAX_SLOW_EXCLUSION_PERIOD.toMillis());
+      slowExclusions.put(worker, new SlowExclusion(nowMillis + periodMillis, periodMillis));
+      exclusionEndMillis.put(worker, nowMillis + periodMillis);
+    }
   }
 
   /**

@@ -78,10 +78,7 @@ final class OutputCreator {
     }
     int keyGroupCount =
         StreamOptions.getKeyGroupCount(
-            statement.options(), master.membership().getLiveWorkers().size());
-    if (aggregation == null || aggregation.groupKeys().isEmpty()) {
-      keyGroupCount = aggregation == null ? 0 : 1;
-    }
+            statement.options(), aggregation, master.membership().getLiveWorkers().size());
     // Every check precedes the first file.
     StreamOptions.isCopyOnWrite(statement.options());
     Relations.checkNameAvailable(

@@ -1,5 +1,8 @@
 package io.crossdock.master.stream;
 
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.master.stream.SlowWorkerDetector.TaskTime;
 import io.crossdock.protocol.stream.StreamReport.Acknowledgement;
 import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
 import io.crossdock.protocol.stream.StreamReport.SourceCheckpointed;
@@ -20,6 +23,7 @@ final class PendingCheckpoint {
   private final long id;
   private final long nowMicros;
   private final long startMillis;
+  private final Map<String, List<Integer>> keyGroupWorkers;
   private final Set<Integer> pendingSources = new TreeSet<>();
   private final Map<KeyGroupId, Integer> pendingKeyGroupWorkers = new HashMap<>();
   private final List<SourceCheckpointed> sources = new ArrayList<>();
@@ -33,6 +37,7 @@ final class PendingCheckpoint {
       int workerCount,
       Map<String, List<Integer>> keyGroupWorkers) {
     this.id = id;
+    this.keyGroupWorkers = keyGroupWorkers;
     this.nowMicros = nowMicros;
     this.startMillis = startMillis;
     IntStream.range(0, workerCount).forEach(pendingSources::add);
@@ -86,6 +91,32 @@ final class PendingCheckpoint {
     return keyGroups;
   }
 
+  List<TaskTime> listKeyedTimes() {
+    return keyGroups.stream()
+        .map(keyed ->
+            new TaskTime(keyed.outputId(), getWorkerIndex(keyed), keyed.snapshotNanos(), 1))
+        .toList();
+  }
+
+  List<TaskTime> listSourceTimes() {
+    return sources.stream()
+        .map(source ->
+            new TaskTime("", source.workerIndex(), source.cpuNanos(), source.eventCount()))
+        .toList();
+  }
+
+  private int getWorkerIndex(KeyGroupCheckpointed keyed) {
+    return requireNonNull(keyGroupWorkers.get(keyed.outputId())).get(keyed.keyGroup());
+  }
+
+  /** Returns the largest sum, over the gates of one worker, of their peak undelivered bytes. */
+  private long getMaxBufferedBytes() {
+    Map<Integer, Long> bytesByWorker = new HashMap<>();
+    keyGroups.forEach(
+        keyed -> bytesByWorker.merge(getWorkerIndex(keyed), keyed.maxBufferedBytes(), Long::sum));
+    return bytesByWorker.values().stream().reduce(0L, Math::max);
+  }
+
   CheckpointSummary buildSummary(long endMillis, @Nullable String error) {
     return new CheckpointSummary(
         getId(),
@@ -93,7 +124,7 @@ final class PendingCheckpoint {
         endMillis - startMillis,
         TimeUnit.NANOSECONDS.toMillis(
             keyGroups.stream().mapToLong(KeyGroupCheckpointed::alignmentNanos).max().orElse(0)),
-        keyGroups.stream().mapToLong(KeyGroupCheckpointed::maxBufferedBytes).max().orElse(0),
+        getMaxBufferedBytes(),
         keyGroups.stream().mapToLong(keyed -> keyed.changes().snapshotBytes()).sum(),
         error);
   }

@@ -1,12 +1,13 @@
 package io.crossdock.master.stream;
 
 import com.google.common.hash.Hashing;
-import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.rpc.NodeAddress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -26,25 +27,39 @@ final class Placement {
   }
 
   /**
-   * Returns the index in {@code workers} for each key group. No worker gets more than its share,
-   * rounded up.
+   * Returns the index in {@code workers} of each key group, by output id. No worker gets more than
+   * its share of one output, rounded up. Within that limit, the workers' totals are even.
    */
-  static List<Integer> assignKeyGroups(OutputSpec spec, List<NodeAddress> workers) {
-    int maxLoad = Math.ceilDiv(spec.keyGroupCount(), workers.size());
-    int[] loads = new int[workers.size()];
-    List<Integer> assignment = new ArrayList<>();
-    for (int keyGroup = 0; keyGroup < spec.keyGroupCount(); keyGroup++) {
-      String key = spec.outputId() + "/" + keyGroup;
-      int workerIndex =
-          IntStream.range(0, loads.length)
-              .filter(i -> loads[i] < maxLoad)
-              .boxed()
-              .min(Comparator.comparingLong(i -> computeScore(key, workers.get(i))))
-              .orElseThrow();
-      loads[workerIndex]++;
-      assignment.add(workerIndex);
-    }
-    return assignment;
+  static Map<String, List<Integer>> assignKeyGroups(
+      Map<String, Integer> keyGroupCounts, List<NodeAddress> workers) {
+    int totalCount = keyGroupCounts.values().stream().mapToInt(Integer::intValue).sum();
+    int evenLoad = totalCount / workers.size();
+    int[] totalLoads = new int[workers.size()];
+    Map<String, List<Integer>> assignments = new TreeMap<>();
+    new TreeMap<>(keyGroupCounts)
+        .forEach((outputId, keyGroupCount) -> {
+          int maxLoad = Math.ceilDiv(keyGroupCount, workers.size());
+          int[] loads = new int[workers.size()];
+          List<Integer> assignment = new ArrayList<>();
+          for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
+            String key = outputId + "/" + keyGroup;
+            long[] scores =
+                workers.stream().mapToLong(worker -> computeScore(key, worker)).toArray();
+            int workerIndex =
+                IntStream.range(0, loads.length)
+                    .filter(i -> loads[i] < maxLoad)
+                    .boxed()
+                    .min(
+                        Comparator.<Integer>comparingInt(i -> Math.max(totalLoads[i] + 1, evenLoad))
+                            .thenComparingLong(i -> scores[i]))
+                    .orElseThrow();
+            loads[workerIndex]++;
+            totalLoads[workerIndex]++;
+            assignment.add(workerIndex);
+          }
+          assignments.put(outputId, assignment);
+        });
+    return assignments;
   }
 
   private static long computeScore(String key, NodeAddress worker) {

@@ -45,8 +45,8 @@ final class StreamCatalog {
 
   private StreamCatalog() {}
 
-  static String buildRangeKey(String outputId, int keyGroup, String rangeId) {
-    return outputId + "/" + keyGroup + "/" + rangeId;
+  static String buildRangeKey(String outputId, String rangeId) {
+    return outputId + "/" + rangeId;
   }
 
   static SortedMap<String, RangeManifest> listRanges(MetadataView view, String outputId) {

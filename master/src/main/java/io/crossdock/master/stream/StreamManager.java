@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,6 +50,7 @@ public final class StreamManager implements StreamService {
   private final Map<JobEpoch, BlockingQueue<Event>> eventQueues = new ConcurrentHashMap<>();
   private final Map<String, JobHistory> histories = new ConcurrentHashMap<>();
   private final Map<NodeAddress, LiveWorker> workers = new ConcurrentHashMap<>();
+  private final Set<NodeAddress> drainingWorkers = ConcurrentHashMap.newKeySet();
   private final Executor executor =
       command -> Thread.ofVirtual().name("stream-table-commit").start(command);
   private final long originNanos = System.nanoTime();
@@ -187,6 +189,11 @@ public final class StreamManager implements StreamService {
     }
 
     @Override
+    public boolean isDraining(NodeAddress worker) {
+      return drainingWorkers.contains(worker);
+    }
+
+    @Override
     public void sendCommand(NodeAddress address, StreamCommand command) {
       LiveWorker worker = workers.get(address);
       if (worker != null) {
@@ -198,12 +205,23 @@ public final class StreamManager implements StreamService {
   private final class WorkerListener implements Membership.Listener {
     @Override
     public void onWorkerJoined(LiveWorker worker) {
+      drainingWorkers.remove(worker.address());
       workers.put(worker.address(), worker);
     }
 
     @Override
+    public void onWorkerDraining(LiveWorker worker) {
+      drainingWorkers.add(worker.address());
+      eventQueues
+          .values()
+          .forEach(queue -> queue.add(new CheckpointCoordinator.WorkerDraining(worker.address())));
+    }
+
+    @Override
     public void onWorkerLost(LiveWorker worker) {
-      workers.remove(worker.address(), worker);
+      if (workers.remove(worker.address(), worker)) {
+        drainingWorkers.remove(worker.address());
+      }
       eventQueues
           .values()
           .forEach(queue -> queue.add(new CheckpointCoordinator.WorkerLost(worker.address())));

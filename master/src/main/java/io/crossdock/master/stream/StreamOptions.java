@@ -3,6 +3,7 @@ package io.crossdock.master.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Intervals;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Validates and reads the {@code WITH} options of sources, views and sinks. */
 final class StreamOptions {
@@ -26,7 +28,7 @@ final class StreamOptions {
   static final String PARALLELISM = "parallelism";
   static final String RETENTION = "retention";
   static final String UPDATE_MODE = "update_mode";
-  private static final String CHECKPOINT_INTERVAL = "checkpoint_interval";
+  static final String CHECKPOINT_INTERVAL = "checkpoint_interval";
 
   private static final int DEFAULT_PARALLELISM = 8;
   private static final int MAX_PARALLELISM = 256;
@@ -74,13 +76,18 @@ final class StreamOptions {
       }
     }
     KafkaSettings.createClientProperties(source);
+    checkScheduleOptions(source);
+  }
+
+  /** Checks the options that {@code ALTER SOURCE} can change. */
+  static void checkScheduleOptions(SourceDefinition source) {
     getParallelism(source);
     if (getCheckpointInterval(source).compareTo(MIN_CHECKPOINT_INTERVAL) < 0) {
       throw createInvalid(
           "%s '%s' is below the minimum of %d ms"
               .formatted(
                   CHECKPOINT_INTERVAL,
-                  options.get(CHECKPOINT_INTERVAL),
+                  source.options().get(CHECKPOINT_INTERVAL),
                   MIN_CHECKPOINT_INTERVAL.toMillis()));
     }
   }
@@ -105,8 +112,14 @@ final class StreamOptions {
   }
 
   /** Returns a view's number of key groups, which by default follows the size of the cluster. */
-  static int getKeyGroupCount(Map<String, String> viewOptions, int workerCount) {
-    return parseParallelism(viewOptions, Math.clamp(workerCount, 2, DEFAULT_PARALLELISM));
+  static int getKeyGroupCount(
+      Map<String, String> viewOptions, @Nullable AggregationPlan aggregation, int workerCount) {
+    int parallelism =
+        parseParallelism(viewOptions, Math.clamp(workerCount, 2, DEFAULT_PARALLELISM));
+    if (aggregation == null) {
+      return 0;
+    }
+    return aggregation.groupKeys().isEmpty() ? 1 : parallelism;
   }
 
   static Duration getCheckpointInterval(SourceDefinition source) {

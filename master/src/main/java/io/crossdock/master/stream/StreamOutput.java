@@ -52,6 +52,20 @@ public record StreamOutput(
         newError);
   }
 
+  StreamOutput withSpec(OutputSpec newSpec) {
+    return new StreamOutput(
+        newSpec,
+        sinkName,
+        tableId,
+        errorTableId,
+        joinedTableIds,
+        ownerName,
+        sql,
+        createdMillis,
+        status,
+        error);
+  }
+
   StreamOutput withSinkName(QualifiedName name) {
     return new StreamOutput(
         spec,

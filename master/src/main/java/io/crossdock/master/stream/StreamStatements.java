@@ -11,6 +11,7 @@ import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.statement.StatementContext;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
@@ -28,6 +29,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -86,6 +88,14 @@ final class StreamStatements {
       case Statement.AddColumn add when add.kind() == ObjectKind.SOURCE -> {
         addSourceColumn(resolveName(add.name()), add.column());
         yield "ALTER SOURCE";
+      }
+      case Statement.SetOptions set -> {
+        if (set.kind() == ObjectKind.SOURCE) {
+          setSourceOptions(resolveName(set.name()), set.options());
+        } else {
+          setViewOptions(resolveName(set.name()), set.options());
+        }
+        yield "ALTER " + formatKind(set.kind());
       }
       case Statement.PauseJob pause -> {
         putOutput(getJob(pause.name()).withStatus(StreamOutput.Status.PAUSED, null));
@@ -171,6 +181,35 @@ final class StreamStatements {
             source.watermarkDelayMicros(),
             source.options()));
     advanceEpoch(jobId);
+  }
+
+  private void setSourceOptions(QualifiedName name, Map<String, String> changes) {
+    StreamOptions.checkOptionNames(
+        changes, Set.of(StreamOptions.PARALLELISM, StreamOptions.CHECKPOINT_INTERVAL));
+    String jobId = getRelation(name, ObjectKind.SOURCE).id();
+    SourceDefinition source = transaction.get(StreamCatalog.SOURCES, jobId).orElseThrow();
+    Map<String, String> options = new TreeMap<>(source.options());
+    options.putAll(changes);
+    SourceDefinition changed =
+        new SourceDefinition(
+            source.name(),
+            source.columns(),
+            source.eventTimeColumn(),
+            source.watermarkDelayMicros(),
+            options);
+    StreamOptions.checkScheduleOptions(changed);
+    transaction.put(StreamCatalog.SOURCES, jobId, changed);
+    advanceEpoch(jobId);
+  }
+
+  /** The view's next checkpoint repartitions its state. */
+  private void setViewOptions(QualifiedName name, Map<String, String> changes) {
+    StreamOptions.checkOptionNames(changes, Set.of(StreamOptions.PARALLELISM));
+    StreamOutput output = getOutput(name, ObjectKind.MATERIALIZED_VIEW);
+    OutputSpec spec = output.spec();
+    int keyGroupCount =
+        StreamOptions.getKeyGroupCount(changes, spec.plan().aggregation(), spec.keyGroupCount());
+    putOutput(output.withSpec(spec.withKeyGroupCount(keyGroupCount)));
   }
 
   private static void addField(List<DataType.Field> columns, Statement.ColumnDefinition column) {

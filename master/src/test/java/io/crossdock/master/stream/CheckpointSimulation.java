@@ -44,9 +44,9 @@ import java.util.stream.LongStream;
 
 /**
  * Runs real coordinators and their log entries against simulated workers, under a seeded schedule
- * of faults: worker crashes, freezes and stalls, task failures, full disks, failed and ambiguous
- * commits, duplicate reports, concurrent table writes, and failovers after which the old master
- * keeps running for a while.
+ * of faults: worker crashes, freezes, stalls and drains, task failures, full disks, failed and
+ * ambiguous commits, duplicate reports, concurrent table writes, and failovers after which the old
+ * master keeps running for a while.
  */
 final class CheckpointSimulation {
   private static final String JOB_ID = "job";
@@ -66,6 +66,7 @@ final class CheckpointSimulation {
   private final List<NodeAddress> addresses =
       IntStream.range(0, 4).mapToObj(i -> new NodeAddress("worker", i)).toList();
   private final Set<NodeAddress> liveWorkers = new LinkedHashSet<>(addresses);
+  private final Set<NodeAddress> drainingWorkers = new HashSet<>();
   private final Map<NodeAddress, Long> frozenUntilMillis = new HashMap<>();
   private final Map<String, JobHistory> histories = new HashMap<>();
   private final List<Runner> runners = new ArrayList<>();
@@ -165,7 +166,14 @@ final class CheckpointSimulation {
 
   private void injectFault() {
     NodeAddress worker = addresses.get(random.nextInt(addresses.size()));
-    switch (random.nextInt(8)) {
+    switch (random.nextInt(9)) {
+      case 8 -> {
+        drainingWorkers.add(worker);
+        List.copyOf(runners)
+            .forEach(
+                runner -> runner.deliverEvent(new CheckpointCoordinator.WorkerDraining(worker)));
+        schedule(random.nextInt(10_000), () -> drainingWorkers.remove(worker));
+      }
       case 0 -> {
         workers.crashWorker(worker);
         schedule(random.nextInt(300), () -> loseWorker(worker));
@@ -386,6 +394,11 @@ final class CheckpointSimulation {
     @Override
     public List<NodeAddress> getLiveWorkers() {
       return List.copyOf(liveWorkers);
+    }
+
+    @Override
+    public boolean isDraining(NodeAddress worker) {
+      return drainingWorkers.contains(worker);
     }
 
     /** A connection keeps its order, and a frozen worker handles its commands when it continues. */

@@ -160,6 +160,7 @@ final class SimulatedWorkers {
             tasks.deploy.workerIndex(),
             results,
             Long.MAX_VALUE,
+            0,
             0));
   }
 
@@ -219,7 +220,8 @@ final class SimulatedWorkers {
     RangeManifest range =
         new RangeManifest(
             keyGroup,
-            "0",
+            spec.keyGroupCount(),
+            Integer.toString(keyGroup),
             0,
             0,
             eventIds.size(),
@@ -241,6 +243,7 @@ final class SimulatedWorkers {
             keyGroup,
             new StreamReport.StateChanges(
                 List.of(range), List.of(), previousSegments, changes, FileChanges.NONE, 0),
+            0,
             0,
             0,
             0));

@@ -45,6 +45,19 @@ public record OutputSpec(
     return path.contains("/" + outputId + "-") && !path.contains(KEYED_DIRECTORY_SUFFIX + "/");
   }
 
+  public OutputSpec withKeyGroupCount(int count) {
+    return new OutputSpec(
+        outputId,
+        jobId,
+        plan,
+        table,
+        errorTable,
+        stateDirectory,
+        count,
+        retentionMicros,
+        isCopyOnWrite);
+  }
+
   /**
    * Returns the directory below {@code parent} for the files that source tasks write for one
    * checkpoint.

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * The durable form of the groups of one key group whose window numbers are from {@code firstWindow}
  * to {@code lastWindow}. The ranges of a key group are disjoint.
  *
- * @param id unique within the key group
+ * @param keyGroupCount the view's number of key groups when the range was written
+ * @param id unique within the view
  * @param memoryBytes the size of the groups when they were last in memory
  * @param base the aggregate states by window; null if the deltas hold all input
  * @param deltas the partial states, by slice, of each later checkpoint
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RangeManifest(
     int keyGroup,
+    int keyGroupCount,
     String id,
     long firstWindow,
     long lastWindow,
@@ -29,6 +31,18 @@ public record RangeManifest(
     long deltaRowCount,
     List<String> dataFiles,
     List<String> errorFiles) {
+
+  /**
+   * Returns the first of {@code count} key groups that can hold keys of this range. Key groups are
+   * equal intervals of the keys' hashes.
+   */
+  public int getFirstKeyGroup(int count) {
+    return keyGroup * count / keyGroupCount;
+  }
+
+  public int getLastKeyGroup(int count) {
+    return Math.ceilDiv((keyGroup + 1) * count, keyGroupCount) - 1;
+  }
 
   public List<SegmentRef> getSegments() {
     return Stream.concat(Stream.ofNullable(base), deltas.stream()).toList();

@@ -33,6 +33,7 @@ public sealed interface StreamReport {
       int workerIndex,
       List<OutputProgress> outputs,
       long watermarkMicros,
+      long eventCount,
       long cpuNanos)
       implements Acknowledgement {}
 
@@ -43,7 +44,11 @@ public sealed interface StreamReport {
       List<WrittenFile> dataFiles,
       List<WrittenFile> errorFiles) {}
 
-  /** A keyed task has written its snapshot and its changes to the view. */
+  /**
+   * A keyed task has written its snapshot and its changes to the view.
+   *
+   * @param snapshotNanos the time from the aligned barrier until they were durable
+   */
   record KeyGroupCheckpointed(
       JobEpoch job,
       long checkpointId,
@@ -52,6 +57,7 @@ public sealed interface StreamReport {
       StateChanges changes,
       long alignmentNanos,
       long maxBufferedBytes,
+      long snapshotNanos,
       long cpuNanos)
       implements Acknowledgement {}
 

@@ -168,7 +168,9 @@ final class DeployedJob {
   private void deleteUnreferencedSegments() {
     Set<SegmentId> referenced =
         deploy.outputs().stream()
-            .flatMap(output -> output.ranges().stream())
+            .flatMap(output ->
+                output.ranges().stream()
+                    .filter(range -> range.keyGroupCount() == output.spec().keyGroupCount()))
             .flatMap(range -> range.getSegments().stream())
             .map(SegmentRef::id)
             .collect(Collectors.toSet());

@@ -20,6 +20,7 @@ import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.vector.memory.MemoryReservation;
 import io.crossdock.worker.TaskContext;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -82,6 +83,11 @@ final class KeyGroupState implements AutoCloseable {
    */
   private final LinkedHashSet<WindowRange> warmRanges = new LinkedHashSet<>();
 
+  // After a change of the view's parallelism, the ranges that the first checkpoint must remove and
+  // write.
+  private final List<WindowRange> predecessors = new ArrayList<>();
+  private final List<WindowRange> successors = new ArrayList<>();
+
   private @Nullable RangeCheckpoint checkpoint;
 
   KeyGroupState(
@@ -102,14 +108,13 @@ final class KeyGroupState implements AutoCloseable {
         plan.window() == null
             ? job.getWorker().memoryPool().getCapacityBytes() / POOL_BYTES_PER_BUCKETED_GROUP
             : TARGET_GROUP_COUNT;
-    index = new RangeIndex(plan.getLayout(), targetGroupCount, job.getEpoch().epoch() + ".");
-    for (RangeManifest manifest : manifests) {
-      WindowRange range = WindowRange.restore(manifest);
-      index.addRange(range);
-      if (!range.isCompact()) {
-        range.lastUpdateMicros = job.getDeploy().interval().nowMicros();
-        warmRanges.add(range);
-      }
+    index =
+        new RangeIndex(
+            plan.getLayout(), targetGroupCount, keyGroup + "." + job.getEpoch().epoch() + ".");
+    if (manifests.isEmpty() || manifests.getFirst().keyGroupCount() == spec.keyGroupCount()) {
+      manifests.forEach(this::restoreRange);
+    } else {
+      inheritRanges(manifests);
     }
     memory = context.createReservation();
     memory.setRevocationListener(revocationListener);
@@ -131,8 +136,13 @@ final class KeyGroupState implements AutoCloseable {
     long firstRetainedWindow = spec.getFirstRetainedWindow(now.nowMicros());
     NavigableMap<Long, Long> groupCountsBySlice = delta.countGroupsByTimeKey();
     Set<WindowRange> changedRanges = index.assignWindows(groupCountsBySlice, firstRetainedWindow);
+    changedRanges.addAll(successors);
+    successors.clear();
+    predecessors.forEach(current::removeRange);
+    predecessors.clear();
     for (WindowRange range : index.findRangesBefore(firstRetainedWindow)) {
       if (range.lastWindow < firstRetainedWindow) {
+        changedRanges.remove(range);
         removeRange(range, current);
       } else {
         changedRanges.add(range);
@@ -187,6 +197,32 @@ final class KeyGroupState implements AutoCloseable {
     Resources.closeAll(checkpoint, projector, memory, context);
   }
 
+  private void restoreRange(RangeManifest manifest) {
+    WindowRange range = WindowRange.restore(manifest);
+    index.addRange(range);
+    if (!range.isCompact()) {
+      range.lastUpdateMicros = job.getDeploy().interval().nowMicros();
+      warmRanges.add(range);
+    }
+  }
+
+  /**
+   * Takes this key group's share of ranges that were written with another parallelism. Several key
+   * groups read each of them, and the first of those removes it.
+   */
+  private void inheritRanges(List<RangeManifest> manifests) {
+    List<WindowRange> sources = new ArrayList<>();
+    for (RangeManifest manifest : manifests) {
+      sources.add(WindowRange.restore(manifest));
+      if (manifest.getFirstKeyGroup(spec.keyGroupCount()) == keyGroup) {
+        predecessors.add(sources.getLast());
+      }
+    }
+    double keyShare =
+        Math.min(1, (double) manifests.getFirst().keyGroupCount() / spec.keyGroupCount());
+    successors.addAll(index.createSuccessors(sources, keyShare));
+  }
+
   /**
    * A range is split before the delta is applied, because a backlog could make it exceed the
    * memory.
@@ -217,7 +253,7 @@ final class KeyGroupState implements AutoCloseable {
       markChanged(part, now);
       steps.addAction(() -> current.copyWindows(groups, part));
       steps.addAction(() -> current.applyDelta(part, delta, this::reserveMemory));
-      steps.addAction(() -> current.writeAll(part, false));
+      steps.addAction(() -> current.writeAll(part, isClosed(part, now)));
       steps.addAction(() -> evictRanges(now.nowMicros()));
     }
   }
@@ -253,11 +289,9 @@ final class KeyGroupState implements AutoCloseable {
     }
     parts.forEach(part -> removeRange(part, current));
     WindowRange merged = index.createMergedRange(parts);
-    merged.contents = new WindowRange.Contents(plan);
+
     warmRanges.add(merged);
-    for (WindowRange part : parts) {
-      current.readRange(part, merged.getContents(), this::reserveMemory);
-    }
+    current.loadParts(merged, parts, this::reserveMemory);
     steps.addAction(() -> current.writeAll(merged, true));
     steps.addAction(() -> retireRange(merged, current, steps));
   }
@@ -273,10 +307,13 @@ final class KeyGroupState implements AutoCloseable {
     current.removeRange(range);
   }
 
+  private boolean isClosed(WindowRange range, CheckpointInterval now) {
+    return plan.getLayout().getEndMicros(range.lastWindow) <= now.watermarkMicros();
+  }
+
   private boolean isCold(WindowRange range, CheckpointInterval now) {
-    boolean isClosed = plan.getLayout().getEndMicros(range.lastWindow) <= now.watermarkMicros();
     return now.nowMicros() - range.lastUpdateMicros
-        >= (isClosed ? CLOSED_IDLE_MICROS : OPEN_IDLE_MICROS);
+        >= (isClosed(range, now) ? CLOSED_IDLE_MICROS : OPEN_IDLE_MICROS);
   }
 
   /** Requires that every range in memory is unchanged since its last write. */

@@ -53,8 +53,13 @@ final class KeyedTask extends StreamTask {
     GroupState delta = new GroupState(plan, List.of());
     activeDelta = delta;
     frozenDelta = new GroupState(plan, List.of());
+    int keyGroupCount = output.spec().keyGroupCount();
     List<RangeManifest> ranges =
-        output.ranges().stream().filter(range -> range.keyGroup() == keyGroup).toList();
+        output.ranges().stream()
+            .filter(range ->
+                range.getFirstKeyGroup(keyGroupCount) <= keyGroup
+                    && keyGroup <= range.getLastKeyGroup(keyGroupCount))
+            .toList();
     if (plan.isGlobal() && ranges.isEmpty()) {
       delta.addEmptyGroup();
     }
@@ -119,10 +124,12 @@ final class KeyedTask extends StreamTask {
       }
       case GateEvent.AlignedBarrier aligned -> barrier = aligned;
       case GateEvent.Rows rows -> {
-        requireNonNull(activeDelta).mergeStates(rows.batch());
+        // The frozen table is empty from one acknowledgement to the next aligned barrier.
+        requireNonNull(rows.isAfterBarrier() ? frozenDelta : activeDelta).mergeStates(rows.batch());
         open.deltaMemory()
             .forceResize(
-                activeDelta.getRetainedBytes() + requireNonNull(frozenDelta).getRetainedBytes());
+                requireNonNull(activeDelta).getRetainedBytes()
+                    + requireNonNull(frozenDelta).getRetainedBytes());
       }
     }
     return true;
@@ -135,6 +142,7 @@ final class KeyedTask extends StreamTask {
           "barrier %d does not match the trigger of checkpoint %d"
               .formatted(aligned.checkpointId(), trigger.checkpointId()));
     }
+    long startNanos = System.nanoTime();
     GroupState delta = requireNonNull(activeDelta);
     activeDelta = frozenDelta;
     frozenDelta = delta;
@@ -163,6 +171,7 @@ final class KeyedTask extends StreamTask {
                       changes,
                       aligned.alignmentNanos(),
                       aligned.maxBufferedBytes(),
+                      System.nanoTime() - startNanos,
                       takeCpuNanos()));
             });
   }

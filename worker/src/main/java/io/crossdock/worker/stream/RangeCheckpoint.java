@@ -2,11 +2,9 @@ package io.crossdock.worker.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.exchange.ReadOptions;
 import io.crossdock.exchange.SealedSegment;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentOptions;
-import io.crossdock.exchange.SegmentReader;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.exchange.SegmentWriter;
 import io.crossdock.execution.operator.Resources;
@@ -18,9 +16,6 @@ import io.crossdock.execution.stream.WindowMerger;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.protocol.stream.StreamReport;
-import io.crossdock.storage.IoClass;
-import io.crossdock.vector.DataType;
-import io.crossdock.vector.RowBatch;
 import io.crossdock.worker.WorkerContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,33 +70,19 @@ final class RangeCheckpoint implements AutoCloseable {
    */
   void loadRange(WindowRange range, Runnable growthListener) {
     if (range.contents == null) {
-      range.contents = new WindowRange.Contents(plan);
-      readRange(range, range.contents, growthListener);
+      loadParts(range, List.of(range), growthListener);
     }
   }
 
-  /** Adds the stored groups of {@code range} to {@code contents}. */
-  void readRange(WindowRange range, WindowRange.Contents contents, Runnable growthListener) {
-    List<DataType> types = contents.groups.getStateTypes();
-    WindowMerger merger = new WindowMerger(plan.getLayout(), types);
-    readSegments(
-        Stream.ofNullable(range.base).toList(),
-        types,
-        contents.groups::mergeStates,
-        growthListener);
-    // A range may have grown since, but a delta's other windows were then in other ranges, or had
-    // expired.
-    readSegments(
-        range.deltas,
-        types,
-        states ->
-            merger.mergeSlices(
-                states,
-                range.firstWindow,
-                range.lastWindow,
-                contents.groups,
-                contents.changedGroups),
-        growthListener);
+  /** Gives {@code range} the stored groups of {@code parts} and of its predecessors. */
+  void loadParts(WindowRange range, List<WindowRange> parts, Runnable growthListener) {
+    range.contents = new WindowRange.Contents(plan);
+    RangeReader reader = new RangeReader(worker, spec, range);
+    parts.forEach(reader::addRange);
+    range.predecessors.forEach(predecessor -> reader.addPredecessor(predecessor, keyGroup));
+    openSegment = reader;
+    reader.addReadSteps(steps, growthListener);
+    steps.addAction(this::closeSegment);
   }
 
   void applyDelta(WindowRange range, GroupState delta, Runnable growthListener) {
@@ -137,6 +118,11 @@ final class RangeCheckpoint implements AutoCloseable {
 
   /** Writes the snapshot and the view rows of a range to which {@code delta} has been applied. */
   void writeChanges(WindowRange range, GroupState delta) {
+    if (!range.predecessors.isEmpty()) {
+      range.predecessors.clear();
+      writeAll(range, true);
+      return;
+    }
     if (range.deltas.size() >= MAX_DELTA_COUNT
         || range.deltaRowCount > MAX_DELTA_ROWS_PER_GROUP * range.groupCount) {
       writeBase(range);
@@ -183,7 +169,9 @@ final class RangeCheckpoint implements AutoCloseable {
           .forEach(segment -> worker.segmentStore().deleteSegment(segment.id()));
       listener.accept(
           new StreamReport.StateChanges(
-              updatedRanges.stream().map(range -> range.toManifest(keyGroup)).toList(),
+              updatedRanges.stream()
+                  .map(range -> range.toManifest(keyGroup, spec.keyGroupCount()))
+                  .toList(),
               removedRangeIds,
               obsoleteSegments.stream()
                   .map(segment -> requireNonNull(segment.blobLocation()))
@@ -226,7 +214,7 @@ final class RangeCheckpoint implements AutoCloseable {
 
   private void writeSegment(
       WindowRange range, GroupState groups, int[] ids, Consumer<SegmentRef> listener) {
-    String name = "%s-%d-%s-%d".formatted(spec.outputId(), keyGroup, range.id, checkpointId);
+    String name = "%s-%s-%d".formatted(spec.outputId(), range.id, checkpointId);
     String location =
         spec.getKeyedDirectory(spec.stateDirectory(), checkpointId) + "/" + name + ".segment";
     SegmentWriter writer =
@@ -251,37 +239,6 @@ final class RangeCheckpoint implements AutoCloseable {
       // A reader uses its own copy or the blob store, and never waits for a worker that may be the
       // failed one.
       listener.accept(new SegmentRef(sealed.ref().id(), List.of(), location, null));
-    });
-  }
-
-  private void readSegments(
-      List<SegmentRef> segments,
-      List<DataType> types,
-      Consumer<RowBatch> consumer,
-      Runnable growthListener) {
-    if (segments.isEmpty()) {
-      return;
-    }
-    steps.addAction(() -> {
-      SegmentReader reader =
-          worker
-              .segmentStore()
-              .getClient()
-              .openReader(
-                  List.copyOf(segments), types, ReadOptions.forAllInOrder(IoClass.CHECKPOINT));
-      openSegment = reader;
-      steps.addStep(
-          Step.ofLoop(
-              () -> {
-                RowBatch states = reader.pollBatch();
-                if (states != null) {
-                  consumer.accept(states);
-                  growthListener.run();
-                }
-                return reader.isFinished();
-              },
-              reader::getBlockingFuture));
-      steps.addAction(this::closeSegment);
     });
   }
 

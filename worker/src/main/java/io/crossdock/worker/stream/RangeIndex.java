@@ -18,13 +18,16 @@ import java.util.function.Predicate;
  */
 final class RangeIndex {
 
+  /** The number of parts among which the groups of a predecessor are assumed to spread evenly. */
+  private static final int PREDECESSOR_PART_COUNT = 16;
+
   private final NavigableMap<Long, WindowRange> ranges = new TreeMap<>();
   private final WindowLayout layout;
   private final long targetGroupCount;
   private final String idPrefix;
   private long createdCount;
 
-  /** {@code idPrefix} differs in each epoch. */
+  /** {@code idPrefix} differs in each key group and epoch. */
   RangeIndex(WindowLayout layout, long targetGroupCount, String idPrefix) {
     this.layout = layout;
     this.targetGroupCount = targetGroupCount;
@@ -137,6 +140,36 @@ final class RangeIndex {
     merged.lastWindow = parts.getLast().lastWindow;
     merged.groupCount = parts.stream().mapToLong(part -> part.groupCount).sum();
     return merged;
+  }
+
+  /**
+   * Adds ranges that cover the windows of {@code predecessors}, which overlap each other, and
+   * returns them. Requires an empty index.
+   *
+   * @param keyShare the largest fraction of a predecessor's groups that belongs to this key group
+   */
+  List<WindowRange> createSuccessors(List<WindowRange> predecessors, double keyShare) {
+    SortedMap<Long, Long> groupCountsByWindow = new TreeMap<>();
+    for (WindowRange source : predecessors) {
+      long partCount = (long) ((double) source.groupCount * keyShare / PREDECESSOR_PART_COUNT);
+      long partWidth = (source.lastWindow - source.firstWindow + 1) / PREDECESSOR_PART_COUNT;
+      for (int part = 0; part < PREDECESSOR_PART_COUNT; part++) {
+        groupCountsByWindow.merge(source.firstWindow + part * partWidth, partCount, Long::sum);
+      }
+      groupCountsByWindow.putIfAbsent(source.lastWindow, 0L);
+    }
+    List<WindowRange> successors = createRanges(groupCountsByWindow);
+    for (int i = 1; i < successors.size(); i++) {
+      successors.get(i - 1).lastWindow = successors.get(i).firstWindow - 1;
+    }
+    for (WindowRange source : predecessors) {
+      ranges
+          .subMap(ranges.floorKey(source.firstWindow), true, source.lastWindow, true)
+          .values()
+          .forEach(range -> range.predecessors.add(source));
+    }
+    successors.stream().filter(range -> range.predecessors.isEmpty()).forEach(this::removeRange);
+    return List.copyOf(ranges.values());
   }
 
   private WindowRange assignWindow(long window, long groupCount) {

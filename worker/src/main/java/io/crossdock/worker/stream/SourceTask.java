@@ -25,6 +25,7 @@ final class SourceTask extends StreamTask {
   private final List<SharedReader> readers = new ArrayList<>();
   private List<String> activeOutputIds = List.of();
   private long checkpointId;
+  private long eventCount;
   private boolean isCheckpointRequested;
   private int nextReaderIndex;
 
@@ -92,6 +93,7 @@ final class SourceTask extends StreamTask {
     if (events == null) {
       return !addBlocker(reader.getBlockingFuture(), blockers);
     }
+    eventCount += events.rows().rowCount();
     addForEach(reader.getPipelines(), pipeline -> pipeline.addEvents(events, steps));
     return true;
   }
@@ -108,6 +110,8 @@ final class SourceTask extends StreamTask {
     addForEach(pipelines, pipeline -> results.add(pipeline.endInterval(steps)));
     steps.addAction(() -> {
       long cpuNanos = takeCpuNanos();
+      long intervalEventCount = eventCount;
+      eventCount = 0;
       // The next interval starts while the files of this one become durable.
       CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
           .thenRun(() ->
@@ -118,6 +122,7 @@ final class SourceTask extends StreamTask {
                       job.getDeploy().workerIndex(),
                       results.stream().map(CompletableFuture::join).toList(),
                       watermarkMicros,
+                      intervalEventCount,
                       cpuNanos)))
           .exceptionally(failure -> {
             job.reportFailure(List.of(), failure);

@@ -30,6 +30,10 @@ public final class StreamWorker implements AutoCloseable {
             (command, origin) -> handleCommand(command, origin.getConnection()));
   }
 
+  public synchronized boolean hasTasks() {
+    return !jobs.isEmpty();
+  }
+
   @Override
   public synchronized void close() {
     List.copyOf(jobs.keySet()).forEach(this::stopJob);

@@ -59,6 +59,13 @@ final class WindowRange {
   long deltaRowCount;
   List<String> dataFiles = List.of();
   List<String> errorFiles = List.of();
+
+  /**
+   * Until the first write after a change of the view's parallelism, the ranges of the earlier key
+   * groups that hold the groups of this one.
+   */
+  final List<WindowRange> predecessors = new ArrayList<>();
+
   @Nullable Contents contents;
   long lastUpdateMicros;
 
@@ -81,9 +88,10 @@ final class WindowRange {
     return range;
   }
 
-  RangeManifest toManifest(int keyGroup) {
+  RangeManifest toManifest(int keyGroup, int keyGroupCount) {
     return new RangeManifest(
         keyGroup,
+        keyGroupCount,
         id,
         firstWindow,
         lastWindow,

@@ -1,0 +1,61 @@
+package io.crossdock.master.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.protocol.stream.RangeManifest;
+import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.rpc.NodeAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The state of an epoch whose tasks have been deployed.
+ *
+ * @param maxWorkerCount the most workers that the job can use
+ * @param keyGroupWorkers the index in {@code workers} of each key group, by output id
+ */
+record Deployment(
+    List<StreamOutput> outputs,
+    List<NodeAddress> workers,
+    int maxWorkerCount,
+    Map<String, List<Integer>> keyGroupWorkers,
+    long intervalMillis,
+    JoinedTableTracker joinedTables,
+    CompactionScheduler compactions) {
+
+  /** Returns true if the job should leave a worker, or can use more of {@code usableWorkers}. */
+  boolean isOutdated(List<NodeAddress> usableWorkers) {
+    return Math.min(maxWorkerCount, usableWorkers.size()) > workers.size()
+        || !new HashSet<>(usableWorkers).containsAll(workers);
+  }
+
+  /** Returns what each worker needs to restore {@code output}. */
+  List<StreamCommand.OutputState> buildOutputStates(
+      MetadataSnapshot snapshot, StreamOutput output) {
+    if (StreamCatalog.findRelationById(snapshot, output.tableId()).isEmpty()) {
+      throw new OutputFailedException(output.getId(), "the target table was dropped");
+    }
+    List<Integer> workerIndexes = requireNonNull(keyGroupWorkers.get(output.getId()));
+    Map<Integer, List<RangeManifest>> ranges = new HashMap<>();
+    for (RangeManifest range : StreamCatalog.listRanges(snapshot, output.getId()).values()) {
+      IntStream.rangeClosed(
+              range.getFirstKeyGroup(workerIndexes.size()),
+              range.getLastKeyGroup(workerIndexes.size()))
+          .map(workerIndexes::get)
+          .distinct()
+          .forEach(index -> ranges.computeIfAbsent(index, _ -> new ArrayList<>()).add(range));
+    }
+    SourceOffsets offsets = StreamCatalog.getOffsets(snapshot, output.getId());
+    return IntStream.range(0, workers.size())
+        .mapToObj(i ->
+            new StreamCommand.OutputState(
+                output.spec(), offsets, workerIndexes, ranges.getOrDefault(i, List.of())))
+        .toList();
+  }
+}
