@@ -12,16 +12,20 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
- * Sorts the rows of a flat batch one key word at a time. A pass packs each row's word with its
- * index into a {@code long} and sorts those, which the JDK does with SIMD instructions. Only rows
- * that are still tied go on to the next word.
+ * Sorts the rows of a flat batch one key word at a time. A pass packs each row's word, and those of
+ * later keys if they fit, with its index into a {@code long} and sorts those, which the JDK does
+ * with SIMD instructions. Only rows that are still tied go on to the next word.
  */
 public final class BatchSorter {
-  /** One ordering of a range by one key word. */
-  private record Pass(int termIndex, int level, int depth, boolean hasDroppedBits) {}
+  /** One ordering of a range, which ends with the given word of a term. */
+  private record Pass(
+      int termIndex, int level, int depth, boolean hasDroppedBits, boolean isAllTied) {}
 
-  private static final int ALL_WORDS_EQUAL = -1;
-  private static final int INSERTION_SORT_LIMIT = 6;
+  /** While a range's key has at most this many bits more than a row index, ties are likely. */
+  private static final int TIE_MARGIN_BITS = 12;
+
+  private static final int MIN_PACKED_BITS = 8;
+  private static final int INSERTION_SORT_LIMIT = 3;
   // Bounds the recursion on long common prefixes and on wide rows.
   private static final int MAX_DEPTH = 64;
 
@@ -34,29 +38,36 @@ public final class BatchSorter {
   private final Deque<Runnable> pendingSteps = new ArrayDeque<>();
 
   private final RowOrder order;
+  private final FlatVector[] termColumns;
   private RowBatch batch = RowBatch.of(0);
   private int[] rows = new int[0];
   private long[] words = new long[0];
+  private long[] nextWords = new long[0];
   private int indexBits;
   private int limit;
 
   /** Orders rows of {@code columns} by {@code keys}, and then by the other columns. */
   public BatchSorter(List<Column> columns, List<SortKey> keys) {
-    this(RowOrder.of(columns, keys));
+    this(RowOrder.of(columns, keys, true));
   }
 
   BatchSorter(RowOrder order) {
     this.order = order;
+    termColumns = new FlatVector[order.terms().length];
   }
 
   /** Returns a new permutation of the rows, of which the first {@code sortedCount} are in order. */
   public int[] sortRows(RowBatch input, long sortedCount) {
     int[] permutation = IntStream.range(0, input.rowCount()).toArray();
-    startSort(input, permutation, sortedCount);
+    sortSelectedRows(input, permutation, sortedCount);
+    return permutation;
+  }
+
+  void sortSelectedRows(RowBatch input, int[] selectedRows, long sortedCount) {
+    startSort(input, selectedRows, sortedCount);
     while (!isFinished()) {
       runStep();
     }
-    return permutation;
   }
 
   /**
@@ -66,6 +77,7 @@ public final class BatchSorter {
   public void startSort(RowBatch input, int[] selectedRows, long sortedCount) {
     pendingSteps.clear();
     batch = input;
+    Arrays.setAll(termColumns, i -> (FlatVector) input.getColumn(order.terms()[i].columnIndex()));
     rows = selectedRows;
     words = words.length < rows.length ? new long[rows.length] : words;
     indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(input.rowCount());
@@ -85,11 +97,12 @@ public final class BatchSorter {
     pendingSteps.pop().run();
     if (isFinished()) {
       batch = RowBatch.of(0);
+      Arrays.fill(termColumns, null);
     }
   }
 
   long getRetainedBytes() {
-    return (long) words.length * Long.BYTES;
+    return ((long) words.length + nextWords.length) * Long.BYTES;
   }
 
   private void sortRange(int from, int to, int termIndex, int level, int depth) {
@@ -97,7 +110,7 @@ public final class BatchSorter {
       return;
     }
     SortTerm term = order.terms()[termIndex];
-    FlatVector column = (FlatVector) batch.getColumn(term.columnIndex());
+    FlatVector column = getColumn(termIndex);
     if (to - from <= INSERTION_SORT_LIMIT || depth == MAX_DEPTH || column.getType().isNested()) {
       sortByComparison(from, to, termIndex);
       return;
@@ -114,15 +127,17 @@ public final class BatchSorter {
         depth + 1);
     int start = term.nullsFirst() ? split : from;
     int end = term.nullsFirst() ? to : split;
-    int droppedBits = packWords(term, column, start, end, level);
-    Pass pass = new Pass(termIndex, level, depth, droppedBits > 0);
+    if (end - start < 2) {
+      return;
+    }
+    Pass pass = packWords(start, end, termIndex, level, depth);
     if (end - start > MAX_STEP_ROW_COUNT) {
       pendingSteps.push(() -> sortTies(start, end, pass));
-      if (droppedBits != ALL_WORDS_EQUAL) {
+      if (!pass.isAllTied()) {
         pendingSteps.push(() -> sortWords(start, end));
       }
     } else {
-      if (droppedBits != ALL_WORDS_EQUAL) {
+      if (!pass.isAllTied()) {
         sortWords(start, end);
       }
       sortTies(start, end, pass);
@@ -135,7 +150,7 @@ public final class BatchSorter {
     int level = pass.level();
     int depth = pass.depth();
     SortTerm term = order.terms()[termIndex];
-    FlatVector column = (FlatVector) batch.getColumn(term.columnIndex());
+    FlatVector column = getColumn(termIndex);
     int start = from;
     while (start < end) {
       if (start - from > MAX_STEP_ROW_COUNT) {
@@ -160,27 +175,75 @@ public final class BatchSorter {
     }
   }
 
+  /** Packs the leading bits of the keys, from a word of a term, with the row indexes. */
+  private Pass packWords(int from, int to, int firstTermIndex, int firstLevel, int depth) {
+    int count = to - from;
+    int availableBits = Long.SIZE - 1 - indexBits;
+    int termIndex = firstTermIndex;
+    order.terms()[termIndex].computeWords(
+        getColumn(termIndex), rows, from, to, firstLevel, words, from);
+    int usedBits = normalizeWords(words, from, to, availableBits);
+    while (count <= MAX_STEP_ROW_COUNT
+        && usedBits
+            <= Math.min(
+                availableBits - MIN_PACKED_BITS,
+                Integer.SIZE - Integer.numberOfLeadingZeros(count) + TIE_MARGIN_BITS)
+        && canPackNextTerm(termIndex)) {
+      termIndex++;
+      nextWords = nextWords.length < count ? new long[count] : nextWords;
+      order.terms()[termIndex].computeWords(getColumn(termIndex), rows, from, to, 0, nextWords, 0);
+      int lastBits = normalizeWords(nextWords, 0, count, availableBits - usedBits);
+      appendBits(from, count, Math.min(lastBits, availableBits - usedBits));
+      usedBits += lastBits;
+    }
+    long[] packedWords = words;
+    for (int i = from; i < to; i++) {
+      packedWords[i] = (packedWords[i] << indexBits) | rows[i];
+    }
+    int level = termIndex == firstTermIndex ? firstLevel : 0;
+    return new Pass(termIndex, level, depth, usedBits > availableBits, usedBits == 0);
+  }
+
+  private boolean canPackNextTerm(int termIndex) {
+    return termIndex + 1 < order.terms().length
+        && SortTerm.hasOneWord(getColumn(termIndex))
+        && !getColumn(termIndex + 1).mayHaveNulls()
+        && !getColumn(termIndex + 1).getType().isNested();
+  }
+
+  private void appendBits(int from, int count, int bitCount) {
+    long[] packedWords = words;
+    long[] bits = nextWords;
+    for (int i = 0; i < count; i++) {
+      packedWords[from + i] = (packedWords[from + i] << bitCount) | bits[i];
+    }
+  }
+
   /**
-   * Packs the leading bits of the words' range with the row indexes. Returns how many low bits did
-   * not fit, or {@link #ALL_WORDS_EQUAL}.
+   * Reduces a range of words to the bits in which they differ, and keeps the first {@code maxBits}
+   * of those. Returns the number of bits before that truncation.
    */
-  private int packWords(SortTerm term, FlatVector column, int from, int to, int level) {
-    long min = Long.MAX_VALUE;
-    long max = Long.MIN_VALUE;
+  private static int normalizeWords(long[] values, int from, int to, int maxBits) {
+    long first = values[from];
+    long min = first;
+    long max = first;
+    long differences = 0;
     for (int i = from; i < to; i++) {
-      long word = term.computeWord(column, rows[i], level);
-      min = Math.min(min, word);
-      max = Math.max(max, word);
-      words[i] = word;
+      min = Math.min(min, values[i]);
+      max = Math.max(max, values[i]);
+      differences |= values[i] ^ first;
     }
-    if (min >= max) {
-      return ALL_WORDS_EQUAL;
-    }
-    int droppedBits = Math.max(0, indexBits + 1 - Long.numberOfLeadingZeros(max - min));
+    int commonLowBits = differences == 0 ? 0 : Long.numberOfTrailingZeros(differences);
+    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(max - min) - commonLowBits;
+    int shift = commonLowBits + Math.max(0, bitCount - maxBits);
     for (int i = from; i < to; i++) {
-      words[i] = (((words[i] - min) >>> droppedBits) << indexBits) | rows[i];
+      values[i] = (values[i] - min) >>> shift;
     }
-    return droppedBits;
+    return bitCount;
+  }
+
+  private FlatVector getColumn(int termIndex) {
+    return termColumns[termIndex];
   }
 
   private void sortWords(int from, int to) {

@@ -3,12 +3,15 @@ package io.crossdock.execution.sort;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.SortKey;
+import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -16,14 +19,17 @@ import java.util.stream.Stream;
  * not depend on the input order, and a rerun returns the same rows.
  */
 record RowOrder(SortTerm[] terms) {
-  static RowOrder of(List<Column> columns, List<SortKey> keys) {
+  private static final int[] ALL_ROWS = IntStream.range(0, RowBatch.MAX_ROW_COUNT).toArray();
+
+  /** Without {@code breaksTies}, the order has only the keys and is not total. */
+  static RowOrder of(List<Column> columns, List<SortKey> keys, boolean breaksTies) {
     Map<Integer, SortTerm> terms = new LinkedHashMap<>();
     for (SortKey key : keys) {
       int index = ColumnLayout.getIndex(columns, key.column());
       terms.putIfAbsent(index, new SortTerm(index, key.isAscending(), key.nullsFirst(), false));
     }
     List<SortTerm> bitwiseTerms = new ArrayList<>();
-    for (int i = 0; i < columns.size(); i++) {
+    for (int i = 0; breaksTies && i < columns.size(); i++) {
       terms.putIfAbsent(i, new SortTerm(i, true, false, false));
       if (columns.get(i).type().isFloatingPoint()
           || columns.get(i).type().equals(DataType.INTERVAL)) {
@@ -52,5 +58,17 @@ record RowOrder(SortTerm[] terms) {
     return terms.length == 0
         ? 0
         : terms[0].computePrefix(batch.getColumn(terms[0].columnIndex()), row);
+  }
+
+  /** Writes the result of {@link #computePrefix} for each row of {@code batch}. */
+  void computePrefixes(RowBatch batch, long[] prefixes) {
+    ColumnVector column = terms.length == 0 ? null : batch.getColumn(terms[0].columnIndex());
+    if (column instanceof FlatVector flat && !flat.mayHaveNulls()) {
+      terms[0].computeWords(flat, ALL_ROWS, 0, batch.rowCount(), 0, prefixes, 0);
+    } else {
+      for (int row = 0; row < batch.rowCount(); row++) {
+        prefixes[row] = computePrefix(batch, row);
+      }
+    }
   }
 }

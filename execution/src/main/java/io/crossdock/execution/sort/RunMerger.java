@@ -5,74 +5,90 @@ import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Deque;
+import io.crossdock.vector.RowSelector;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges sorted runs. Each output batch is chosen row by row with a heap and then copied column by
- * column: first each run's consecutive rows, then into merged order.
+ * Merges sorted runs in rounds. A round copies the rows up to a common bound from every run, and
+ * sorts them in the CPU cache. Unlike a heap, this compares only a few rows per run and round.
  */
 final class RunMerger implements SourceOperator {
   private final RowOrder order;
-  private final SortedRun[] runs;
+  private final BatchSorter sorter;
+  private final List<SortedRun> runs;
+
+  /** The runs that have not ended. */
+  private final List<SortedRun> activeRuns;
+
+  private final int roundRowCount;
   private final RowBuffer staging;
-  private final RowBuffer output;
-  // The indexes of the runs that have a row at hand.
-  private final int[] heap;
-  // The indexes of the runs that must be refilled before the next row can be chosen.
-  private final Deque<Integer> pendingRuns = new ArrayDeque<>();
+  private final RowSelector selector;
   private final int[] takenCounts;
-  private final int[] picks;
-  private int heapSize;
+
+  /** The most rows that a round takes from one run. It grows while few runs overlap. */
+  private int windowLength;
+
+  private int[] sortedRows = new int[0];
+  private int[] outputRows = new int[0];
+  private int outputOffset;
   private long remainingCount;
 
-  /** Takes ownership of {@code runs}, and returns at most {@code limit} rows. */
-  RunMerger(RowOrder order, List<DataType> types, List<SortedRun> runs, long limit) {
+  /**
+   * Takes ownership of {@code runs}, and returns at most {@code limit} rows.
+   *
+   * @param roundRowCount the intended size of a round, which can be twice as large
+   */
+  RunMerger(
+      RowOrder order, List<DataType> types, List<SortedRun> runs, long limit, int roundRowCount) {
     this.order = order;
-    this.runs = runs.toArray(SortedRun[]::new);
+    this.runs = List.copyOf(runs);
+    this.roundRowCount = roundRowCount;
+    activeRuns = new ArrayList<>(runs);
+    sorter = new BatchSorter(order);
     staging = new RowBuffer(types);
-    output = new RowBuffer(types);
-    heap = new int[runs.size()];
+    selector = new RowSelector(types);
     takenCounts = new int[runs.size()];
-    picks = new int[runs.size() > 1 ? RowBatch.MAX_ROW_COUNT : 0];
+    windowLength = Math.ceilDiv(roundRowCount, Math.max(1, runs.size()));
     remainingCount = limit;
-    IntStream.range(0, runs.size()).forEach(pendingRuns::add);
   }
 
   @Override
   public @Nullable RowBatch pollOutput() {
-    pendingRuns.removeIf(this::tryEnterHeap);
-    if (!pendingRuns.isEmpty() || isFinished()) {
+    if (!hasStagedRows() && remainingCount > 0 && refillRuns() && !activeRuns.isEmpty()) {
+      stageRound();
+    }
+    if (!hasStagedRows()) {
       return null;
     }
-    output.clear();
-    int maxCount = (int) Math.min(RowBatch.MAX_ROW_COUNT, remainingCount);
-    if (heapSize == 1) {
-      SortedRun run = runs[heap[0]];
-      int count = Math.min(maxCount, run.end - run.position);
-      run.position += count;
-      run.copyPassedRows(count, output);
-      restoreHeap();
-    } else {
-      copyPickedRows(pickRows(maxCount));
+    int count = Math.min(RowBatch.MAX_ROW_COUNT, staging.getRowCount() - outputOffset);
+    count = (int) Math.min(count, remainingCount);
+    if (outputRows.length < count) {
+      outputRows = new int[count];
     }
-    remainingCount -= output.getRowCount();
-    return output.getBatch();
+    System.arraycopy(sortedRows, outputOffset, outputRows, 0, count);
+    outputOffset += count;
+    remainingCount -= count;
+    return selector.selectRows(staging.getBatch(), outputRows, count);
   }
 
   @Override
   public boolean isFinished() {
-    return remainingCount == 0 || (heapSize == 0 && pendingRuns.isEmpty());
+    return remainingCount == 0 || (!hasStagedRows() && activeRuns.isEmpty());
   }
 
   @Override
   public @Nullable CompletableFuture<?> getBlockingFuture() {
-    return pendingRuns.isEmpty() ? null : runs[pendingRuns.getFirst()].getBlockingFuture();
+    return hasStagedRows() || isFinished()
+        ? null
+        : activeRuns.stream()
+            .map(SortedRun::getBlockingFuture)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
   }
 
   @Override
@@ -80,81 +96,81 @@ final class RunMerger implements SourceOperator {
     Resources.closeAll(runs);
   }
 
-  private boolean tryEnterHeap(int runIndex) {
-    SortedRun run = runs[runIndex];
-    if (!run.tryRefill()) {
-      return false;
-    }
-    if (run.position < run.end) {
-      run.prefix = order.computePrefix(run.batch, run.getCurrentRow());
-      int slot = heapSize++;
-      for (; slot > 0 && precedes(runIndex, heap[(slot - 1) / 2]); slot = (slot - 1) / 2) {
-        heap[slot] = heap[(slot - 1) / 2];
-      }
-      heap[slot] = runIndex;
-    }
-    return true;
+  private boolean hasStagedRows() {
+    return outputOffset < staging.getRowCount() && remainingCount > 0;
   }
 
-  /** Records the run of each next row, until one run has no more rows at hand. */
-  private int pickRows(int maxCount) {
-    Arrays.fill(takenCounts, 0);
-    int count = 0;
-    while (count < maxCount && pendingRuns.isEmpty()) {
-      picks[count++] = heap[0];
-      takenCounts[heap[0]]++;
-      runs[heap[0]].position++;
-      restoreHeap();
-    }
-    return count;
+  /** Removes the runs that have ended, and returns true if all others have a row in memory. */
+  private boolean refillRuns() {
+    activeRuns.removeIf(run -> run.tryRefill() && run.getAvailableCount() == 0);
+    return activeRuns.stream().allMatch(run -> run.getAvailableCount() > 0);
   }
 
-  private void copyPickedRows(int count) {
+  private void stageRound() {
+    int totalCount = countRowsOfRound();
+    while (totalCount > 2 * roundRowCount && windowLength > 1) {
+      windowLength /= 2;
+      totalCount = countRowsOfRound();
+    }
+    if (totalCount < roundRowCount / 2) {
+      windowLength = Math.min(roundRowCount, 2 * windowLength);
+    }
     staging.clear();
-    for (int i = 0; i < runs.length; i++) {
-      int takenCount = takenCounts[i];
-      // From here on, the entry is the index in staging of the run's next row.
-      takenCounts[i] = staging.getRowCount();
-      if (takenCount > 0) {
-        runs[i].copyPassedRows(takenCount, staging);
+    outputOffset = 0;
+    boolean isOneRun = false;
+    for (int i = 0; i < activeRuns.size(); i++) {
+      if (takenCounts[i] > 0) {
+        activeRuns.get(i).moveRows(takenCounts[i], staging);
+        isOneRun = takenCounts[i] == totalCount;
       }
     }
-    for (int i = 0; i < count; i++) {
-      picks[i] = takenCounts[picks[i]]++;
+    sortedRows = new int[totalCount];
+    // The JDK merges presorted input with a scalar loop, unless its first run is short. Starting
+    // with the last row selects the faster SIMD sort.
+    int rotation = isOneRun ? 0 : 1;
+    sortedRows[0] = totalCount - 1;
+    for (int i = rotation; i < totalCount; i++) {
+      sortedRows[i] = i - rotation;
     }
-    output.appendRows(staging.getBatch(), picks, 0, count);
+    if (!isOneRun) {
+      sorter.sortSelectedRows(staging.getBatch(), sortedRows, remainingCount);
+    }
   }
 
-  /** Restores the heap after its first run has advanced. */
-  private void restoreHeap() {
-    int runIndex = heap[0];
-    SortedRun run = runs[runIndex];
-    if (run.position < run.end) {
-      run.prefix = order.computePrefix(run.batch, run.getCurrentRow());
-    } else {
-      pendingRuns.add(runIndex);
-      runIndex = heap[--heapSize];
+  /**
+   * Sets {@link #takenCounts} and returns their sum. The bound is the least of the windows' last
+   * rows, so no row after a window precedes it.
+   */
+  private int countRowsOfRound() {
+    SortedRun boundRun = activeRuns.getFirst();
+    for (SortedRun run : activeRuns) {
+      boundRun = compareToBound(run, getWindowLength(run) - 1, boundRun) < 0 ? run : boundRun;
     }
-    int slot = 0;
-    for (int child = 1; child < heapSize; child = 2 * slot + 1) {
-      if (child + 1 < heapSize && precedes(heap[child + 1], heap[child])) {
-        child++;
+    int totalCount = 0;
+    for (int i = 0; i < activeRuns.size(); i++) {
+      SortedRun run = activeRuns.get(i);
+      int low = 0;
+      int high = compareToBound(run, 0, boundRun) > 0 ? 0 : getWindowLength(run);
+      while (low < high) {
+        int middle = (low + high) >>> 1;
+        if (compareToBound(run, middle, boundRun) <= 0) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
       }
-      if (!precedes(heap[child], runIndex)) {
-        break;
-      }
-      heap[slot] = heap[child];
-      slot = child;
+      takenCounts[i] = low;
+      totalCount += low;
     }
-    heap[slot] = runIndex;
+    return totalCount;
   }
 
-  private boolean precedes(int leftIndex, int rightIndex) {
-    SortedRun left = runs[leftIndex];
-    SortedRun right = runs[rightIndex];
-    return left.prefix != right.prefix
-        ? left.prefix < right.prefix
-        : order.compareRows(left.batch, left.getCurrentRow(), right.batch, right.getCurrentRow(), 0)
-            < 0;
+  private int getWindowLength(SortedRun run) {
+    return Math.min(windowLength, run.getAvailableCount());
+  }
+
+  private int compareToBound(SortedRun run, int offset, SortedRun boundRun) {
+    int boundRow = boundRun.getRow(getWindowLength(boundRun) - 1);
+    return order.compareRows(run.getBatch(), run.getRow(offset), boundRun.getBatch(), boundRow, 0);
   }
 }

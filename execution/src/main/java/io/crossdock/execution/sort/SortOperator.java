@@ -28,6 +28,8 @@ public sealed class SortOperator implements Operator permits TopNOperator {
   private static final int MAX_RUN_ROWS = 1 << 17;
   static final long MAX_RUN_BYTES = 16 << 20;
   private static final int MAX_SPILLED_FAN_IN = 32;
+  private static final int MAX_ROUND_ROWS = 1 << 14;
+  private static final long MAX_ROUND_BYTES = 1 << 20;
 
   final RowOrder order;
   final List<DataType> types;
@@ -46,15 +48,23 @@ public sealed class SortOperator implements Operator permits TopNOperator {
   private @Nullable SpillFile spillTarget;
 
   public SortOperator(PlanNode.Sort node, OperatorContext context) {
-    this(node.getOutputColumns(), node.keys(), Long.MAX_VALUE, context);
+    this(node.getOutputColumns(), node.keys(), true, Long.MAX_VALUE, context);
   }
 
-  /** Returns the first {@code limit} rows of an input that has {@code columns}. */
+  /**
+   * Returns the first {@code limit} rows of an input that has {@code columns}.
+   *
+   * @param breaksTies false if the order of rows with equal keys does not matter
+   */
   public SortOperator(
-      List<Column> columns, List<SortKey> keys, long limit, OperatorContext context) {
+      List<Column> columns,
+      List<SortKey> keys,
+      boolean breaksTies,
+      long limit,
+      OperatorContext context) {
     this.context = context;
     this.limit = limit;
-    order = RowOrder.of(columns, keys);
+    order = RowOrder.of(columns, keys, breaksTies);
     types = ColumnLayout.getTypes(columns);
     sorter = new BatchSorter(order);
     buffer = new RowBuffer(types);
@@ -71,7 +81,7 @@ public sealed class SortOperator implements Operator permits TopNOperator {
   public void addInput(RowBatch batch) {
     buffer.appendBatch(batch);
     long bufferBytes = buffer.getRetainedBytes();
-    boolean fits = memory.tryReserve(memoryRunBytes + bufferBytes + buffer.getRowCount() * 12L);
+    boolean fits = memory.tryReserve(memoryRunBytes + bufferBytes + buffer.getRowCount() * 20L);
     if (!fits || buffer.getRowCount() >= MAX_RUN_ROWS || bufferBytes >= MAX_RUN_BYTES) {
       sortBuffer(fits);
     }
@@ -182,7 +192,13 @@ public sealed class SortOperator implements Operator permits TopNOperator {
 
   /** Moves {@code runs} to a new merger. */
   private void startMerge(List<SortedRun> runs) {
-    merger = new RunMerger(order, types, runs, limit);
+    long roundBytes = Math.min(MAX_ROUND_BYTES, context.getGuaranteedBytes() / 2);
+    int roundRowCount =
+        Math.clamp(
+            roundBytes * RowBatch.MAX_ROW_COUNT / Math.max(1, bytesPerBatch),
+            RowBatch.MAX_ROW_COUNT / 2,
+            MAX_ROUND_ROWS);
+    merger = new RunMerger(order, types, runs, limit, roundRowCount);
     runs.clear();
   }
 }

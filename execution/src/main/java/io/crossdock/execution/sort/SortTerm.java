@@ -70,6 +70,40 @@ record SortTerm(int columnIndex, boolean isAscending, boolean nullsFirst, boolea
     return isAscending ? word : ~word;
   }
 
+  /**
+   * Writes the words at {@code level} of the non-NULL values at {@code rows[from]} to before {@code
+   * rows[to]}, from {@code output[outputOffset]}.
+   */
+  void computeWords(
+      FlatVector vector, int[] rows, int from, int to, int level, long[] output, int outputOffset) {
+    long mask = isAscending ? 0 : -1;
+    int shift = outputOffset - from;
+    if (vector instanceof LongVector longs) {
+      long[] values = longs.getValues();
+      for (int i = from; i < to; i++) {
+        output[i + shift] = values[rows[i]] ^ mask;
+      }
+    } else if (vector instanceof IntVector ints) {
+      int[] values = ints.getValues();
+      for (int i = from; i < to; i++) {
+        output[i + shift] = values[rows[i]] ^ mask;
+      }
+    } else if (vector instanceof BytesVector bytes) {
+      for (int i = from; i < to; i++) {
+        output[i + shift] = computeBytesWord(bytes, rows[i], level) ^ mask;
+      }
+    } else {
+      for (int i = from; i < to; i++) {
+        output[i + shift] = computeWord(vector, rows[i], level);
+      }
+    }
+  }
+
+  /** Returns true if no value of {@code vector} has more than one word. */
+  static boolean hasOneWord(FlatVector vector) {
+    return !(vector instanceof BytesVector || vector instanceof Int128Vector);
+  }
+
   /** Returns true if the value has a word after {@code level}. */
   boolean hasNextWord(FlatVector vector, int row, int level) {
     if (vector instanceof BytesVector bytes) {

@@ -15,11 +15,10 @@ final class SortedRun implements AutoCloseable {
   private @Nullable SourceOperator reader;
 
   // The rows at hand are those from position to before end of batch, in the order of rows if set.
-  RowBatch batch;
-  int @Nullable [] rows;
-  int position;
-  int end;
-  long prefix;
+  private RowBatch batch;
+  private int @Nullable [] rows;
+  private int position;
+  private int end;
 
   SortedRun(RowBatch batch, int @Nullable [] rows, int rowCount) {
     file = null;
@@ -34,17 +33,28 @@ final class SortedRun implements AutoCloseable {
     batch = RowBatch.of(0);
   }
 
-  int getCurrentRow() {
-    return rows == null ? position : rows[position];
+  RowBatch getBatch() {
+    return batch;
   }
 
-  /** Copies the {@code count} rows before the position. */
-  void copyPassedRows(int count, RowBuffer output) {
+  /** Returns the number of unread rows in memory. */
+  int getAvailableCount() {
+    return end - position;
+  }
+
+  /** Returns the index in {@link #getBatch} of the unread row at {@code offset}. */
+  int getRow(int offset) {
+    return rows == null ? position + offset : rows[position + offset];
+  }
+
+  /** Copies the next {@code count} rows and advances past them. */
+  void moveRows(int count, RowBuffer output) {
     if (rows == null) {
-      output.appendRange(batch, position - count, count);
+      output.appendRange(batch, position, count);
     } else {
-      output.appendRows(batch, rows, position - count, count);
+      output.appendRows(batch, rows, position, count);
     }
+    position += count;
   }
 
   /** Tries to make a row available. Returns true if there is one or the run has ended. */
@@ -62,7 +72,7 @@ final class SortedRun implements AutoCloseable {
     batch = next;
     position = 0;
     end = next.rowCount();
-    return true;
+    return end > 0;
   }
 
   @Nullable CompletableFuture<?> getBlockingFuture() {

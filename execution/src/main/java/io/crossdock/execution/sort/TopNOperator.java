@@ -14,6 +14,7 @@ public final class TopNOperator extends SortOperator {
 
   private final long count;
   private final int[] selectedRows = new int[RowBatch.MAX_ROW_COUNT];
+  private long[] prefixes = new long[0];
   private RowBuffer candidates;
   private RowBuffer spare;
   private boolean isPruning;
@@ -21,7 +22,7 @@ public final class TopNOperator extends SortOperator {
   private boolean hasBound;
 
   public TopNOperator(PlanNode.TopN node, OperatorContext context) {
-    super(node.getOutputColumns(), node.keys(), node.count(), context);
+    super(node.getOutputColumns(), node.keys(), true, node.count(), context);
     count = node.count();
     candidates = new RowBuffer(types);
     spare = new RowBuffer(types);
@@ -60,9 +61,13 @@ public final class TopNOperator extends SortOperator {
     RowBatch best = candidates.getBatch();
     int boundRow = (int) count - 1;
     long boundPrefix = order.computePrefix(best, boundRow);
+    if (prefixes.length < batch.rowCount()) {
+      prefixes = new long[RowBatch.MAX_ROW_COUNT];
+    }
+    order.computePrefixes(batch, prefixes);
     int selectedCount = 0;
     for (int row = 0; row < batch.rowCount(); row++) {
-      long prefix = order.computePrefix(batch, row);
+      long prefix = prefixes[row];
       if (prefix < boundPrefix
           || (prefix == boundPrefix && order.compareRows(batch, row, best, boundRow, 0) < 0)) {
         selectedRows[selectedCount++] = row;

@@ -1,6 +1,7 @@
 package io.crossdock.execution.window;
 
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ValueOrder;
@@ -46,6 +47,11 @@ final class Partitions {
       ColumnVector column = batch.getColumn(columnIndex);
       if (column instanceof LongVector longs && !column.mayHaveNulls()) {
         long[] values = longs.getValues();
+        for (int i = Math.max(from, 1); i < to; i++) {
+          changes[i] |= values[i] != values[i - 1];
+        }
+      } else if (column instanceof IntVector ints && !column.mayHaveNulls()) {
+        int[] values = ints.getValues();
         for (int i = Math.max(from, 1); i < to; i++) {
           changes[i] |= values[i] != values[i - 1];
         }

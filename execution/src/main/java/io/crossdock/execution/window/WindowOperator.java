@@ -1,5 +1,6 @@
 package io.crossdock.execution.window;
 
+import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
@@ -7,12 +8,15 @@ import io.crossdock.execution.operator.OperatorMemory;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.sort.SortOperator;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.SortKey;
+import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +54,18 @@ public final class WindowOperator implements Operator {
         Stream.concat(
                 node.partitionKeys().stream().map(SortKey::ofAscending), node.sortKeys().stream())
             .toList();
-    sort = new SortOperator(columns, keys, Long.MAX_VALUE, context);
+    boolean breaksTies = node.calls().stream().anyMatch(WindowOperator::dependsOnPeerOrder);
+    sort = new SortOperator(columns, keys, breaksTies, Long.MAX_VALUE, context);
     memory = new OperatorMemory(context);
+  }
+
+  private static boolean dependsOnPeerOrder(WindowCall call) {
+    if (WindowFunctions.hasFunction(call.name())) {
+      return !Set.of("rank", "dense_rank", "percent_rank", "cume_dist").contains(call.name());
+    }
+    List<DataType> argumentTypes = call.arguments().stream().map(Expression::type).toList();
+    return call.frame().mode() == WindowCall.FrameMode.ROWS
+        || !AggregateRegistry.resolve(call.name(), argumentTypes).isMergeable();
   }
 
   @Override
