@@ -12,10 +12,13 @@ import io.crossdock.plan.table.PartitionTransforms;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.ValueOrder;
+import io.crossdock.vector.VectorHasher;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -34,6 +37,11 @@ final class GeneralFunctions {
             "anyelement, bigint -> anyelement",
             _ -> GeneralFunctions::checkSingleRow,
             ACCEPTS_NULL);
+    table
+        .define(
+            "hash_bucket",
+            "A hash of the other arguments, from 0 to below the first. Values that `GROUP BY` finds equal, NULL included, have the same bucket.")
+        .add("integer, any... -> integer", _ -> createBucketKernel(), ACCEPTS_NULL);
     table
         .define(
             "iceberg_transform",
@@ -161,8 +169,67 @@ final class GeneralFunctions {
     }
   }
 
+  private static Kernel createBucketKernel() {
+    VectorHasher hasher = new VectorHasher();
+    LongVector hashVector = new LongVector(DataType.BIGINT);
+    return (arguments, rowCount, result) -> {
+      int[] bucketCounts = ((IntVector) arguments[0]).getValues();
+      int sign = 0;
+      for (int i = 0; i < rowCount; i++) {
+        sign |= bucketCounts[i] | (bucketCounts[i] - 1);
+      }
+      for (int i = 0; arguments[0].mayHaveNulls() && i < rowCount; i++) {
+        sign |= arguments[0].isNull(i) ? -1 : 0;
+      }
+      if (sign < 0) {
+        throw createInvalidArgument("the bucket count of hash_bucket must be positive");
+      }
+      hashVector.reset(rowCount);
+      long[] hashes = hashVector.getValues();
+      hasher.hashRows(List.of(arguments).subList(1, arguments.length), rowCount, hashes);
+      result.reset(rowCount);
+      int[] buckets = ((IntVector) result).getValues();
+      for (int i = 0; i < rowCount; i++) {
+        // The low bits are independent of the row's shuffle partition.
+        buckets[i] = VectorHasher.getPartition(hashes[i] << Integer.SIZE, bucketCounts[i]);
+      }
+    };
+  }
+
+  private static void keepExtremes(int[] values, int rowCount, boolean isMinimum, int[] extremes) {
+    int mask = isMinimum ? -1 : 0;
+    for (int i = 0; i < rowCount; i++) {
+      extremes[i] = Math.max(extremes[i] ^ mask, values[i] ^ mask) ^ mask;
+    }
+  }
+
+  private static void keepExtremes(
+      long[] values, int rowCount, boolean isMinimum, long[] extremes) {
+    long mask = isMinimum ? -1 : 0;
+    for (int i = 0; i < rowCount; i++) {
+      extremes[i] = Math.max(extremes[i] ^ mask, values[i] ^ mask) ^ mask;
+    }
+  }
+
   private static Kernel createExtremumKernel(int sign) {
     return (arguments, rowCount, result) -> {
+      if ((result instanceof IntVector || result instanceof LongVector)
+          && Stream.of(arguments).noneMatch(FlatVector::mayHaveNulls)) {
+        result.appendRange(arguments[0], 0, rowCount);
+        for (int j = 1; j < arguments.length; j++) {
+          if (result instanceof IntVector ints) {
+            keepExtremes(
+                ((IntVector) arguments[j]).getValues(), rowCount, sign < 0, ints.getValues());
+          } else {
+            keepExtremes(
+                ((LongVector) arguments[j]).getValues(),
+                rowCount,
+                sign < 0,
+                ((LongVector) result).getValues());
+          }
+        }
+        return;
+      }
       for (int i = 0; i < rowCount; i++) {
         FlatVector best = arguments[0];
         for (int j = 1; j < arguments.length; j++) {
