@@ -17,6 +17,10 @@ final class CountAccumulator extends WordAccumulator {
     int stride = store.getStride();
     if (!mayHaveNulls(arguments) && store.getGroupCount() == 1) {
       counts[offset] += rowCount;
+    } else if (!mayHaveNulls(arguments) && FewGroups.isFaster(store.getGroupCount(), rowCount)) {
+      for (int groupId = 0; groupId < store.getGroupCount(); groupId++) {
+        counts[groupId * stride + offset] += FewGroups.countRows(groupIds, rowCount, groupId);
+      }
     } else if (!mayHaveNulls(arguments)) {
       for (int row = 0; row < rowCount; row++) {
         counts[groupIds[row] * stride + offset]++;

@@ -38,6 +38,7 @@ final class ExactSumAccumulator extends WordAccumulator implements SumAccumulato
   private long[] carries = new long[0];
 
   private long[] scratch = new long[0];
+  private long[] wideGroupIds = new long[0];
 
   ExactSumAccumulator(DataType inputType, StateWords store) {
     super(store);
@@ -83,10 +84,27 @@ final class ExactSumAccumulator extends WordAccumulator implements SumAccumulato
         sum += values[row];
       }
       totals[offset] = (totals[offset] + 2 * sum) | 1;
+    } else if (FewGroups.isFaster(store.getGroupCount(), count)) {
+      addToFewGroups(groupIds, values, count);
     } else {
       for (int row = 0; row < count; row++) {
         int index = groupIds[row] * stride + offset;
         totals[index] = (totals[index] + 2 * values[row]) | 1;
+      }
+    }
+  }
+
+  private void addToFewGroups(int[] groupIds, long[] values, int count) {
+    if (wideGroupIds.length < count) {
+      wideGroupIds = new long[count];
+    }
+    IntegerColumns.widenValues(groupIds, count, wideGroupIds);
+    long[] totals = store.getWords();
+    for (int groupId = 0; groupId < store.getGroupCount(); groupId++) {
+      if (!isEmpty(groupId) || FewGroups.countRows(groupIds, count, groupId) > 0) {
+        int index = groupId * store.getStride() + offset;
+        totals[index] =
+            (totals[index] + 2 * FewGroups.sumValues(wideGroupIds, values, count, groupId)) | 1;
       }
     }
   }

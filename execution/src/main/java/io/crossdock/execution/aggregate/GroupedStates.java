@@ -2,6 +2,7 @@ package io.crossdock.execution.aggregate;
 
 import com.google.common.primitives.Ints;
 import io.crossdock.execution.hash.GroupTable;
+import io.crossdock.execution.hash.IdSelection;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
@@ -70,6 +71,10 @@ final class GroupedStates {
     return keyIndexes.length == 0 ? 1 : table.getGroupCount();
   }
 
+  boolean isIndexedDirectly() {
+    return table.isIndexedDirectly();
+  }
+
   void addBatch(RowBatch batch) {
     ensureScratchCapacity(batch.rowCount());
     if (keyIndexes.length > 0) {
@@ -86,21 +91,15 @@ final class GroupedStates {
   int addToExistingGroups(RowBatch batch, int[] missingRows) {
     ensureScratchCapacity(batch.rowCount());
     table.findRows(batch.selectColumns(keyIndexes).columns(), batch.rowCount(), groupIds);
-    int foundCount = 0;
-    for (int row = 0; row < batch.rowCount(); row++) {
-      int groupId = groupIds[row];
-      groupIds[foundCount] = groupId;
-      foundRows[foundCount] = row;
-      missingRows[row - foundCount] = row;
-      foundCount += ~groupId >>> 31;
-    }
+    int missingCount = IdSelection.selectNegativeRows(groupIds, batch.rowCount(), missingRows);
+    int foundCount = IdSelection.selectFoundRows(groupIds, batch.rowCount(), foundRows, groupIds);
     if (foundCount > 0) {
       accumulateBatch(
           foundCount == batch.rowCount()
               ? batch
               : selector.selectRows(batch, foundRows, foundCount));
     }
-    return batch.rowCount() - foundCount;
+    return missingCount;
   }
 
   /**

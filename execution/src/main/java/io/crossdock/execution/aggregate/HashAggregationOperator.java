@@ -83,8 +83,7 @@ public final class HashAggregationOperator implements Operator {
     long peakBytes = states.getPeakBytes();
     if (node.groupKeys().isEmpty() || levels.size() == MAX_DEPTH) {
       memory.requireBytes(peakBytes);
-    } else if (states.getRetainedBytes() > Math.min(MAX_TABLE_BYTES, context.getWorkingSetBytes())
-        || !memory.tryReserve(peakBytes)) {
+    } else if (states.getRetainedBytes() > getTableLimitBytes() || !memory.tryReserve(peakBytes)) {
       memory.forceReserve(peakBytes);
       overflow =
           new PartitionedRows(
@@ -94,6 +93,13 @@ public final class HashAggregationOperator implements Operator {
               levels.size(),
               context);
     }
+  }
+
+  /** Hash partitions would destroy the density of keys that index an array. */
+  private long getTableLimitBytes() {
+    return states.isIndexedDirectly()
+        ? context.getWorkingSetBytes()
+        : Math.min(MAX_TABLE_BYTES, context.getWorkingSetBytes());
   }
 
   @Override

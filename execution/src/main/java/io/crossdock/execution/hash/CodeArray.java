@@ -7,13 +7,25 @@ final class CodeArray {
   /** The id plus one, at the code plus one. */
   private int[] entries = new int[0];
 
+  /** The entries from this index are 0. */
+  private int usedLength;
+
   /** Removes all entries and admits the codes below {@code codeCount}. */
   void reset(int codeCount) {
     if (entries.length <= codeCount) {
       entries = new int[codeCount + 1];
     } else {
-      Arrays.fill(entries, 0, codeCount + 1, 0);
+      Arrays.fill(entries, 0, usedLength, 0);
     }
+    usedLength = codeCount + 1;
+  }
+
+  /** Admits the codes below {@code codeCount}, and keeps the entries. */
+  void extend(int codeCount) {
+    if (entries.length <= codeCount) {
+      entries = Arrays.copyOf(entries, Math.max(codeCount + 1, 2 * entries.length));
+    }
+    usedLength = Math.max(usedLength, codeCount + 1);
   }
 
   void insertEntry(long code, int id) {
@@ -36,17 +48,20 @@ final class CodeArray {
    */
   int addCodes(long[] codes, int count, int[] ids, int[] newRows, int entryCount) {
     findCodes(codes, count, ids);
-    int pendingCount = HashIndex.selectAbsentRows(ids, count, newRows);
+    int pendingCount = IdSelection.selectNegativeRows(ids, count, newRows);
     int[] table = entries;
     int newCount = 0;
     for (int i = 0; i < pendingCount; i++) {
       int row = newRows[i];
       int position = (int) codes[row] + 1;
-      if (table[position] == 0) {
-        newRows[newCount++] = row;
-        table[position] = entryCount + newCount;
-      }
-      ids[row] = table[position] - 1;
+      int entry = table[position];
+      // Whether a row repeats an earlier one of its batch is unpredictable, so there is no branch.
+      int newMask = (entry - 1) >> 31;
+      newRows[newCount] = row;
+      newCount -= newMask;
+      entry |= (entryCount + newCount) & newMask;
+      table[position] = entry;
+      ids[row] = entry - 1;
     }
     return newCount;
   }

@@ -25,18 +25,6 @@ import org.jspecify.annotations.Nullable;
  * outside it.
  */
 public final class GroupTable {
-  private static final int MIN_ARRAY_LIMIT = 1024;
-
-  /**
-   * An array that fits in the L2 cache beats a hash index even if it is sparse. A larger one must
-   * not use more memory.
-   */
-  private static final int CACHED_ARRAY_LENGTH = 1 << 18;
-
-  private static final int CACHED_ARRAY_ENTRIES_PER_GROUP = 32;
-  private static final int ARRAY_ENTRIES_PER_GROUP = 6;
-  private static final int MAX_ARRAY_LENGTH = 1 << 28;
-
   /**
    * Beyond this many distinct values in a column, interning pays only if dictionaries make it
    * cheap.
@@ -47,6 +35,8 @@ public final class GroupTable {
     UNDECIDED,
     /** One dense code indexes an array. */
     ARRAY,
+    /** The code that a {@link PagedIndex} gives one integer indexes an array. */
+    PAGED,
     /** One code fits in the tag of a hash slot, so no keys are compared. */
     TAGGED,
     /** The words are the keys of another table. */
@@ -56,7 +46,7 @@ public final class GroupTable {
   }
 
   private final List<DataType> types;
-  private final int maxArrayLength;
+  private final ArrayLimits limits;
   private RowBuffer keys;
   private final @Nullable GroupTable[] valueTables;
 
@@ -64,12 +54,17 @@ public final class GroupTable {
   private final IntVector[] valueIds;
 
   private final KeyLookup lookup;
+  private boolean allowsPages;
   private Mode mode = Mode.UNDECIDED;
   private @Nullable KeyPacking packing;
   private HashIndex index = new HashIndex();
   private CodeArray array = new CodeArray();
   private @Nullable GroupTable wordTable;
   private int expectedGroupCount;
+  private @Nullable PagedIndex pagedIndex;
+
+  /** The group count from which the keys are next tested for pages. */
+  private long nextPagingGroupCount;
 
   public GroupTable(List<DataType> types) {
     this(types, Long.MAX_VALUE);
@@ -77,9 +72,9 @@ public final class GroupTable {
 
   /** Keys whose codes would need an array of more than {@code maxArrayBytes} are hashed. */
   public GroupTable(List<DataType> types, long maxArrayBytes) {
-    maxArrayLength =
-        Math.clamp(maxArrayBytes / Integer.BYTES, CACHED_ARRAY_LENGTH, MAX_ARRAY_LENGTH);
+    limits = new ArrayLimits(maxArrayBytes);
     this.types = types;
+    allowsPages = types.size() == 1 && IntegerColumns.isSupported(types.getFirst());
     keys = new RowBuffer(types);
     valueTables = new GroupTable[types.size()];
     valueIds = new IntVector[types.size()];
@@ -93,9 +88,37 @@ public final class GroupTable {
     return table;
   }
 
+  static GroupTable createPageTable() {
+    GroupTable table = new GroupTable(List.of(DataType.BIGINT));
+    table.allowsPages = false;
+    return table;
+  }
+
   /** Returns the bytes of a hash index for {@code groupCount} groups. */
   public static long estimateIndexBytes(long groupCount) {
     return HashIndex.estimateBytes(groupCount);
+  }
+
+  /**
+   * Returns true if it can pay to pass all keys to {@link #reservePages} before {@link
+   * #reserveGroups}, which has the same arguments.
+   */
+  public boolean prefersPages(int groupCount, List<ValueRange> ranges) {
+    return allowsPages && !limits.allowsArray((double) ranges.getFirst().getSize() + 1, groupCount);
+  }
+
+  /**
+   * Adds the pages of some of {@code groupCount} keys to an empty table. Returns false, and
+   * discards all pages, if the keys are too sparse.
+   */
+  public boolean reservePages(ColumnVector key, int rowCount, int groupCount) {
+    pagedIndex = Objects.requireNonNullElseGet(pagedIndex, PagedIndex::new);
+    lookup.ensureCapacity(rowCount);
+    pagedIndex.computeCodes(lookup, key, rowCount, lookup.rows, true);
+    if (pagedIndex.getCodeCount() > ArrayLimits.getReservedPageLimit(groupCount)) {
+      pagedIndex = null;
+    }
+    return pagedIndex != null;
   }
 
   /**
@@ -106,11 +129,15 @@ public final class GroupTable {
    */
   public void reserveGroups(int groupCount, List<ValueRange> ranges) {
     expectedGroupCount = groupCount;
-    if (types.stream().allMatch(IntegerColumns::isSupported)) {
+    allowsPages = false;
+    if (pagedIndex != null) {
+      mode = Mode.PAGED;
+      array.reset(pagedIndex.getCodeCount());
+    } else if (types.stream().allMatch(IntegerColumns::isSupported)) {
       rebuildIndex(KeyPacking.create(ranges, false, null), groupCount);
     }
-    // A packing that covers all keys is never replaced, so nothing reads them.
-    List<DataType> storedTypes = packing == null ? types : List.of();
+    // An index that covers all keys is never replaced, so nothing reads them.
+    List<DataType> storedTypes = packing == null && pagedIndex == null ? types : List.of();
     keys = new RowBuffer(storedTypes);
     for (int i = 0; i < storedTypes.size(); i++) {
       keys.getColumn(i).ensureCapacity(groupCount);
@@ -126,11 +153,16 @@ public final class GroupTable {
       return;
     }
     lookup.ensureCapacity(rowCount);
+    if (pagedIndex != null) {
+      addPages(pagedIndex, keyColumns.getFirst(), rowCount);
+    }
     List<ColumnVector> integerKeys =
-        mode == Mode.UNPACKED ? List.of() : packForInsertion(keyColumns, rowCount);
+        mode == Mode.UNPACKED || mode == Mode.PAGED
+            ? List.of()
+            : packForInsertion(keyColumns, rowCount);
     int newCount =
         switch (mode) {
-          case ARRAY ->
+          case ARRAY, PAGED ->
               array.addCodes(lookup.getCodes(), rowCount, groupIds, lookup.rows, getGroupCount());
           case WORDS -> addWords(rowCount, groupIds);
           default -> {
@@ -165,6 +197,11 @@ public final class GroupTable {
     return new KeyLookup(this, types.size());
   }
 
+  /** Returns true if a key indexes an array, so that neighbouring keys share cache lines. */
+  public boolean isIndexedDirectly() {
+    return mode == Mode.ARRAY || mode == Mode.PAGED;
+  }
+
   public int getGroupCount() {
     return keys.getRowCount();
   }
@@ -185,7 +222,8 @@ public final class GroupTable {
     mode = Mode.UNDECIDED;
     packing = null;
     wordTable = null;
-    expectedGroupCount = 0;
+    pagedIndex = null;
+    nextPagingGroupCount = 0;
   }
 
   public long getRetainedBytes() {
@@ -193,7 +231,8 @@ public final class GroupTable {
         keys.getRetainedBytes()
             + index.getRetainedBytes()
             + array.getRetainedBytes()
-            + lookup.getRetainedBytes();
+            + lookup.getRetainedBytes()
+            + (pagedIndex == null ? 0 : pagedIndex.getRetainedBytes());
     for (IntVector ids : valueIds) {
       byteCount += ids.getRetainedBytes();
     }
@@ -214,8 +253,10 @@ public final class GroupTable {
     state.ensureCapacity(rowCount);
     if (packing != null) {
       state.packKeys(packing, state.internKeys(keyColumns, rowCount, false), rowCount);
+    } else if (pagedIndex != null) {
+      pagedIndex.computeCodes(state, keyColumns.getFirst(), rowCount, groupIds, false);
     }
-    if (mode == Mode.ARRAY) {
+    if (isIndexedDirectly()) {
       array.findCodes(state.getCodes(), rowCount, groupIds);
     } else if (wordTable != null) {
       state.findWords(wordTable, rowCount, groupIds);
@@ -246,6 +287,9 @@ public final class GroupTable {
       rebuildIndex(null, groupBound);
       return integerKeys;
     }
+    if (mode == Mode.TAGGED && tryStartPaging(keyColumns, rowCount)) {
+      return integerKeys;
+    }
     if (packing != null && chooseMode(packing, groupBound) == mode) {
       lookup.packKeys(packing, integerKeys, rowCount);
       if (lookup.areWordsValid(rowCount)) {
@@ -255,11 +299,59 @@ public final class GroupTable {
     List<ValueRange> ranges = Stream.generate(ValueRange::new).limit(types.size()).toList();
     extendRanges(new RowBatch(integerKeys, rowCount), ranges);
     visitStoredKeys((batch, _) -> extendRanges(batch, ranges));
-    rebuildIndex(KeyPacking.create(ranges, true, packing), groupBound);
+    KeyPacking candidate = KeyPacking.create(ranges, true, packing);
+    // Unlike a large array, pages need no rebuild when the range grows.
+    boolean isCachedArray =
+        candidate != null
+            && ArrayLimits.allowsCachedArray((double) candidate.getCodeCount(), groupBound);
+    if (!isCachedArray && tryStartPaging(keyColumns, rowCount)) {
+      return integerKeys;
+    }
+    rebuildIndex(candidate, groupBound);
     if (packing != null) {
       lookup.packKeys(packing, integerKeys, rowCount);
     }
     return integerKeys;
+  }
+
+  /** Changes to pages and computes the codes of a batch, unless the keys are too sparse. */
+  private boolean tryStartPaging(List<? extends ColumnVector> keyColumns, int rowCount) {
+    if (!allowsPages || getGroupCount() < nextPagingGroupCount) {
+      return false;
+    }
+    // Half of the limit keeps the next batches from undoing the change.
+    long codeLimit = limits.getPageLimit(getGroupCount() + rowCount) / 2;
+    PagedIndex candidate = new PagedIndex();
+    candidate.computeCodes(lookup, keyColumns.getFirst(), rowCount, lookup.rows, true);
+    visitStoredKeys((batch, _) -> {
+      if (candidate.getCodeCount() <= codeLimit) {
+        candidate.computeCodes(lookup, batch.getColumn(0), batch.rowCount(), lookup.rows, true);
+      }
+    });
+    if (candidate.getCodeCount() > codeLimit) {
+      nextPagingGroupCount = 2L * getGroupCount() + rowCount;
+      return false;
+    }
+    mode = Mode.PAGED;
+    pagedIndex = candidate;
+    packing = null;
+    index = new HashIndex();
+    array.reset(candidate.getCodeCount());
+    visitStoredKeys(this::indexDistinctKeys);
+    candidate.computeCodes(lookup, keyColumns.getFirst(), rowCount, lookup.rows, false);
+    return true;
+  }
+
+  /** Computes the codes of a batch, or discards the index if the keys have become too sparse. */
+  private void addPages(PagedIndex pages, ColumnVector key, int rowCount) {
+    pages.computeCodes(lookup, key, rowCount, lookup.rows, true);
+    if (allowsPages && pages.getCodeCount() > limits.getPageLimit(getGroupCount() + rowCount)) {
+      mode = Mode.UNDECIDED;
+      pagedIndex = null;
+      nextPagingGroupCount = 2L * getGroupCount() + rowCount;
+    } else {
+      array.extend(pages.getCodeCount());
+    }
   }
 
   private void extendRanges(RowBatch integerKeys, List<ValueRange> ranges) {
@@ -277,11 +369,7 @@ public final class GroupTable {
     if (candidate == packing && mode != Mode.TAGGED) {
       return mode;
     }
-    int cachedLimit =
-        Math.clamp(
-            groupCount * CACHED_ARRAY_ENTRIES_PER_GROUP, MIN_ARRAY_LIMIT, CACHED_ARRAY_LENGTH);
-    if (candidate.getCodeCount()
-        <= Math.clamp(groupCount * ARRAY_ENTRIES_PER_GROUP, cachedLimit, maxArrayLength)) {
+    if (limits.allowsArray((double) candidate.getCodeCount(), groupCount)) {
       return Mode.ARRAY;
     }
     return candidate.getCodeBits() <= index.getTagBits(groupCount) ? Mode.TAGGED : Mode.WORDS;
@@ -336,8 +424,10 @@ public final class GroupTable {
     lookup.ensureCapacity(rowCount);
     if (packing != null) {
       lookup.packKeys(packing, batch.columns(), rowCount);
+    } else if (pagedIndex != null) {
+      pagedIndex.computeCodes(lookup, batch.getColumn(0), rowCount, lookup.rows, false);
     }
-    if (mode == Mode.ARRAY) {
+    if (isIndexedDirectly()) {
       long[] codes = lookup.getCodes();
       for (int row = 0; row < rowCount; row++) {
         array.insertEntry(codes[row], firstGroupId + row);

@@ -140,26 +140,9 @@ final class HashIndex {
   int addHashes(KeyLookup batch, int count, int[] ids, int entryCount) {
     matchHomeSlots(batch.hashes, count, batch.homeSlots, ids);
     int[] pendingRows = batch.rows;
-    int pendingCount = selectAbsentRows(ids, count, pendingRows);
+    int pendingCount = IdSelection.selectNegativeRows(ids, count, pendingRows);
     ensureCapacity(entryCount + pendingCount);
     return addPendingHashes(batch.hashes, pendingCount, ids, pendingRows, entryCount);
-  }
-
-  /** Writes the rows whose id is negative to {@code rows}, and returns their count. */
-  static int selectAbsentRows(int[] ids, int count, int[] rows) {
-    int sign = 0;
-    for (int row = 0; row < count; row++) {
-      sign |= ids[row];
-    }
-    if (sign >= 0) {
-      return 0;
-    }
-    int absentCount = 0;
-    for (int row = 0; row < count; row++) {
-      rows[absentCount] = row;
-      absentCount += ids[row] >>> 31;
-    }
-    return absentCount;
   }
 
   private int addPendingHashes(

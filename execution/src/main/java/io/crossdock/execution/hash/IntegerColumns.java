@@ -79,7 +79,7 @@ public final class IntegerColumns {
     return column.getLong(row);
   }
 
-  private static void widenValues(int[] values, int rowCount, long[] output) {
+  public static void widenValues(int[] values, int rowCount, long[] output) {
     for (int row = 0; row < rowCount; row++) {
       output[row] = values[row];
     }

@@ -20,7 +20,7 @@ public final class KeyLookup {
 
   private final GroupTable table;
   private final VectorHasher hasher = new VectorHasher();
-  private boolean[] nulls = new boolean[0];
+
   private @Nullable KeyLookup wordLookup;
   final @Nullable ValueInterner[] interners;
 
@@ -32,6 +32,7 @@ public final class KeyLookup {
 
   long[] homeSlots = new long[0];
   int[] rows = new int[0];
+  boolean[] nulls = new boolean[0];
 
   KeyLookup(GroupTable table, int columnCount) {
     this.table = table;
@@ -75,15 +76,7 @@ public final class KeyLookup {
 
   /** Fills {@link #words}. */
   void packKeys(KeyPacking packing, List<? extends ColumnVector> integerKeys, int rowCount) {
-    if (words.size() != packing.getWordCount()) {
-      words.clear();
-      Stream.generate(() -> new LongVector(DataType.BIGINT))
-          .limit(packing.getWordCount())
-          .forEach(words::add);
-    }
-    for (LongVector word : words) {
-      word.reset(rowCount);
-    }
+    resetWords(packing.getWordCount(), rowCount);
     for (int i = 0; i < integerKeys.size(); i++) {
       ColumnVector column = integerKeys.get(i);
       packing.packColumn(
@@ -92,6 +85,16 @@ public final class KeyLookup {
           IntegerColumns.readNulls(column, rowCount, nulls),
           rowCount,
           words.get(packing.getWordIndex(i)).getValues());
+    }
+  }
+
+  void resetWords(int wordCount, int rowCount) {
+    if (words.size() != wordCount) {
+      words.clear();
+      Stream.generate(() -> new LongVector(DataType.BIGINT)).limit(wordCount).forEach(words::add);
+    }
+    for (LongVector word : words) {
+      word.reset(rowCount);
     }
   }
 

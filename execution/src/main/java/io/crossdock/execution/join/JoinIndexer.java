@@ -26,6 +26,7 @@ final class JoinIndexer {
   private static final int MAX_FILTERED_ROW_COUNT = 1 << 24;
 
   private enum Phase {
+    FIND_PAGES,
     INSERT_KEYS,
     COUNT_ROWS,
     PLACE_ROWS,
@@ -38,6 +39,7 @@ final class JoinIndexer {
   private final int[] keyIndexes;
   private final List<FlatVector> keySlices;
   private final GroupTable keys;
+  private final List<ValueRange> keyRanges;
   private final @Nullable KeySummary[] summaries;
   private final IntVector nullKeyRows = new IntVector(DataType.INTEGER);
   private final int[] sliceKeyIds;
@@ -58,7 +60,12 @@ final class JoinIndexer {
     List<DataType> keyTypes = join.keys().stream().map(key -> key.right().type()).toList();
     keySlices = keyTypes.stream().map(FlatVector::create).toList();
     keys = new GroupTable(keyTypes);
-    keys.reserveGroups(rowCount, keyRanges);
+    this.keyRanges = keyRanges;
+    if (keys.prefersPages(rowCount, keyRanges)) {
+      phase = Phase.FIND_PAGES;
+    } else {
+      keys.reserveGroups(rowCount, keyRanges);
+    }
     sliceKeyIds = new int[Math.min(rowCount, RowBatch.MAX_ROW_COUNT)];
     valueScratch = new long[sliceKeyIds.length];
     summaries = new KeySummary[keyTypes.size()];
@@ -84,6 +91,10 @@ final class JoinIndexer {
   @Nullable JoinTable runStep() {
     int count = Math.min(RowBatch.MAX_ROW_COUNT, rowCount - offset);
     switch (phase) {
+      case FIND_PAGES -> {
+        FlatVector slice = columns[keyIndexes[0]].readRange(offset, count, keySlices.getFirst());
+        count = keys.reservePages(slice, count, rowCount) ? count : rowCount - offset;
+      }
       case INSERT_KEYS -> insertKeys(count);
       case COUNT_ROWS -> countRows(count);
       case PLACE_ROWS -> placeRows(count);
@@ -155,7 +166,10 @@ final class JoinIndexer {
   }
 
   private void startNextPhase() {
-    if (phase == Phase.INSERT_KEYS && keyIds != null) {
+    if (phase == Phase.FIND_PAGES) {
+      keys.reserveGroups(rowCount, keyRanges);
+      phase = Phase.INSERT_KEYS;
+    } else if (phase == Phase.INSERT_KEYS && keyIds != null) {
       rowIndex = new JoinTable.RowIndex(new int[keys.getGroupCount() + 2], new int[rowCount]);
       phase = Phase.COUNT_ROWS;
     } else if (phase == Phase.COUNT_ROWS) {

@@ -1,5 +1,6 @@
 package io.crossdock.execution.join;
 
+import io.crossdock.execution.hash.IdSelection;
 import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.execution.hash.ValueRange;
 import io.crossdock.plan.Column;
@@ -30,9 +31,21 @@ public final class KeySummary {
   private static final int BLOOM_BITS_PER_ROW = 12;
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+  private static final class Scratch {
+    final long[] words;
+
+    /** Negative for a row that may match. */
+    final int[] matches;
+
+    Scratch(int rowCount) {
+      words = new long[rowCount];
+      matches = new int[rowCount];
+    }
+  }
+
   // Scans of many threads share a summary.
-  private static final ThreadLocal<long[]> SCRATCH =
-      ThreadLocal.withInitial(() -> new long[RowBatch.MAX_ROW_COUNT]);
+  private static final ThreadLocal<Scratch> SCRATCH =
+      ThreadLocal.withInitial(() -> new Scratch(RowBatch.MAX_ROW_COUNT));
 
   private final ValueRange range;
   private final boolean isBitmap;
@@ -114,29 +127,38 @@ public final class KeySummary {
   }
 
   int selectRows(ColumnVector vector, int @Nullable [] rows, int count, int[] selectedRows) {
-    long[] scratch = count <= RowBatch.MAX_ROW_COUNT ? SCRATCH.get() : new long[count];
-    long[] values = readWords(vector, rows, count, scratch);
+    Scratch scratch = count <= RowBatch.MAX_ROW_COUNT ? SCRATCH.get() : new Scratch(count);
+    long[] values = readWords(vector, rows, count, scratch.words);
+    int[] matches = scratch.matches;
     if (isBitmap) {
-      computeBitIndexes(values, count, scratch);
+      computeBitIndexes(values, count, scratch.words);
+      testBitmap(scratch.words, count, matches);
     } else {
-      for (int i = 0; i < count; i++) {
-        scratch[i] = mixWord(values[i]);
-      }
+      mixWords(values, count, scratch.words);
+      testBloomFilter(scratch.words, count, matches);
     }
-    boolean mayHaveNulls = vector.mayHaveNulls();
-    int selectedCount = 0;
-    for (int start = 0; start < count; start += Long.SIZE) {
-      int end = Math.min(count, start + Long.SIZE);
-      long matches =
-          isBitmap ? testBitmap(scratch, start, end) : testBloomFilter(scratch, start, end);
-      for (; matches != 0; matches &= matches - 1) {
-        int index = start + Long.numberOfTrailingZeros(matches);
-        int row = rows == null ? index : rows[index];
-        selectedRows[selectedCount] = row;
-        selectedCount += (mayHaveNulls && vector.isNull(row)) ? 0 : 1;
-      }
+    int selectedCount =
+        IdSelection.selectNegativeRows(matches, count, rows == null ? selectedRows : matches);
+    for (int i = 0; rows != null && i < selectedCount; i++) {
+      selectedRows[i] = rows[matches[i]];
     }
-    return selectedCount;
+    return vector.mayHaveNulls() ? removeNulls(vector, selectedRows, selectedCount) : selectedCount;
+  }
+
+  private static int removeNulls(ColumnVector vector, int[] rows, int count) {
+    int keptCount = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      rows[keptCount] = row;
+      keptCount += vector.isNull(row) ? 0 : 1;
+    }
+    return keptCount;
+  }
+
+  private static void mixWords(long[] values, int count, long[] hashes) {
+    for (int i = 0; i < count; i++) {
+      hashes[i] = mixWord(values[i]);
+    }
   }
 
   /** Returns the word of each row, which is arbitrary for NULL. */
@@ -174,30 +196,22 @@ public final class KeySummary {
     }
   }
 
-  /** Returns one bit per row from {@code start}, set if the row may match. */
-  private long testBitmap(long[] bitIndexes, int start, int end) {
+  private void testBitmap(long[] bitIndexes, int count, int[] matches) {
     long[] bits = words;
-    long matches = 0;
-    for (int i = end - 1; i >= start; i--) {
-      matches = 2 * matches + ((bits[(int) (bitIndexes[i] >>> 6)] >>> bitIndexes[i]) & 1);
+    for (int i = 0; i < count; i++) {
+      matches[i] = (int) (bits[(int) (bitIndexes[i] >>> 6)] >>> bitIndexes[i]) << 31;
     }
-    return matches;
   }
 
-  private long testBloomFilter(long[] hashes, int start, int end) {
+  private void testBloomFilter(long[] hashes, int count, int[] matches) {
     long[] bits = words;
-    long matches = 0;
-    for (int i = end - 1; i >= start; i--) {
+    for (int i = 0; i < count; i++) {
       long hash = hashes[i];
       long word = bits[(int) (hash >>> wordShift)];
-      matches =
-          2 * matches
-              + ((word >>> (hash >>> 16))
-                  & (word >>> (hash >>> 22))
-                  & (word >>> (hash >>> 28))
-                  & 1);
+      matches[i] =
+          (int) ((word >>> (hash >>> 16)) & (word >>> (hash >>> 22)) & (word >>> (hash >>> 28)))
+              << 31;
     }
-    return matches;
   }
 
   private static long readWord(FlatVector values, int row) {

@@ -1,5 +1,6 @@
 package io.crossdock.execution.join;
 
+import io.crossdock.execution.hash.IdSelection;
 import io.crossdock.vector.RowBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -54,15 +55,8 @@ final class PairCursor {
   }
 
   private int findUniquePairs(int[] keyIds, int rowCount) {
-    int end = Math.min(rowCount, row + probeRows.length);
-    int count = 0;
-    for (int i = row; i < end; i++) {
-      probeRows[count] = i;
-      buildRows[count] = keyIds[i];
-      count += ~keyIds[i] >>> 31;
-    }
-    row = end;
-    return count;
+    row = rowCount;
+    return IdSelection.selectFoundRows(keyIds, rowCount, probeRows, buildRows);
   }
 
   private int findIndexedPairs(
