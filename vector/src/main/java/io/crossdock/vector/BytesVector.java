@@ -10,7 +10,7 @@ import java.util.Arrays;
 public final class BytesVector extends VariableWidthVector {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final int SHORT_VALUE_BYTES = 16;
+  private static final int SHORT_VALUE_BYTES = 32;
 
   private byte[] ownedData = new byte[0];
   private byte[] data = ownedData;
@@ -43,7 +43,7 @@ public final class BytesVector extends VariableWidthVector {
     if (data != ownedData) {
       throw new IllegalStateException("cannot write to a vector that borrows its data");
     }
-    // The padding lets a short value be copied with two 8-byte stores.
+    // The padding lets a short value be copied with four 8-byte stores.
     long required = dataSize + byteCount + SHORT_VALUE_BYTES;
     if (required > data.length) {
       ownedData = Arrays.copyOf(data, getGrownCapacity(data.length, required));
@@ -103,9 +103,27 @@ public final class BytesVector extends VariableWidthVector {
       byteCount += input.lengths[offset + i];
     }
     int position = allocateData(byteCount);
+    if (count > 1 && input.isContiguous(offset, count)) {
+      int shift = position - input.starts[offset];
+      System.arraycopy(input.data, input.starts[offset], data, position, (int) byteCount);
+      System.arraycopy(input.lengths, offset, lengths, targetRow, count);
+      for (int i = 0; i < count; i++) {
+        starts[targetRow + i] = input.starts[offset + i] + shift;
+      }
+      return;
+    }
     for (int i = 0; i < count; i++) {
       position = copyValue(input, offset + i, targetRow + i, position);
     }
+  }
+
+  /** Returns true if each value of a range starts where the previous one ends. */
+  private boolean isContiguous(int offset, int count) {
+    int gapBits = 0;
+    for (int row = offset; row < offset + count - 1; row++) {
+      gapBits |= starts[row + 1] - starts[row] - lengths[row];
+    }
+    return gapBits == 0;
   }
 
   @Override
@@ -131,6 +149,8 @@ public final class BytesVector extends VariableWidthVector {
     if (length <= SHORT_VALUE_BYTES && start <= source.length - SHORT_VALUE_BYTES) {
       LONGS.set(data, position, (long) LONGS.get(source, start));
       LONGS.set(data, position + Long.BYTES, (long) LONGS.get(source, start + Long.BYTES));
+      LONGS.set(data, position + 2 * Long.BYTES, (long) LONGS.get(source, start + 2 * Long.BYTES));
+      LONGS.set(data, position + 3 * Long.BYTES, (long) LONGS.get(source, start + 3 * Long.BYTES));
     } else if (length > 0) {
       System.arraycopy(source, start, data, position, length);
     }

@@ -9,6 +9,7 @@ import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.pipeline.TaskOperatorFactory;
+import io.crossdock.execution.shuffle.RowPartitioner;
 import io.crossdock.execution.shuffle.ShuffleReadOperator;
 import io.crossdock.execution.shuffle.ShuffleWriteOperator;
 import io.crossdock.plan.Column;
@@ -139,8 +140,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
         new ShuffleWriteOperator(
             writer,
             types,
-            keyIndexes,
-            partitionCount,
+            new RowPartitioner(keyIndexes, partitionCount, false),
             getBufferBytes(MAX_SHUFFLE_BUFFER_BYTES),
             context.createReservation());
     return sink;

@@ -1,67 +1,73 @@
 package io.crossdock.execution.shuffle;
 
+import io.crossdock.execution.hash.IntegerColumns;
+import io.crossdock.execution.hash.PagedIndex;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.IntVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.VectorHasher;
-import java.util.Arrays;
 
-/** Groups the rows of a batch by the hash partition of their keys, with a stable counting sort. */
-final class RowPartitioner {
+/** Computes the partition of each row from the hash of its keys. Not thread-safe. */
+public final class RowPartitioner {
+  /** Ids that were assigned first are often the busiest, so they are not kept together. */
+  private static final long MIN_PAGED_KEY = 1 << 16;
+
   private final int[] keyIndexes;
   private final int partitionCount;
+  private final boolean keepsPages;
   private final VectorHasher hasher = new VectorHasher();
-  private int[] bucketStarts = new int[0];
+  private final IntVector partitions = new IntVector(DataType.INTEGER);
   private long[] hashes = new long[0];
-  private int[] buckets = new int[0];
-  private int[] rows = new int[0];
-
-  RowPartitioner(int[] keyIndexes, int partitionCount) {
-    this.keyIndexes = keyIndexes;
-    this.partitionCount = partitionCount;
-  }
+  private boolean[] nullScratch = new boolean[0];
 
   /**
-   * Returns the row indexes of {@code batch} ordered by bucket, valid until the next call. A row's
-   * bucket is {@code (partition - firstPartition) >> shift}, which must be below {@code
-   * bucketCount}.
+   * Creates a partitioner.
+   *
+   * @param keepsPages true to hash the page of the only key, an integer, so that dense keys stay
+   *     dense in their partition; see {@link PagedIndex}
    */
-  int[] sortRows(RowBatch batch, int firstPartition, int shift, int bucketCount) {
+  public RowPartitioner(int[] keyIndexes, int partitionCount, boolean keepsPages) {
+    this.keyIndexes = keyIndexes;
+    this.partitionCount = partitionCount;
+    this.keepsPages = keepsPages;
+  }
+
+  int getPartitionCount() {
+    return partitionCount;
+  }
+
+  /** Returns the partition of each row, in a vector that the next call reuses. */
+  IntVector computePartitions(RowBatch batch) {
     int rowCount = batch.rowCount();
-    if (rows.length < rowCount) {
-      int capacity = Math.max(rowCount, rows.length + rows.length / 2);
-      hashes = new long[capacity];
-      buckets = new int[capacity];
-      rows = new int[capacity];
+    if (hashes.length < rowCount) {
+      hashes = new long[Math.max(rowCount, Math.min(2 * hashes.length, RowBatch.MAX_ROW_COUNT))];
+      nullScratch = new boolean[hashes.length];
     }
-    if (bucketStarts.length < bucketCount + 2) {
-      bucketStarts = new int[bucketCount + 2];
+    if (keepsPages) {
+      hashPages(batch.getColumn(keyIndexes[0]), rowCount);
+    } else {
+      hasher.hashRows(batch.selectColumns(keyIndexes).columns(), rowCount, hashes);
     }
-    hasher.hashRows(batch.selectColumns(keyIndexes).columns(), rowCount, hashes);
+    partitions.reset(rowCount);
+    int[] output = partitions.getValues();
+    long[] input = hashes;
     for (int row = 0; row < rowCount; row++) {
-      buckets[row] =
-          (VectorHasher.getPartition(hashes[row], partitionCount) - firstPartition) >> shift;
+      output[row] = VectorHasher.getPartition(input[row], partitionCount);
     }
-    // Counts are shifted by two, so that the scatter pass leaves each bucket's start in its own
-    // slot.
-    int[] starts = bucketStarts;
-    Arrays.fill(starts, 0);
-    for (int row = 0; row < rowCount; row++) {
-      starts[buckets[row] + 2]++;
-    }
-    for (int slot = 2; slot < starts.length; slot++) {
-      starts[slot] += starts[slot - 1];
-    }
-    for (int row = 0; row < rowCount; row++) {
-      rows[starts[buckets[row] + 1]++] = row;
-    }
-    return rows;
+    return partitions;
   }
 
-  /** Returns the offset of a bucket in the last result of {@link #sortRows}. */
-  int getStart(int bucket) {
-    return bucketStarts[bucket];
-  }
-
-  int getRowCount(int bucket) {
-    return bucketStarts[bucket + 1] - bucketStarts[bucket];
+  private void hashPages(ColumnVector key, int rowCount) {
+    long[] output = hashes;
+    long[] values = IntegerColumns.readValues(key, rowCount, output);
+    for (int row = 0; row < rowCount; row++) {
+      long offsetMask = ((MIN_PAGED_KEY - 1 - values[row]) >> 63) >>> -PagedIndex.PAGE_BITS;
+      output[row] = VectorHasher.hashLong(values[row] & ~offsetMask);
+    }
+    boolean[] nulls = IntegerColumns.readNulls(key, rowCount, nullScratch);
+    for (int row = 0; nulls != null && row < rowCount; row++) {
+      output[row] = nulls[row] ? 0 : output[row];
+    }
   }
 }

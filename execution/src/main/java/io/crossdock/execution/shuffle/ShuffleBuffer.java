@@ -1,11 +1,13 @@
 package io.crossdock.execution.shuffle;
 
 import io.crossdock.exchange.SegmentWriter;
+import io.crossdock.execution.hash.BucketSorter;
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.IntVector;
@@ -13,6 +15,7 @@ import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.RowVector;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,22 +42,28 @@ final class ShuffleBuffer {
   /** A group has {@code 1 << groupShift} partitions. */
   private final int groupShift;
 
+  private final BucketSorter sorter = new BucketSorter();
+
+  /** For each column that the groups hold as ids, its values. */
+  private final @Nullable StringIds[] stringIds;
+
+  /**
+   * Each has the input's columns and, if it spans several partitions, the partition of each row.
+   */
   private final @Nullable RowBuffer[] groups;
+
   private final BitSet fullGroups = new BitSet();
   private long addedRowCount;
   private long addedBytes;
 
   ShuffleBuffer(
-      List<DataType> types,
-      int[] keyIndexes,
-      int partitionCount,
-      long limitBytes,
-      SegmentWriter writer) {
+      List<DataType> types, RowPartitioner partitioner, long limitBytes, SegmentWriter writer) {
     this.types = types;
-    this.partitionCount = partitionCount;
+    partitionCount = partitioner.getPartitionCount();
     this.limitBytes = limitBytes;
     this.writer = writer;
-    partitioner = new RowPartitioner(keyIndexes, partitionCount);
+    this.partitioner = partitioner;
+    stringIds = new StringIds[types.size()];
     int partitionsPerGroup =
         partitionCount <= MAX_GROUP_COUNT ? 1 : Math.ceilDiv(partitionCount, MAX_GROUP_COUNT / 2);
     groupShift = Integer.SIZE - Integer.numberOfLeadingZeros(partitionsPerGroup - 1);
@@ -68,25 +77,69 @@ final class ShuffleBuffer {
       writer.appendBatch(0, batch);
       return;
     }
+    for (int i = 0; addedRowCount == 0 && i < stringIds.length; i++) {
+      boolean isEncoded =
+          batch.getColumn(i) instanceof DictionaryVector dictionary
+              && dictionary.getBase() instanceof BytesVector;
+      stringIds[i] = isEncoded ? new StringIds(types.get(i)) : null;
+    }
     addedRowCount += batch.rowCount();
     addedBytes += estimateBytes(batch);
     long rowLimit = getGroupRowLimit();
-    int[] rows = partitioner.sortRows(batch, 0, groupShift, groups.length);
+    IntVector partitions = partitioner.computePartitions(batch);
+    int[] rows =
+        sorter.sortRows(partitions.getValues(), batch.rowCount(), 0, groupShift, groups.length);
+    RowBatch storedRows = convertToStoredRows(batch, partitions);
     for (int index = 0; index < groups.length; index++) {
-      int count = partitioner.getRowCount(index);
+      int count = sorter.getRowCount(index);
       if (count == 0) {
         continue;
       }
       RowBuffer group = groups[index];
       if (group == null) {
-        group = new RowBuffer(types);
+        group = createGroup(storedRows);
         groups[index] = group;
       }
-      group.appendRows(batch, rows, partitioner.getStart(index), count);
+      group.appendRows(storedRows, rows, sorter.getStart(index), count);
       if (group.getRowCount() >= rowLimit) {
         fullGroups.set(index);
       }
     }
+  }
+
+  private RowBatch convertToStoredRows(RowBatch batch, IntVector partitions) {
+    List<ColumnVector> columns = new ArrayList<>(batch.columns());
+    for (int i = 0; i < stringIds.length; i++) {
+      StringIds ids = stringIds[i];
+      if (ids != null && ids.isFull()) {
+        flattenColumn(i, ids);
+      } else if (ids != null) {
+        columns.set(i, ids.internValues(batch.getColumn(i), batch.rowCount()));
+      }
+    }
+    if (groupShift > 0) {
+      columns.add(partitions);
+    }
+    return new RowBatch(columns, batch.rowCount());
+  }
+
+  private void flattenColumn(int columnIndex, StringIds ids) {
+    stringIds[columnIndex] = null;
+    for (int index = 0; index < groups.length; index++) {
+      RowBuffer group = groups[index];
+      if (group != null) {
+        List<ColumnVector> columns = new ArrayList<>(group.getBatch().columns());
+        columns.set(columnIndex, ids.resolveIds(group.getColumn(columnIndex)));
+        RowBatch flatRows = new RowBatch(columns, group.getRowCount());
+        RowBuffer flatGroup = createGroup(flatRows);
+        flatGroup.appendBatch(flatRows);
+        groups[index] = flatGroup;
+      }
+    }
+  }
+
+  private static RowBuffer createGroup(RowBatch storedRows) {
+    return new RowBuffer(storedRows.columns().stream().map(ColumnVector::getType).toList());
   }
 
   private long getRowBytes() {
@@ -126,20 +179,26 @@ final class ShuffleBuffer {
     if (group == null) {
       return;
     }
-    RowBatch batch = group.getBatch();
+    ColumnVector[] columns = new ColumnVector[types.size()];
+    for (int i = 0; i < columns.length; i++) {
+      StringIds ids = stringIds[i];
+      columns[i] = ids == null ? group.getColumn(i) : ids.resolveIds(group.getColumn(i));
+    }
+    RowBatch batch = RowBatch.of(group.getRowCount(), columns);
     int firstPartition = index << groupShift;
     if (groupShift == 0) {
       writer.appendBatch(index, batch);
     } else {
       int bucketCount = Math.min(1 << groupShift, partitionCount - firstPartition);
-      int[] rows = partitioner.sortRows(batch, firstPartition, 0, bucketCount);
+      int[] partitions = ((IntVector) group.getColumn(columns.length)).getValues();
+      int[] rows = sorter.sortRows(partitions, batch.rowCount(), firstPartition, 0, bucketCount);
       for (int bucket = 0; bucket < bucketCount; bucket++) {
         writer.appendRows(
             firstPartition + bucket,
             batch,
             rows,
-            partitioner.getStart(bucket),
-            partitioner.getRowCount(bucket));
+            sorter.getStart(bucket),
+            sorter.getRowCount(bucket));
       }
     }
     group.clear();

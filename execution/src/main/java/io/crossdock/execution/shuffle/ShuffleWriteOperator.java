@@ -31,13 +31,12 @@ public final class ShuffleWriteOperator implements Operator {
   public ShuffleWriteOperator(
       SegmentWriter writer,
       List<DataType> types,
-      int[] keyIndexes,
-      int partitionCount,
+      RowPartitioner partitioner,
       long bufferLimitBytes,
       MemoryReservation reservation) {
     this.writer = writer;
     this.reservation = reservation;
-    buffer = new ShuffleBuffer(types, keyIndexes, partitionCount, bufferLimitBytes, writer);
+    buffer = new ShuffleBuffer(types, partitioner, bufferLimitBytes, writer);
   }
 
   /** Returns the segment. Requires that the operator is finished. */

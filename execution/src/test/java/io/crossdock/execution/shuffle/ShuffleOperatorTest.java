@@ -109,8 +109,7 @@ class ShuffleOperatorTest {
           new ShuffleWriteOperator(
               writer,
               TYPES,
-              new int[] {0},
-              partitionCount,
+              new RowPartitioner(new int[] {0}, partitionCount, false),
               bufferLimitBytes,
               pool.createReservation(MemoryClass.INTERACTIVE))) {
         output = writeRows(sink);

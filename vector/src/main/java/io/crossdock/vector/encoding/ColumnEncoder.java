@@ -7,6 +7,7 @@ import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
@@ -34,10 +35,11 @@ public final class ColumnEncoder {
   private final List<ColumnEncoder> childEncoders;
   private long[] words = new long[0];
   private @Nullable StringDictionaryBuilder dictionaryBuilder;
-  private @Nullable BytesVector dictionary;
+  private final FlatVector dictionary;
 
   public ColumnEncoder(DataType type) {
     gathered = FlatVector.create(type);
+    dictionary = FlatVector.create(type);
     childEncoders = type.fields().stream().map(field -> new ColumnEncoder(field.type())).toList();
   }
 
@@ -45,7 +47,7 @@ public final class ColumnEncoder {
   public void encodeRange(ColumnVector vector, int offset, int count, ByteSink sink) {
     if (vector instanceof FlatVector flat && !(flat instanceof ArrayVector)) {
       encodeFlat(flat, offset, count, true, sink);
-    } else {
+    } else if (!tryKeepDictionary(vector, null, offset, count, sink)) {
       // The copy also makes the elements of arrays contiguous.
       gathered.clear();
       gathered.appendRange(vector, offset, count);
@@ -55,18 +57,49 @@ public final class ColumnEncoder {
 
   /** Appends the encoding of the rows {@code rows[offset]} to {@code rows[offset + count - 1]}. */
   public void encodeRows(ColumnVector vector, int[] rows, int offset, int count, ByteSink sink) {
-    gathered.clear();
-    gathered.appendRows(vector, rows, offset, count);
-    encodeFlat(gathered, 0, count, true, sink);
+    if (!tryKeepDictionary(vector, rows, offset, count, sink)) {
+      gathered.clear();
+      gathered.appendRows(vector, rows, offset, count);
+      encodeFlat(gathered, 0, count, true, sink);
+    }
+  }
+
+  /** Encodes strings with the used entries of their own dictionary, if those are few. */
+  private boolean tryKeepDictionary(
+      ColumnVector vector, int @Nullable [] rows, int offset, int count, ByteSink sink) {
+    if (!(vector instanceof DictionaryVector encoded
+        && encoded.getBase() instanceof BytesVector entries
+        && count >= StringDictionaryBuilder.MIN_ROW_COUNT)) {
+      return false;
+    }
+    ensureCapacity(count);
+    int entryCount = getDictionaryBuilder().renumberEntries(encoded, rows, offset, count, words);
+    if (entryCount < 0) {
+      return false;
+    }
+    int start = startColumn(count, sink);
+    writeDictionary(entries, entryCount, count, sink);
+    sink.setInt(start, sink.getSize() - start);
+    return true;
+  }
+
+  private void ensureCapacity(int count) {
+    if (words.length <= count) {
+      words = new long[Math.max(count + 1, 2 * words.length)];
+    }
+  }
+
+  /** Returns the offset of the column's byte length, which the caller sets. */
+  private static int startColumn(int count, ByteSink sink) {
+    int start = sink.allocate(Integer.BYTES);
+    sink.writeInt(count);
+    return start;
   }
 
   private void encodeFlat(
       FlatVector vector, int offset, int count, boolean allowsDictionary, ByteSink sink) {
-    if (words.length <= count) {
-      words = new long[Math.max(count + 1, 2 * words.length)];
-    }
-    int start = sink.allocate(Integer.BYTES);
-    sink.writeInt(count);
+    ensureCapacity(count);
+    int start = startColumn(count, sink);
     if (!(allowsDictionary
         && vector instanceof BytesVector strings
         && tryEncodeDictionary(strings, offset, count, sink))) {
@@ -194,19 +227,27 @@ public final class ColumnEncoder {
     if (count < StringDictionaryBuilder.MIN_ROW_COUNT) {
       return false;
     }
-    if (dictionaryBuilder == null || dictionary == null) {
-      dictionaryBuilder = new StringDictionaryBuilder();
-      dictionary = new BytesVector(strings.getType());
-    }
-    int entryCount = dictionaryBuilder.build(strings, offset, count, words);
+    int entryCount = getDictionaryBuilder().build(strings, offset, count, words);
     if (entryCount < 0) {
       return false;
     }
+    writeDictionary(strings, entryCount, count, sink);
+    return true;
+  }
+
+  /** Writes the indexes in {@link #words}, and the rows of {@code strings} that are entries. */
+  private void writeDictionary(BytesVector strings, int entryCount, int count, ByteSink sink) {
     sink.write(DICTIONARY_FLAG);
     PackedIntegers.write(words, 0, count, sink);
     dictionary.clear();
-    dictionary.appendRows(strings, dictionaryBuilder.getEntryRows(), 0, entryCount);
+    dictionary.appendRows(strings, getDictionaryBuilder().getEntryRows(), 0, entryCount);
     encodeFlat(dictionary, 0, entryCount, false, sink);
-    return true;
+  }
+
+  private StringDictionaryBuilder getDictionaryBuilder() {
+    if (dictionaryBuilder == null) {
+      dictionaryBuilder = new StringDictionaryBuilder();
+    }
+    return dictionaryBuilder;
   }
 }

@@ -5,6 +5,7 @@ import static io.crossdock.vector.encoding.ByteSink.LONGS;
 
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ final class PackedIntegers {
   private static final VectorSpecies<Byte> SPECIES = ByteVector.SPECIES_PREFERRED;
   private static final byte[][] INT_BYTE_INDEXES = createByteIndexes(Integer.BYTES);
   private static final byte[][] LONG_BYTE_INDEXES = createByteIndexes(Long.BYTES);
+  private static final VectorSpecies<Long> LONG_SPECIES = SPECIES.withLanes(long.class);
+  private static final byte[][] NARROWED_BYTE_INDEXES = createNarrowedByteIndexes();
 
   private PackedIntegers() {}
 
@@ -35,15 +38,28 @@ final class PackedIntegers {
     sink.writeLong(minimum);
     int start = sink.allocate((long) width * count);
     byte[] bytes = sink.getBytes();
-    if (width == 1) {
-      for (int i = 0; i < count; i++) {
-        bytes[start + i] = (byte) (values[offset + i] - minimum);
-      }
-    } else if (width > 1) {
-      for (int i = 0; i < count; i++) {
+    if (width > 0) {
+      for (int i = narrowLongs(values, offset, count, minimum, width, bytes, start);
+          i < count;
+          i++) {
         LONGS.set(bytes, start + i * width, values[offset + i] - minimum);
       }
     }
+  }
+
+  /** Encodes the leading values that whole vector stores can cover, and returns their count. */
+  private static int narrowLongs(
+      long[] values, int offset, int count, long base, int width, byte[] bytes, int start) {
+    int laneCount = LONG_SPECIES.length();
+    int vectorCount = getVectorCount(bytes, start, laneCount * width, count / laneCount);
+    ByteVector indexes = ByteVector.fromArray(SPECIES, NARROWED_BYTE_INDEXES[width], 0);
+    for (int i = 0; i < vectorCount; i++) {
+      LongVector lanes = LongVector.fromArray(LONG_SPECIES, values, offset + i * laneCount);
+      indexes
+          .selectFrom(lanes.sub(base).reinterpretAsBytes())
+          .intoArray(bytes, start + i * laneCount * width);
+    }
+    return vectorCount * laneCount;
   }
 
   /** Returns the offset that follows the {@code count} values encoded at {@code offset}. */
@@ -151,6 +167,17 @@ final class PackedIntegers {
     for (int width = 1; width <= laneBytes; width++) {
       for (int i = 0; i < SPECIES.length(); i++) {
         indexes[width][i] = (byte) (i / laneBytes * width + i % laneBytes);
+      }
+    }
+    return indexes;
+  }
+
+  /** Returns, for each width, the byte of a vector of longs that each output byte takes. */
+  private static byte[][] createNarrowedByteIndexes() {
+    byte[][] indexes = new byte[Long.BYTES + 1][SPECIES.length()];
+    for (int width = 1; width <= Long.BYTES; width++) {
+      for (int i = 0; i < SPECIES.length() / Long.BYTES * width; i++) {
+        indexes[width][i] = (byte) (i / width * Long.BYTES + i % width);
       }
     }
     return indexes;

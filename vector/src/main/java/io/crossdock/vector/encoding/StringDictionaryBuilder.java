@@ -3,7 +3,9 @@ package io.crossdock.vector.encoding;
 import static io.crossdock.vector.encoding.ByteSink.LONGS;
 
 import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.DictionaryVector;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the distinct values in a range of strings, and stops early if there are too many. */
 final class StringDictionaryBuilder {
@@ -85,6 +87,34 @@ final class StringDictionaryBuilder {
         entrySuffixes[entry] = suffix;
       }
       indexes[i] = entry;
+    }
+    return entryCount;
+  }
+
+  /**
+   * Like {@link #build}, for rows that have a dictionary, which it reduces to the entries in use.
+   *
+   * @param rows null for the consecutive rows from {@code offset}
+   */
+  int renumberEntries(
+      DictionaryVector vector, int @Nullable [] rows, int offset, int count, long[] indexes) {
+    if (vector.getBase().getSize() > slots.length) {
+      return -1;
+    }
+    Arrays.fill(slots, 0, vector.getBase().getSize(), (short) 0);
+    int entryLimit = Math.min(MAX_ENTRY_COUNT, count / 2);
+    int[] oldIndexes = vector.getIndexes();
+    int entryCount = 0;
+    for (int i = 0; i < count; i++) {
+      int oldIndex = oldIndexes[rows == null ? offset + i : rows[offset + i]];
+      if (slots[oldIndex] == 0) {
+        if (entryCount == entryLimit) {
+          return -1;
+        }
+        entryRows[entryCount++] = oldIndex;
+        slots[oldIndex] = (short) entryCount;
+      }
+      indexes[i] = slots[oldIndex] - 1L;
     }
     return entryCount;
   }
