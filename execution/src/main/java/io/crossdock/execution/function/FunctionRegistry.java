@@ -177,6 +177,7 @@ public final class FunctionRegistry {
     ArrayFunctions.defineFunctions(table);
     table.startCategory("JSON");
     JsonFunctions.defineFunctions(table);
+    JsonPathFunctions.defineFunctions(table);
     table.startCategory("Miscellaneous");
     GeneralFunctions.defineFunctions(table);
     return table;

@@ -3,8 +3,6 @@ package io.crossdock.execution.function;
 import static io.crossdock.execution.function.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.Kernels.mapRows;
 
-import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.text.TextBuffer;
@@ -20,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class RegexFunctions {
   @FunctionalInterface
   private interface MatchFunction {
-    @Nullable Object apply(Arguments row, Matcher matcher, String text);
+    @Nullable Object apply(Arguments row, RegexMatcher matcher, String text);
   }
 
   private RegexFunctions() {}
@@ -29,25 +27,26 @@ final class RegexFunctions {
     String predicate = "text, text -> boolean";
     table
         .define("~", "True if the regular expression matches a part of the string.")
-        .add(predicate, mapMatches(_ -> "", (_, matcher, _) -> matcher.find()));
+        .add(predicate, mapMatches(_ -> "", (_, matcher, _) -> matcher.find(0)));
     table
         .define("~*", "Like `~`, ignoring case.")
-        .add(predicate, mapMatches(_ -> "i", (_, matcher, _) -> matcher.find()));
+        .add(predicate, mapMatches(_ -> "i", (_, matcher, _) -> matcher.find(0)));
     table
         .define("!~", "The negation of `~`.")
-        .add(predicate, mapMatches(_ -> "", (_, matcher, _) -> !matcher.find()));
+        .add(predicate, mapMatches(_ -> "", (_, matcher, _) -> !matcher.find(0)));
     table
         .define("!~*", "The negation of `~*`.")
-        .add(predicate, mapMatches(_ -> "i", (_, matcher, _) -> !matcher.find()));
+        .add(predicate, mapMatches(_ -> "i", (_, matcher, _) -> !matcher.find(0)));
     Function<Arguments, String> similarPattern =
         row -> RegexTranslator.convertSimilarPattern(row.getString(1), row.getString(2, "\\"));
     table
         .define("similar_to", "`string SIMILAR TO pattern [ESCAPE character]`.")
         .add(
             "text, text, text? -> boolean",
-            mapMatches(similarPattern, _ -> "", (_, matcher, _) -> matcher.find()));
+            mapMatches(similarPattern, _ -> "", (_, matcher, _) -> matcher.find(0)));
     MatchFunction firstGroup =
-        (_, matcher, _) -> matcher.find() ? matcher.group(Math.min(1, matcher.groupCount())) : null;
+        (_, matcher, text) ->
+            matcher.find(0) ? getGroup(matcher, text, Math.min(1, matcher.getGroupCount())) : null;
     table
         .define(
             "substring",
@@ -60,14 +59,15 @@ final class RegexFunctions {
             "Like `~`, with options: `i` ignores case, and `n` makes `^`, `$` and `.` respect lines.")
         .add(
             "text, text, text? -> boolean",
-            mapMatches(readOptions(2), (_, matcher, _) -> matcher.find()));
+            mapMatches(readOptions(2), (_, matcher, _) -> matcher.find(0)));
     table
         .define(
             "regexp_match", "The groups of the first match, or the whole match if there are none.")
         .add(
             "text, text, text? -> text[]",
             mapMatches(
-                readOptions(2), (_, matcher, _) -> matcher.find() ? getGroups(matcher) : null));
+                readOptions(2),
+                (_, matcher, text) -> matcher.find(0) ? getGroups(matcher, text) : null));
     table
         .define(
             "regexp_matches_array",
@@ -79,10 +79,10 @@ final class RegexFunctions {
                 row -> row.getString(2, ""),
                 (row, matcher, text) -> {
                   List<Object> matches = new ArrayList<>();
-                  for (boolean found = matcher.find();
+                  for (boolean found = matcher.find(0);
                       found;
                       found = row.getString(2, "").contains("g") && findNext(matcher, text)) {
-                    matches.add(getGroups(matcher));
+                    matches.add(getGroups(matcher, text));
                   }
                   return matches;
                 }));
@@ -137,7 +137,7 @@ final class RegexFunctions {
                 readOptions(4),
                 (row, matcher, text) -> {
                   int group = findGroup(row, matcher, text, 5);
-                  return group < 0 ? null : matcher.group(group);
+                  return group < 0 ? null : getGroup(matcher, text, group);
                 }));
     table
         .define(
@@ -154,8 +154,8 @@ final class RegexFunctions {
                       : text.codePointCount(
                               0,
                               readAtLeast(row, 4, 0, 0) == 0
-                                  ? matcher.start(group)
-                                  : matcher.end(group))
+                                  ? matcher.getStart(group)
+                                  : matcher.getEnd(group))
                           + 1;
                 }));
     table
@@ -187,14 +187,14 @@ final class RegexFunctions {
       Function<Arguments, String> options,
       MatchFunction function) {
     return site -> {
-      LastValueCache<List<String>, Pattern> patterns =
+      LastValueCache<List<String>, Function<String, RegexMatcher>> patterns =
           new LastValueCache<>(key -> RegexTranslator.compilePattern(key.get(0), key.get(1)));
       return mapRows(
               row -> {
-                Pattern compiled =
+                Function<String, RegexMatcher> compiled =
                     patterns.getValue(List.of(pattern.apply(row), options.apply(row)));
                 String text = row.getString(0);
-                return function.apply(row, compiled.matcher(text), text);
+                return function.apply(row, compiled.apply(text), text);
               })
           .createKernel(site);
     };
@@ -208,25 +208,33 @@ final class RegexFunctions {
     return value;
   }
 
-  private static List<ScalarValue> getGroups(Matcher matcher) {
-    return IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
+  private static List<ScalarValue> getGroups(RegexMatcher matcher, String text) {
+    return IntStream.rangeClosed(Math.min(1, matcher.getGroupCount()), matcher.getGroupCount())
         .mapToObj(group ->
-            matcher.start(group) < 0
+            matcher.getStart(group) < 0
                 ? ScalarValue.ofNull()
-                : ScalarValue.ofText(matcher.group(group)))
+                : ScalarValue.ofText(
+                    text.substring(matcher.getStart(group), matcher.getEnd(group))))
         .toList();
   }
 
+  private static @Nullable String getGroup(RegexMatcher matcher, String text, int group) {
+    return matcher.getStart(group) < 0
+        ? null
+        : text.substring(matcher.getStart(group), matcher.getEnd(group));
+  }
+
   /** Finds the next match. After an empty match it advances by a whole code point. */
-  private static boolean findNext(Matcher matcher, String text) {
-    int end = matcher.end();
-    if (end > matcher.start()) {
+  private static boolean findNext(RegexMatcher matcher, String text) {
+    int end = matcher.getEnd(0);
+    if (end > matcher.getStart(0)) {
       return matcher.find(end);
     }
     return end < text.length() && matcher.find(text.offsetByCodePoints(end, 1));
   }
 
-  private static boolean findNth(Matcher matcher, String text, long startPosition, long ordinal) {
+  private static boolean findNth(
+      RegexMatcher matcher, String text, long startPosition, long ordinal) {
     if (startPosition < 1) {
       throw createInvalidArgument("invalid value for parameter \"start\": " + startPosition);
     }
@@ -240,25 +248,26 @@ final class RegexFunctions {
   }
 
   /** Finds the match that arguments 2 and 3 select, and returns the requested group or -1. */
-  private static int findGroup(Arguments row, Matcher matcher, String text, int groupArgument) {
+  private static int findGroup(
+      Arguments row, RegexMatcher matcher, String text, int groupArgument) {
     long group = readAtLeast(row, groupArgument, 0, 0);
-    group = group == 1 && matcher.groupCount() == 0 ? 0 : group;
+    group = group == 1 && matcher.getGroupCount() == 0 ? 0 : group;
     return findNth(matcher, text, row.getLong(2, 1), readAtLeast(row, 3, 1, 1))
-            && group <= matcher.groupCount()
-            && matcher.start((int) group) >= 0
+            && group <= matcher.getGroupCount()
+            && matcher.getStart((int) group) >= 0
         ? (int) group
         : -1;
   }
 
   private static String replaceMatches(
-      Matcher matcher, String text, String replacement, long startPosition, long ordinal) {
+      RegexMatcher matcher, String text, String replacement, long startPosition, long ordinal) {
     StringBuilder output = new StringBuilder();
     int copiedEnd = 0;
     for (boolean found = findNth(matcher, text, startPosition, ordinal);
         found;
         found = ordinal == 0 && findNext(matcher, text)) {
-      output.append(text, copiedEnd, matcher.start());
-      copiedEnd = matcher.end();
+      output.append(text, copiedEnd, matcher.getStart(0));
+      copiedEnd = matcher.getEnd(0);
       for (int i = 0; i < replacement.length(); i++) {
         int group =
             replacement.charAt(i) == '\\' && i + 1 < replacement.length()
@@ -266,8 +275,8 @@ final class RegexFunctions {
                 : -1;
         if (group < 0) {
           output.append(replacement.charAt(i));
-        } else if (group <= matcher.groupCount() && matcher.start(group) >= 0) {
-          output.append(matcher.group(group));
+        } else if (group <= matcher.getGroupCount() && matcher.getStart(group) >= 0) {
+          output.append(getGroup(matcher, text, group));
         }
         i += group >= 0 || replacement.startsWith("\\\\", i) ? 1 : 0;
         TextBuffer.checkValueSize(output.length());
@@ -277,13 +286,13 @@ final class RegexFunctions {
   }
 
   /** An empty match at either end of the text, or right after another match, does not split. */
-  private static List<String> splitText(Matcher matcher, String text) {
+  private static List<String> splitText(RegexMatcher matcher, String text) {
     List<String> fields = new ArrayList<>();
     int fieldStart = 0;
-    for (boolean found = matcher.find(); found; found = findNext(matcher, text)) {
-      if (matcher.end() > fieldStart && matcher.start() < text.length()) {
-        fields.add(text.substring(fieldStart, matcher.start()));
-        fieldStart = matcher.end();
+    for (boolean found = matcher.find(0); found; found = findNext(matcher, text)) {
+      if (matcher.getEnd(0) > fieldStart && matcher.getStart(0) < text.length()) {
+        fields.add(text.substring(fieldStart, matcher.getStart(0)));
+        fieldStart = matcher.getEnd(0);
       }
     }
     fields.add(text.substring(fieldStart));

@@ -1,7 +1,10 @@
 package io.crossdock.execution.function;
 
 import static io.crossdock.execution.function.Kernels.createInvalidArgument;
+import static java.util.regex.Pattern.UNICODE_CASE;
+import static java.util.regex.Pattern.UNIX_LINES;
 
+import com.google.common.base.CaseFormat;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.crossdock.vector.QueryException;
@@ -9,11 +12,12 @@ import io.crossdock.vector.SqlState;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.function.Function;
 
 /**
  * Compiles PostgreSQL's regular expressions for RE2/J, which matches in linear time. Back
- * references and lookaround cannot be matched that way, and are refused.
+ * references and lookaround cannot be matched that way, so such a pattern is translated for {@link
+ * BacktrackingMatcher}.
  */
 final class RegexTranslator {
   private static final int MAX_EXPANDED_SIZE = 20_000;
@@ -33,6 +37,8 @@ final class RegexTranslator {
           WORD_CLASS);
 
   private final String source;
+  private final boolean isForJdk;
+  private final boolean isMultiline;
   private final StringBuilder output = new StringBuilder();
   // The size of the compiled program, with counted repetitions expanded, at each open group.
   private final Deque<Long> groupStartSizes = new ArrayDeque<>();
@@ -41,12 +47,19 @@ final class RegexTranslator {
   private int position;
   private boolean hasLazyQuantifier;
 
-  private RegexTranslator(String source) {
+  private boolean needsBacktracking;
+  // The depth of the outermost open lookaround or lookbehind group; 0 if there is none.
+  private int lookaroundDepth;
+  private int lookbehindDepth;
+
+  private RegexTranslator(String source, boolean isForJdk, boolean isMultiline) {
+    this.isForJdk = isForJdk;
+    this.isMultiline = isMultiline;
     this.source = source;
   }
 
   /** Compiles {@code pattern} with PostgreSQL's option letters. The letter g is ignored. */
-  static Pattern compilePattern(String pattern, String options) {
+  static Function<String, RegexMatcher> compilePattern(String pattern, String options) {
     int flags = Pattern.DOTALL;
     for (int i = 0; i < options.length(); i++) {
       char option = options.charAt(i);
@@ -67,18 +80,38 @@ final class RegexTranslator {
                     "invalid regular expression option: \"" + option + "\"");
           };
     }
-    RegexTranslator translator = new RegexTranslator(pattern);
+    boolean isMultiline = (flags & Pattern.MULTILINE) != 0;
+    RegexTranslator translator = new RegexTranslator(pattern, false, isMultiline);
     translator.translatePattern();
     try {
-      return Pattern.compile(
-          translator.output.toString(),
-          translator.hasLazyQuantifier ? flags : flags | Pattern.LONGEST_MATCH);
+      if (translator.needsBacktracking) {
+        translator = new RegexTranslator(pattern, true, isMultiline);
+        translator.translatePattern();
+        return BacktrackingMatcher.compilePattern(
+            translator.output.toString(), convertFlags(flags), !translator.hasLazyQuantifier);
+      }
+      Pattern compiled =
+          Pattern.compile(
+              translator.output.toString(),
+              translator.hasLazyQuantifier ? flags : flags | Pattern.LONGEST_MATCH);
+      return text -> new RegexMatcher.Linear(compiled.matcher(text));
     } catch (PatternSyntaxException e) {
-      throw new QueryException(
-          SqlState.INVALID_REGULAR_EXPRESSION,
-          "invalid regular expression: " + e.getDescription(),
-          e);
+      throw createSyntaxError(e.getDescription(), e);
+    } catch (java.util.regex.PatternSyntaxException e) {
+      throw createSyntaxError(e.getDescription(), e);
     }
+  }
+
+  private static int convertFlags(int flags) {
+    return UNIX_LINES
+        | UNICODE_CASE
+        | ((flags & Pattern.CASE_INSENSITIVE) == 0 ? 0 : java.util.regex.Pattern.CASE_INSENSITIVE)
+        | ((flags & Pattern.DOTALL) == 0 ? 0 : java.util.regex.Pattern.DOTALL);
+  }
+
+  private static QueryException createSyntaxError(String description, Exception cause) {
+    return new QueryException(
+        SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + description, cause);
   }
 
   /** Converts a {@code SIMILAR TO} pattern. The part between two escaped quotes becomes group 1. */
@@ -119,14 +152,14 @@ final class RegexTranslator {
       switch (character) {
         case '\\' -> translateEscape(false);
         case '[' -> translateBrackets();
-        case '(' -> {
-          if (Stream.of("?=", "?!", "?<").anyMatch(prefix -> source.startsWith(prefix, position))) {
-            throw QueryException.createUnsupported(
-                "lookahead and lookbehind in regular expressions");
-          }
-          groupStartSizes.push(size);
-          output.append(character);
-        }
+        case '(' -> openGroup();
+        case '^' -> output.append(isForJdk && isMultiline ? "(?<![^\\n])" : "^");
+        case '$' -> output.append(!isForJdk ? "$" : isMultiline ? "(?![^\\n])" : "\\z");
+        case '{' ->
+            output.append(
+                position < source.length() && Character.isDigit(source.charAt(position))
+                    ? "{"
+                    : "\\{");
         case '?' -> {
           hasLazyQuantifier |=
               position >= 2
@@ -136,10 +169,15 @@ final class RegexTranslator {
         }
         default -> output.append(character);
       }
-      if (character == '{') {
+      if (lookbehindDepth > 0
+          && (character == '*' || character == '+' || source.startsWith(",}", position - 1))) {
+        throw QueryException.createUnsupported("a lookbehind of unlimited length");
+      } else if (character == '{') {
         size += lastAtomSize * readRepetitionCount();
       } else if (character == ')' && !groupStartSizes.isEmpty()) {
         atomSize = size - groupStartSizes.pop();
+        lookaroundDepth = lookaroundDepth > groupStartSizes.size() ? 0 : lookaroundDepth;
+        lookbehindDepth = lookbehindDepth > groupStartSizes.size() ? 0 : lookbehindDepth;
       }
       lastAtomSize = atomSize;
       if (++size > MAX_EXPANDED_SIZE || groupStartSizes.size() > MAX_GROUP_DEPTH) {
@@ -147,6 +185,32 @@ final class RegexTranslator {
             SqlState.INVALID_REGULAR_EXPRESSION, "regular expression is too complex");
       }
     }
+  }
+
+  private void openGroup() {
+    groupStartSizes.push(size);
+    boolean isLookbehind = source.startsWith("?<=", position) || source.startsWith("?<!", position);
+    if (isLookbehind || source.startsWith("?=", position) || source.startsWith("?!", position)) {
+      needsBacktracking = true;
+      lookaroundDepth = lookaroundDepth == 0 ? groupStartSizes.size() : lookaroundDepth;
+      lookbehindDepth =
+          lookbehindDepth == 0 && isLookbehind ? groupStartSizes.size() : lookbehindDepth;
+    }
+    // In PostgreSQL, parentheses within a lookaround do not capture.
+    output
+        .append(isForJdk ? BacktrackingMatcher.STEP_COUNTER : "")
+        .append(lookaroundDepth > 0 && !source.startsWith("?", position) ? "(?:" : "(");
+  }
+
+  private String translateClass(String name) {
+    String jdkName =
+        name.equals("xdigit")
+            ? "XDigit"
+            : name.equals("ascii")
+                ? "ASCII"
+                : CaseFormat.LOWER_CAMEL.to(CaseFormat.UPPER_CAMEL, name);
+    return UNICODE_CLASSES.getOrDefault(
+        name, isForJdk ? "\\p{" + jdkName + "}" : "[:" + name + ":]");
   }
 
   /** Returns the larger number of the bound that starts at the position, or 0. */
@@ -174,15 +238,15 @@ final class RegexTranslator {
               ? source.indexOf(":]", position + 2, Math.min(source.length(), position + 12))
               : -1;
       if (classEnd >= 0) {
-        output.append(
-            UNICODE_CLASSES.getOrDefault(
-                source.substring(position + 2, classEnd),
-                source.substring(position, classEnd + 2)));
+        output.append(translateClass(source.substring(position + 2, classEnd)));
         position = classEnd + 2;
       } else if (source.charAt(position++) == '\\') {
         translateEscape(true);
       } else {
-        output.append(source.charAt(position - 1));
+        // The JDK has nested classes and intersections.
+        output
+            .append("[&".indexOf(source.charAt(position - 1)) < 0 ? "" : "\\")
+            .append(source.charAt(position - 1));
         if (source.charAt(position - 1) == ']' && position - 1 > first) {
           return;
         }
@@ -205,6 +269,7 @@ final class RegexTranslator {
       case 'Z' -> output.append("\\z");
       case 'b' -> output.append("\\x08");
       case 'B' -> output.append("\\\\");
+      case 'v' -> output.append("\\x0B");
       case 'e' -> output.append("\\x1B");
       case 'u', 'U' -> {
         int end = Math.min(source.length(), position + (escape == 'u' ? 4 : 8));
@@ -222,8 +287,10 @@ final class RegexTranslator {
         }
         output.append("\\b");
       }
-      case '1', '2', '3', '4', '5', '6', '7', '8', '9' ->
-          throw QueryException.createUnsupported("back references in regular expressions");
+      case '1', '2', '3', '4', '5', '6', '7', '8', '9' -> {
+        needsBacktracking = true;
+        output.append('\\').append(escape);
+      }
       default -> output.append(escape < 0x80 ? "\\" : "").append(escape);
     }
   }

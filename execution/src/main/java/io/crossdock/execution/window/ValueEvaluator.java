@@ -5,13 +5,14 @@ import io.crossdock.execution.function.NullPropagation;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.ColumnVector;
-import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The functions that return a value of another row: by distance, or by position in the frame. */
 final class ValueEvaluator implements WindowEvaluator {
@@ -23,10 +24,16 @@ final class ValueEvaluator implements WindowEvaluator {
   private final FrameFinder frames;
   private final boolean usesFrame;
   private final boolean isBackward;
-  // True if the result is the value at one end of the frame, whatever lies between the ends.
-  private final boolean readsFrameEnd;
-  // The first value of a spilled partition, or for last_value its last.
-  private final FlatVector partitionEndValue;
+  // The offset or ordinal if it is the same for all rows.
+  private final @Nullable Long constantOffset;
+  // True if the result is found by counting from one end of the frame, whatever lies beyond it.
+  private final boolean countsFromFrameEnd;
+  // True if that end is the partition's, so the result is one row of the partition, or NULL.
+  private final boolean hasAnchor;
+  // In a spilled partition: the value and position of that row, and the eligible rows seen.
+  private final FlatVector anchorValue;
+  private long anchorPosition = NO_ROW;
+  private long summarizedCount;
   private final FlatVector candidates;
   private final FlatVector result;
   private final int[] ranges = new int[FrameFinder.FRAME_LENGTH];
@@ -45,12 +52,15 @@ final class ValueEvaluator implements WindowEvaluator {
     this.frames = frames;
     usesFrame = call.name().endsWith("_value");
     isBackward = call.name().equals("lag") || call.name().equals("last_value");
-    readsFrameEnd =
+    constantOffset = findConstantOffset(call);
+    countsFromFrameEnd =
         usesFrame
-            && arguments.size() == 1
-            && !call.ignoresNulls()
+            && constantOffset != null
+            && constantOffset > 0
             && call.frame().exclusion() == WindowCall.Exclusion.NO_OTHERS;
-    partitionEndValue = FlatVector.create(call.output().type());
+    hasAnchor =
+        countsFromFrameEnd && (isBackward ? frames.isEndUnbounded() : frames.isStartUnbounded());
+    anchorValue = FlatVector.create(call.output().type());
     candidates = FlatVector.create(call.output().type());
     result = FlatVector.create(call.output().type());
   }
@@ -58,10 +68,11 @@ final class ValueEvaluator implements WindowEvaluator {
   @Override
   public ColumnVector evaluateRows(int[] rows, int count) {
     RowBatch batch = partitions.getBatch();
-    if (call.ignoresNulls() && indexedVersion != partitions.getVersion()) {
-      indexedVersion = partitions.getVersion();
-      indexNonNullRows(arguments.getFirst().evaluate(batch));
+    Partitions.Part part = partitions.getPart();
+    if (part != null && hasAnchor) {
+      return evaluateAnchored(rows, count, part.precedingRowCount());
     }
+    indexNonNullRows();
     // The candidates are a NULL, then each row's default if there is one, then the found values.
     candidates.clear();
     candidates.appendNull();
@@ -81,10 +92,7 @@ final class ValueEvaluator implements WindowEvaluator {
           offsets == null
               ? 1
               : Math.clamp(offsets.getLong(i), -Integer.MAX_VALUE, Integer.MAX_VALUE);
-      int source =
-          usesFrame
-              ? findFrameRow(rows[i], offset)
-              : findRelativeRow(rows[i], isBackward ? -offset : offset);
+      int source = findSource(rows[i], offset);
       if (source == NO_ROW) {
         candidateIndexes[i] = hasDefault ? 1 + i : 0;
       } else {
@@ -92,51 +100,104 @@ final class ValueEvaluator implements WindowEvaluator {
         sourceRows[foundCount++] = source;
       }
     }
-    if (partitions.getPart() != null
-        && readsFrameEnd
-        && (isBackward ? frames.isEndUnbounded() : frames.isStartUnbounded())) {
-      candidates.appendRepeated(partitionEndValue, 0, foundCount);
-    } else {
-      candidates.appendRange(
-          arguments.getFirst().evaluate(batch, sourceRows, foundCount), 0, foundCount);
+    candidates.appendRange(
+        arguments.getFirst().evaluate(batch, sourceRows, foundCount), 0, foundCount);
+    return NullPropagation.gatherRows(candidates, candidateIndexes, count, result);
+  }
+
+  private ColumnVector evaluateAnchored(int[] rows, int count, long firstPosition) {
+    candidates.clear();
+    candidates.appendNull();
+    candidates.appendRange(anchorValue, 0, anchorValue.getSize());
+    for (int i = 0; i < count; i++) {
+      frames.findFrame(rows[i], ranges, 0);
+      boolean isInFrame =
+          anchorPosition != NO_ROW
+              && (frames.isStartUnbounded() || anchorPosition >= firstPosition + ranges[0])
+              && (frames.isEndUnbounded()
+                  || anchorPosition < firstPosition + ranges[ranges.length - 1]);
+      candidateIndexes[i] = isInFrame ? 1 : 0;
     }
     return NullPropagation.gatherRows(candidates, candidateIndexes, count, result);
   }
 
   @Override
   public int findInputStart(int row) {
-    return usesFrame
-        ? frames.findBoundaries(row, readsFrameEnd).min().orElseThrow()
-        : row - getMaxDistance();
+    int start =
+        usesFrame ? frames.findBoundaries(row, countsFromFrameEnd).min().orElseThrow() : row;
+    if (!searchesUnbounded(true)) {
+      return start;
+    }
+    return Math.min(start, Math.max(0, findConstantSource(row)));
   }
 
   @Override
   public int findInputEnd(int row) {
+    int end =
+        usesFrame ? frames.findBoundaries(row, countsFromFrameEnd).max().orElseThrow() : row + 1;
+    if (!searchesUnbounded(false)) {
+      return end;
+    }
+    int source = findConstantSource(row);
+    return source == NO_ROW ? partitions.getBatch().rowCount() : Math.max(end, source + 1);
+  }
+
+  /** Returns true if only the row that it finds limits the search in the given direction. */
+  private boolean searchesUnbounded(boolean isTowardStart) {
+    if (!usesFrame) {
+      return constantOffset == null || (isBackward != (constantOffset < 0)) == isTowardStart;
+    }
+    return countsFromFrameEnd
+        && !hasAnchor
+        && (isTowardStart ? frames.isStartUnbounded() : frames.isEndUnbounded());
+  }
+
+  /** Returns {@link #NO_ROW} also if the offset is not constant. */
+  private int findConstantSource(int row) {
+    indexNonNullRows();
+    return constantOffset == null ? NO_ROW : findSource(row, constantOffset);
+  }
+
+  private int findSource(int row, long offset) {
     return usesFrame
-        ? frames.findBoundaries(row, readsFrameEnd).max().orElseThrow()
-        : row + 1 + getMaxDistance();
+        ? findFrameRow(row, offset)
+        : findRelativeRow(row, isBackward ? -offset : offset);
   }
 
   @Override
   public void summarizeRows(RowBatch batch, long firstRow) {
-    if (isBackward || firstRow == 0) {
-      partitionEndValue.clear();
-      partitionEndValue.appendRow(
-          arguments.getFirst().evaluate(batch), isBackward ? batch.rowCount() - 1 : 0);
+    if (firstRow == 0) {
+      anchorValue.clear();
+      anchorPosition = NO_ROW;
+      summarizedCount = 0;
+    }
+    if (!hasAnchor || (!isBackward && anchorPosition != NO_ROW)) {
+      return;
+    }
+    long ordinal = Objects.requireNonNull(constantOffset);
+    ColumnVector values = arguments.getFirst().evaluate(batch);
+    int anchorRow = NO_ROW;
+    for (int row = 0; row < batch.rowCount(); row++) {
+      if (!(call.ignoresNulls() && values.isNull(row))
+          && (isBackward || ++summarizedCount == ordinal)) {
+        anchorRow = row;
+      }
+    }
+    if (anchorRow != NO_ROW) {
+      anchorPosition = firstRow + anchorRow;
+      anchorValue.clear();
+      anchorValue.appendRow(values, anchorRow);
     }
   }
 
-  /** Returns how far {@code lag} or {@code lead} can reach, up to the size of the batch. */
-  private int getMaxDistance() {
-    Expression offset =
-        call.arguments().size() > 1
-            ? call.arguments().get(1)
-            : Expression.Literal.ofLong(DataType.BIGINT, 1);
-    int limit = partitions.getBatch().rowCount();
-    return !call.ignoresNulls()
-            && offset instanceof Expression.Literal(_, ScalarValue.LongValue(long distance))
-        ? Math.abs(Math.clamp(distance, -limit, limit))
-        : limit;
+  private static @Nullable Long findConstantOffset(WindowCall call) {
+    if (call.arguments().size() == 1) {
+      return 1L;
+    }
+    return call.arguments().get(1)
+            instanceof Expression.Literal(_, ScalarValue.LongValue(long offset))
+        ? Long.valueOf(Math.clamp(offset, -Integer.MAX_VALUE, Integer.MAX_VALUE))
+        : null;
   }
 
   private int findRelativeRow(int row, long distance) {
@@ -179,7 +240,12 @@ final class ValueEvaluator implements WindowEvaluator {
     return call.ignoresNulls() ? eligibleRows[(int) index] : (int) index;
   }
 
-  private void indexNonNullRows(ColumnVector values) {
+  private void indexNonNullRows() {
+    if (!call.ignoresNulls() || indexedVersion == partitions.getVersion()) {
+      return;
+    }
+    indexedVersion = partitions.getVersion();
+    ColumnVector values = arguments.getFirst().evaluate(partitions.getBatch());
     eligibleRows = new int[values.getSize()];
     eligibleCounts = new int[values.getSize() + 1];
     for (int i = 0; i < values.getSize(); i++) {

@@ -151,16 +151,20 @@ class WindowOperatorTest {
       calls.add(
           new WindowCall(
               runner.createColumn(DataType.INTEGER), "ntile", List.of(seven), null, false, frame));
-      for (String name : List.of("first_value", "last_value")) {
-        Frame plainFrame = new Frame(frame.mode(), frame.start(), frame.end(), Exclusion.NO_OTHERS);
-        calls.add(
-            new WindowCall(
-                runner.createColumn(DataType.INTEGER),
-                name,
-                List.of(columns.get(2)),
-                null,
-                false,
-                plainFrame));
+      Frame plainFrame = new Frame(frame.mode(), frame.start(), frame.end(), Exclusion.NO_OTHERS);
+      for (String name : List.of("first_value", "last_value", "nth_value", "lag", "lead")) {
+        for (boolean ignoresNulls : List.of(false, true)) {
+          calls.add(
+              new WindowCall(
+                  runner.createColumn(DataType.INTEGER),
+                  name,
+                  name.matches("first_value|last_value")
+                      ? List.of(columns.get(3))
+                      : List.of(columns.get(3), seven),
+                  null,
+                  ignoresNulls,
+                  plainFrame));
+        }
       }
       for (String name : List.of("row_number", "rank", "dense_rank", "percent_rank", "cume_dist")) {
         calls.add(

@@ -57,7 +57,8 @@ class FunctionDifferentialTest {
     "formatting, America/New_York",
     "collections, UTC",
     "aggregates, UTC",
-    "queries, UTC"
+    "queries, UTC",
+    "json_paths, UTC"
   })
   void agreesWithPostgres(String fileName, String timeZone) throws IOException, SQLException {
     pair.executeSql("SET TIME ZONE '" + timeZone + "'");

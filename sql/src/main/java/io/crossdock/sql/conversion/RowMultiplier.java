@@ -41,6 +41,7 @@ public final class RowMultiplier {
           Map.entry("jsonb_array_elements", "json_elements_array"),
           Map.entry("json_array_elements_text", "json_elements_text_array"),
           Map.entry("jsonb_array_elements_text", "json_elements_text_array"),
+          Map.entry("jsonb_path_query", "jsonb_path_items_array"),
           Map.entry("json_object_keys", "json_keys_array"),
           Map.entry("jsonb_object_keys", "json_keys_array"));
 

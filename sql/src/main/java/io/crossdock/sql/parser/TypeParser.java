@@ -155,6 +155,7 @@ final class TypeParser {
       case "text", "name" -> createType(name, DataType.TEXT);
       case "bytea" -> createType(name, DataType.BYTEA);
       case "uuid" -> createType(name, DataType.UUID);
+      case "jsonpath" -> createType(name, DataType.TEXT);
       case "json", "jsonb" -> createType(name, DataType.JSON);
       case "date" -> createType(name, DataType.DATE);
       default -> null;

@@ -1,0 +1,144 @@
+package io.crossdock.execution.function;
+
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Matches lookaround and back references with the JDK's engine. Backtracking can take exponential
+ * time, so the steps for one text are limited.
+ */
+final class BacktrackingMatcher implements RegexMatcher {
+  /**
+   * Always matches, and asks for the length of the text. Before each group, it makes alternatives
+   * that read no character count as steps too.
+   */
+  static final String STEP_COUNTER = "(?=)";
+
+  private static final long BASE_STEP_LIMIT = 2_000_000;
+  private static final long STEP_LIMIT_PER_CHARACTER = 200;
+
+  /** Counts the engine's accesses, and records the end of those that it has read. */
+  private static final class MeteredText implements CharSequence {
+    final String text;
+    long remainingSteps;
+    int readEnd;
+
+    MeteredText(String text) {
+      this.text = text;
+      remainingSteps = BASE_STEP_LIMIT + STEP_LIMIT_PER_CHARACTER * text.length();
+    }
+
+    @Override
+    public int length() {
+      countStep();
+      return text.length();
+    }
+
+    @Override
+    public char charAt(int index) {
+      countStep();
+      readEnd = Math.max(readEnd, index + 1);
+      return text.charAt(index);
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.subSequence(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+
+    private void countStep() {
+      if (--remainingSteps < 0) {
+        throw createLimitError();
+      }
+    }
+  }
+
+  private final MeteredText input;
+  private final Matcher matcher;
+  private final @Nullable Pattern exhaustivePattern;
+  private boolean isLongest;
+
+  private BacktrackingMatcher(Pattern pattern, @Nullable Pattern exhaustivePattern, String text) {
+    input = new MeteredText(text);
+    matcher = createMatcher(pattern);
+    this.exhaustivePattern = exhaustivePattern;
+  }
+
+  static Function<String, RegexMatcher> compilePattern(
+      String regex, int flags, boolean findsLongest) {
+    Pattern pattern = Pattern.compile(regex, flags);
+    Pattern exhaustivePattern =
+        findsLongest ? Pattern.compile("(?:" + regex + ")(?!)", flags) : null;
+    return text -> new BacktrackingMatcher(pattern, exhaustivePattern, text);
+  }
+
+  @Override
+  public boolean find(int startIndex) {
+    isLongest = false;
+    return runEngine(() -> matcher.find(startIndex));
+  }
+
+  @Override
+  public int getGroupCount() {
+    return matcher.groupCount();
+  }
+
+  @Override
+  public int getStart(int group) {
+    extendMatch();
+    return matcher.start(group);
+  }
+
+  @Override
+  public int getEnd(int group) {
+    extendMatch();
+    return matcher.end(group);
+  }
+
+  /**
+   * The engine returns its first match, and PostgreSQL the longest. No match is longer than what a
+   * pattern that fails at its end reads, so the ends are tried downward from there.
+   */
+  private void extendMatch() {
+    if (isLongest || exhaustivePattern == null) {
+      return;
+    }
+    isLongest = true;
+    int start = matcher.start();
+    input.readEnd = matcher.end();
+    runEngine(createMatcher(exhaustivePattern).region(start, input.length())::lookingAt);
+    int end = input.readEnd;
+    while (!runEngine(matcher.region(start, end)::matches)) {
+      end--;
+    }
+  }
+
+  private Matcher createMatcher(Pattern pattern) {
+    return pattern.matcher(input).useTransparentBounds(true).useAnchoringBounds(false);
+  }
+
+  private static boolean runEngine(BooleanSupplier search) {
+    try {
+      return search.getAsBoolean();
+    } catch (StackOverflowError _) {
+      // The engine recurses for each repetition of a group.
+      throw createLimitError();
+    }
+  }
+
+  private static QueryException createLimitError() {
+    return new QueryException(
+        SqlState.STATEMENT_TOO_COMPLEX,
+        "a regular expression with lookaround or a back reference needs too much backtracking for this text");
+  }
+}
