@@ -62,8 +62,13 @@ function formatBytes(bytes) {
   return `${Number((bytes / 1024 ** exponent).toFixed(1))} ${['B', 'KB', 'MB', 'GB', 'TB'][exponent]}`;
 }
 
-function createUsageBar(usedBytes, limitBytes) {
-  return limitBytes > 0 ? createBar([[usedBytes / limitBytes]], `${formatBytes(usedBytes)} of ${formatBytes(limitBytes)}`) : '';
+/** A part is [className, bytes]. The remainder of usedBytes, such as the cache or replicas, has no class. */
+function createUsageBar(usedBytes, limitBytes, parts) {
+  if (limitBytes === 0) return '';
+  const allParts = [...parts, ['other', Math.max(0, usedBytes - parts.reduce((sum, [, bytes]) => sum + bytes, 0))]];
+  const bar = createBar(allParts.map(([name, bytes]) => [bytes / limitBytes, name]), `${formatBytes(usedBytes)} of ${formatBytes(limitBytes)}`);
+  bar.title = allParts.map(([name, bytes]) => `${name}: ${formatBytes(bytes)}`).join('\n');
+  return bar;
 }
 
 function createCpuBar(node) {
@@ -81,8 +86,10 @@ function renderNodes() {
     ['State', node => createState(node.state)],
     ['Address', node => node.address],
     ['Cores in use', createCpuBar],
-    ['Memory', node => createUsageBar(node.memory_used_bytes, node.memory_limit_bytes)],
-    ['Disk', node => createUsageBar(node.disk_used_bytes, node.disk_limit_bytes)],
+    ['Memory', node => createUsageBar(node.memory_used_bytes, node.memory_limit_bytes,
+        WORKLOAD_CLASSES.map(name => [name, node[`${name}_memory_bytes`]]))],
+    ['Disk', node => createUsageBar(node.disk_used_bytes, node.disk_limit_bytes,
+        [['stream', node.checkpoint_disk_bytes], ['interactive', node.query_disk_bytes], ['batch', node.batch_disk_bytes]])],
     ['Cache', node => node.role === 'worker' ? formatBytes(node.cache_bytes) : '', 'number'],
     ['Tasks', node => node.role === 'worker' ? node.task_count : '', 'number'],
   ], 'No nodes.');

@@ -48,6 +48,7 @@ final class SegmentDisk {
   private final long limitBytes;
   private final DirectWriter directWriter;
   private final DiskGate gate = new DiskGate();
+  private final AtomicLongArray usedBytesByClass = new AtomicLongArray(IoClass.values().length);
   private final AtomicLongArray writtenBytesByClass = new AtomicLongArray(IoClass.values().length);
   private final BlobStore localFiles = BlobStores.create(null);
   private final AtomicLong nextFileNumber = new AtomicLong();
@@ -91,6 +92,10 @@ final class SegmentDisk {
 
   long getUsedBytes() {
     return usedBytes.get();
+  }
+
+  long getUsedBytes(IoClass ioClass) {
+    return usedBytesByClass.get(ioClass.ordinal());
   }
 
   long getWrittenBytes(IoClass ioClass) {
@@ -184,6 +189,7 @@ final class SegmentDisk {
               .formatted(
                   directory, usedBytes.addAndGet(-length), Math.max(0, classLimitBytes), ioClass));
     }
+    usedBytesByClass.addAndGet(ioClass.ordinal(), length);
     // A query leaves as much space as it holds, so that one with a huge output fails no other.
     if (ioClass == IoClass.QUERY) {
       long jobBytes = queryBytesByJob.merge(jobId, length, Long::sum);
@@ -199,6 +205,7 @@ final class SegmentDisk {
 
   void releaseSpace(String jobId, long length, IoClass ioClass) {
     usedBytes.addAndGet(-length);
+    usedBytesByClass.addAndGet(ioClass.ordinal(), -length);
     if (ioClass == IoClass.QUERY) {
       queryBytesByJob.computeIfPresent(
           jobId, (_, jobBytes) -> jobBytes == length ? null : jobBytes - length);

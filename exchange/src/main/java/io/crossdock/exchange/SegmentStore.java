@@ -97,6 +97,11 @@ public final class SegmentStore implements AutoCloseable {
     return resources.disk().getUsedBytes();
   }
 
+  public Map<IoClass, Long> getDiskUsedBytesByClass() {
+    return Arrays.stream(IoClass.values())
+        .collect(Collectors.toMap(ioClass -> ioClass, resources.disk()::getUsedBytes));
+  }
+
   /** Returns the bytes that each I/O class has written to segment files since the start. */
   public Map<IoClass, Long> getWrittenBytes() {
     return Arrays.stream(IoClass.values())

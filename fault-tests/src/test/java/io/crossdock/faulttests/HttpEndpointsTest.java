@@ -63,7 +63,9 @@ class HttpEndpointsTest {
     assertThat(metrics.lines())
         .contains(
             "crossdock_node_up{name=\"worker-1\",role=\"worker\"} 1",
-            "# TYPE crossdock_worker_cpu_seconds_total counter")
+            "# TYPE crossdock_worker_cpu_seconds_total counter",
+            "crossdock_worker_class_memory_bytes{name=\"worker-1\",class=\"stream\"} 0",
+            "crossdock_worker_class_disk_bytes{name=\"worker-1\",class=\"checkpoint\"} 0")
         .allMatch(line -> line.matches("# (HELP|TYPE) \\w+ .+|\\w+\\{\\w+=\".*\"} [0-9.E-]+"));
   }
 

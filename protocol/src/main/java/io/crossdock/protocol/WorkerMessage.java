@@ -5,9 +5,7 @@ import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.SqlState;
-import io.crossdock.vector.WorkloadClass;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +22,6 @@ public sealed interface WorkerMessage {
   /**
    * Sent every 500 ms.
    *
-   * @param cpuNanos by class, since the process started
    * @param isDraining true after SIGTERM: the worker should get no new tasks
    * @param stalledAttempts the stalled attempts of all masters
    */
@@ -33,7 +30,7 @@ public sealed interface WorkerMessage {
       long cacheBytes,
       long diskUsedBytes,
       long diskLimitBytes,
-      Map<WorkloadClass, Long> cpuNanos,
+      ClassUsage usage,
       int taskCount,
       boolean isDraining,
       List<StalledAttempt> stalledAttempts)

@@ -5,6 +5,7 @@ import io.crossdock.exchange.SegmentStore;
 import io.crossdock.exchange.channel.ChannelManager;
 import io.crossdock.execution.scheduler.CpuScheduler;
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.ClassUsage;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.AdoptJob;
 import io.crossdock.protocol.MasterMessage.CancelTask;
@@ -249,17 +250,23 @@ public final class WorkerServer implements AutoCloseable {
 
   private synchronized void sendHeartbeats() {
     Map<WorkloadClass, Long> cpuNanos = new EnumMap<>(WorkloadClass.class);
+    Map<WorkloadClass, Long> memoryBytes = new EnumMap<>(WorkloadClass.class);
+    MemoryPool pool = context.memoryPool();
     for (WorkloadClass workloadClass : WorkloadClass.values()) {
       cpuNanos.put(workloadClass, context.cpuScheduler().getClassCpuNanos(workloadClass));
+      memoryBytes.put(workloadClass, pool.getUsedBytes(MemoryClass.of(workloadClass)));
     }
-    MemoryPool pool = context.memoryPool();
     Heartbeat heartbeat =
         new Heartbeat(
             pool.getUsedBytes(),
             pool.getUsedBytes(MemoryClass.CACHE),
             context.segmentStore().getDiskUsedBytes(),
             context.config().diskLimitBytes(),
-            cpuNanos,
+            new ClassUsage(
+                cpuNanos,
+                memoryBytes,
+                context.segmentStore().getDiskUsedBytesByClass(),
+                context.segmentStore().getWrittenBytes()),
             tasks.getTaskCount(),
             isDraining,
             stallDetector.checkAttempts(

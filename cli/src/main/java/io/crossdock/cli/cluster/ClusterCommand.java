@@ -110,6 +110,30 @@ public final class ClusterCommand {
             (name, value) -> getOutput().println("export " + name + "=" + quoteShellWord(value)));
   }
 
+  @Command(
+      name = "send-events",
+      description =
+          "Append each line of standard input to a Kafka topic, which is created if it is missing.")
+  void sendEvents(
+      @Mixin DirectoryOption directoryOption,
+      @Parameters(paramLabel = "TOPIC") String topic,
+      @Option(
+              names = "--partitions",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "The partitions of a new topic.")
+          int partitionCount)
+      throws IOException, InterruptedException {
+    ClusterSpec spec = directoryOption.openDirectory().readSpec();
+    if (spec.brokerCount() == 0) {
+      throw new CommandException("the cluster was created with --brokers 0");
+    }
+    long eventCount =
+        new EventLoader(spec.joinAddresses(Endpoint.KAFKA), topic)
+            .sendLines(System.in, partitionCount);
+    getOutput().printf("Events sent to topic %s: %d%n", topic, eventCount);
+  }
+
   @Command(name = "status", description = "List the nodes and their processes.")
   void printStatus(
       @Mixin DirectoryOption directoryOption,

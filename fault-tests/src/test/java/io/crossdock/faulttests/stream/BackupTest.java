@@ -41,7 +41,15 @@ class BackupTest {
       runTar("--create", archive, clusterDirectory, directories);
       cluster.startNodes(NODE_NAMES);
 
-      fixture.sendEvents("scans", 0, "{'ts': '2026-03-15 10:00:01', 'weight': 10}");
+      CommandResult send =
+          cluster.runClient(
+              "{\"ts\": \"2026-03-15 10:00:01\", \"weight\": 10}\r\n\n",
+              LocalCluster.getLauncher(),
+              "cluster",
+              "send-events",
+              "scans",
+              "--directory=" + clusterDirectory);
+      assertThat(send.output()).as(send.errorOutput()).contains("scans: 1");
       fixture.waitUntilCommitted("totals");
       fixture.executeSql(
           "DROP TABLE routes",

@@ -21,6 +21,9 @@ final class PrometheusMetrics {
   private static final List<String> NODE_LABELS = List.of("name", "role");
   private static final List<String> PARTITION_LABELS =
       List.of("view_name", "topic", "partition_id");
+  private static final List<String> CLASS_LABELS = List.of("name", "class");
+  private static final List<String> WORKLOAD_CLASSES = List.of("stream", "interactive", "batch");
+  private static final List<String> IO_CLASSES = List.of("checkpoint", "query", "batch", "replica");
   private static final List<String> JOB_LABELS = List.of("job_id");
 
   private final StringBuilder text = new StringBuilder();
@@ -82,20 +85,44 @@ final class PrometheusMetrics {
         workers,
         NODE_LABELS,
         node -> node.get("task_count"));
-    List<Map<String, @Nullable Object>> cpuTimes = new ArrayList<>();
-    for (Map<String, @Nullable Object> worker : workers) {
-      for (String workloadClass : List.of("stream", "interactive", "batch")) {
-        Map<String, @Nullable Object> row = new HashMap<>(worker);
-        row.put("class", workloadClass);
-        cpuTimes.add(row);
-      }
-    }
     addFamily(
         "worker_cpu_seconds_total",
         "Task CPU time by workload class.",
-        cpuTimes,
-        List.of("name", "class"),
+        expandByClass(workers, WORKLOAD_CLASSES),
+        CLASS_LABELS,
         row -> convertMillis(row.get(row.get("class") + "_cpu_ms")));
+    addFamily(
+        "worker_class_memory_bytes",
+        "Pool memory by workload class.",
+        expandByClass(workers, WORKLOAD_CLASSES),
+        CLASS_LABELS,
+        row -> row.get(row.get("class") + "_memory_bytes"));
+    addFamily(
+        "worker_class_disk_bytes",
+        "Segments on the local disk by I/O class.",
+        expandByClass(workers, IO_CLASSES),
+        CLASS_LABELS,
+        row -> row.get(row.get("class") + "_disk_bytes"));
+    addFamily(
+        "worker_written_bytes_total",
+        "Writes to the local disk by I/O class.",
+        expandByClass(workers, IO_CLASSES),
+        CLASS_LABELS,
+        row -> row.get(row.get("class") + "_written_bytes"));
+  }
+
+  /** Returns a copy of each worker's row for each class, with the additional column "class". */
+  private static List<Map<String, @Nullable Object>> expandByClass(
+      List<Map<String, @Nullable Object>> workers, List<String> classNames) {
+    List<Map<String, @Nullable Object>> rows = new ArrayList<>();
+    for (Map<String, @Nullable Object> worker : workers) {
+      for (String className : classNames) {
+        Map<String, @Nullable Object> row = new HashMap<>(worker);
+        row.put("class", className);
+        rows.add(row);
+      }
+    }
+    return rows;
   }
 
   private void addJobs(List<Map<String, @Nullable Object>> jobs) {

@@ -11,12 +11,14 @@ import io.crossdock.master.cluster.WorkerRegistry;
 import io.crossdock.master.job.JobState;
 import io.crossdock.master.raft.RaftMetadataLog;
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.ClassUsage;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.RunningTasks;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.rpc.Lane;
+import io.crossdock.storage.IoClass;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,13 +29,14 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of {@code system.nodes}, {@code system.tasks} and {@code system.tables}. */
 public record ClusterTables(
     MasterConfig config, RaftMetadataLog log, MasterGroup masters, WorkerRegistry workers) {
   private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Heartbeat EMPTY_HEARTBEAT =
+      new Heartbeat(0, 0, 0, 0, ClassUsage.NONE, 0, false, List.of());
 
   enum NodeState {
     RUNNING,
@@ -60,8 +63,43 @@ public record ClusterTables(
       int taskCount,
       long streamCpuMs,
       long interactiveCpuMs,
-      long batchCpuMs) {
-    static final WorkerUsage NONE = new WorkerUsage(0, 0, 0, 0, 0, 0, 0);
+      long batchCpuMs,
+      long streamMemoryBytes,
+      long interactiveMemoryBytes,
+      long batchMemoryBytes,
+      long checkpointDiskBytes,
+      long queryDiskBytes,
+      long batchDiskBytes,
+      long replicaDiskBytes,
+      long checkpointWrittenBytes,
+      long queryWrittenBytes,
+      long batchWrittenBytes,
+      long replicaWrittenBytes) {
+    static final WorkerUsage NONE = fromHeartbeat(EMPTY_HEARTBEAT);
+
+    static WorkerUsage fromHeartbeat(Heartbeat heartbeat) {
+      ClassUsage usage = heartbeat.usage();
+      return new WorkerUsage(
+          heartbeat.cacheBytes(),
+          heartbeat.diskUsedBytes(),
+          heartbeat.diskLimitBytes(),
+          heartbeat.taskCount(),
+          TimeUnit.NANOSECONDS.toMillis(usage.cpuNanos().getOrDefault(WorkloadClass.STREAM, 0L)),
+          TimeUnit.NANOSECONDS.toMillis(
+              usage.cpuNanos().getOrDefault(WorkloadClass.INTERACTIVE, 0L)),
+          TimeUnit.NANOSECONDS.toMillis(usage.cpuNanos().getOrDefault(WorkloadClass.BATCH, 0L)),
+          usage.memoryBytes().getOrDefault(WorkloadClass.STREAM, 0L),
+          usage.memoryBytes().getOrDefault(WorkloadClass.INTERACTIVE, 0L),
+          usage.memoryBytes().getOrDefault(WorkloadClass.BATCH, 0L),
+          usage.diskBytes().getOrDefault(IoClass.CHECKPOINT, 0L),
+          usage.diskBytes().getOrDefault(IoClass.QUERY, 0L),
+          usage.diskBytes().getOrDefault(IoClass.BATCH, 0L),
+          usage.diskBytes().getOrDefault(IoClass.REPLICATION, 0L),
+          usage.writtenBytes().getOrDefault(IoClass.CHECKPOINT, 0L),
+          usage.writtenBytes().getOrDefault(IoClass.QUERY, 0L),
+          usage.writtenBytes().getOrDefault(IoClass.BATCH, 0L),
+          usage.writtenBytes().getOrDefault(IoClass.REPLICATION, 0L));
+    }
   }
 
   record TaskRow(
@@ -121,13 +159,8 @@ public record ClusterTables(
         });
     for (WorkerRegistry.WorkerStatus status : workers.listStatuses()) {
       WorkerInfo worker = status.worker();
-      Heartbeat heartbeat =
-          Objects.requireNonNullElse(
-              status.heartbeat(), new Heartbeat(0, 0, 0, 0, Map.of(), 0, false, List.of()));
+      Heartbeat heartbeat = Objects.requireNonNullElse(status.heartbeat(), EMPTY_HEARTBEAT);
       NodeState liveState = heartbeat.isDraining() ? NodeState.DRAINING : NodeState.RUNNING;
-      ToLongFunction<WorkloadClass> cpuMs =
-          workloadClass ->
-              TimeUnit.NANOSECONDS.toMillis(heartbeat.cpuNanos().getOrDefault(workloadClass, 0L));
       rows.add(
           new NodeRow(
               worker.name(),
@@ -139,14 +172,7 @@ public record ClusterTables(
               worker.coreCount(),
               heartbeat.memoryUsedBytes(),
               worker.memoryBytes(),
-              new WorkerUsage(
-                  heartbeat.cacheBytes(),
-                  heartbeat.diskUsedBytes(),
-                  heartbeat.diskLimitBytes(),
-                  heartbeat.taskCount(),
-                  cpuMs.applyAsLong(WorkloadClass.STREAM),
-                  cpuMs.applyAsLong(WorkloadClass.INTERACTIVE),
-                  cpuMs.applyAsLong(WorkloadClass.BATCH))));
+              WorkerUsage.fromHeartbeat(heartbeat)));
     }
     return rows;
   }

@@ -11,6 +11,7 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.ClassUsage;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.JobInventory;
 import io.crossdock.protocol.MasterMessage.StartStage;
@@ -127,7 +128,8 @@ final class SimulatedWorker implements Connection {
                 stalledMillis.merge(attempt, advancesTime ? MILLIS_PER_HEARTBEAT : 0, Long::sum)));
       }
     }
-    outbox.add(new WorkerMessage.Heartbeat(0, 0, 0, 0, Map.of(), running.size(), false, stalled));
+    outbox.add(
+        new WorkerMessage.Heartbeat(0, 0, 0, 0, ClassUsage.NONE, running.size(), false, stalled));
   }
 
   long countRunningAttempts(String jobId) {

@@ -1,0 +1,20 @@
+package io.crossdock.protocol;
+
+import io.crossdock.storage.IoClass;
+import io.crossdock.vector.WorkloadClass;
+import java.util.Map;
+
+/**
+ * A worker's use of resources by class. A missing key means 0.
+ *
+ * @param cpuNanos since the process started
+ * @param diskBytes the segments that the exchange store holds
+ * @param writtenBytes written to segment files since the process started
+ */
+public record ClassUsage(
+    Map<WorkloadClass, Long> cpuNanos,
+    Map<WorkloadClass, Long> memoryBytes,
+    Map<IoClass, Long> diskBytes,
+    Map<IoClass, Long> writtenBytes) {
+  public static final ClassUsage NONE = new ClassUsage(Map.of(), Map.of(), Map.of(), Map.of());
+}
