@@ -41,7 +41,7 @@ public enum Defence {
   /** A stream job leaves a worker that is far slower than the others. */
   SLOW_WORKER_AVOIDANCE,
 
-  /** The master starts the queued job of the user who has the fewest running jobs. */
+  /** Each user has an admission queue, instead of one queue for all. */
   FAIR_QUEUES,
 
   /** A join partition that is far larger than the others is divided between several tasks. */

@@ -49,8 +49,8 @@ final class SlowConsumerScenario extends BenchmarkCommand {
       double lastActiveSeconds;
       try (ProcessThrottle _ = new ProcessThrottle(worker, slowdown)) {
         lastActiveSeconds = findLastStreamActivity(client, worker, clock);
-        streams.awaitCompletion();
       }
+      streams.awaitCompletion();
       StreamTargets.checkCheckpoints(report, sampler.readNewCheckpoints(client));
       report.checkAtMost(
           "Time until the slow worker has no stream task (s)",

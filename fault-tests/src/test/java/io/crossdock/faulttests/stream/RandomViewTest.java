@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Compares random views with their batch queries after each round of events. Between rounds the job
- * restores its state, sometimes after the loss of a worker and its disk. A longer run: {@code
- * -DfirstSeed=100 -DseedCount=50 -DviewCount=100}.
+ * restores its state, sometimes after the loss of a worker and its disk, or with another
+ * parallelism. A longer run: {@code -DfirstSeed=100 -DseedCount=50 -DviewCount=100}.
  */
 class RandomViewTest {
   private static final int VIEW_COUNT = Integer.getInteger("viewCount", 20);
@@ -40,6 +40,7 @@ class RandomViewTest {
   private static void compareViews(StreamFixture fixture, long seed) throws Exception {
     RandomViewGenerator generator = new RandomViewGenerator(seed);
     Random random = new Random(seed);
+    Random rescaleRandom = new Random(~seed);
     String source = "events_" + seed;
     fixture.createSource(source, PARTITION_COUNT, RandomViewGenerator.COLUMNS);
     Map<String, String> queries = new LinkedHashMap<>();
@@ -67,6 +68,13 @@ class RandomViewTest {
           fixture.getCluster().startNodes("worker-1");
         } else if (random.nextInt(3) == 0) {
           fixture.executeSql("PAUSE JOB view_0", "RESUME JOB view_0");
+          for (String view : queries.keySet()) {
+            if (rescaleRandom.nextInt(3) == 0) {
+              fixture.executeSql(
+                  "ALTER MATERIALIZED VIEW %s SET (parallelism = %d)"
+                      .formatted(view, 1 + rescaleRandom.nextInt(7)));
+            }
+          }
         } else {
           fixture.waitForCheckpoints("view_0", 1);
         }

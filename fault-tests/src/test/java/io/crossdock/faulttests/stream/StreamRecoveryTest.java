@@ -88,6 +88,9 @@ class StreamRecoveryTest {
     waitForProgress();
     cluster.startNodes("worker-1");
     waitForProgress();
+    fixture.executeSql(
+        "ALTER MATERIALIZED VIEW totals SET (parallelism = 5)",
+        "ALTER SOURCE events SET (parallelism = 2)");
     cluster.signalNode("worker-2", "STOP");
     waitForProgress();
     cluster.signalNode("worker-2", "CONT");

@@ -69,7 +69,11 @@ class StreamStateTest {
                 .map(i -> i * (EVENT_COUNT / 200))
                 .mapToObj(i -> formatEvent(i / 500, i * 7919 % 1_000_003))
                 .toArray(String[]::new));
-        if (round == 1) {
+        if (round == 0) {
+          fixture.executeSql(
+              "ALTER MATERIALIZED VIEW totals SET (parallelism = 2)",
+              "ALTER MATERIALIZED VIEW unwindowed SET (parallelism = 3)");
+        } else {
           fixture.getCluster().destroyNode("worker-1");
         }
         verifyView(fixture);

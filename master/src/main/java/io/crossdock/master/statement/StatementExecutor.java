@@ -404,6 +404,7 @@ public final class StatementExecutor {
           Statement.Rename _,
           Statement.AddColumn _,
           Statement.SwapViews _,
+          Statement.SetOptions _,
           Statement.PauseJob _,
           Statement.ResumeJob _ -> {
         AtomicReference<String> commandTag = new AtomicReference<>();

@@ -122,6 +122,15 @@ final class DefinitionParser {
           kind, name, kind == ObjectKind.SOURCE ? parseExternalColumn() : parseColumn());
     } else if (kind == ObjectKind.MATERIALIZED_VIEW && cursor.acceptTokens("swap", "with")) {
       return new Statement.SwapViews(name, cursor.parseQualifiedName());
+    } else if ((kind == ObjectKind.SOURCE || kind == ObjectKind.MATERIALIZED_VIEW)
+        && cursor.acceptTokens("set")) {
+      return new Statement.SetOptions(
+          kind,
+          name,
+          TokenCursor.collectOptions(
+              cursor.parseParenthesizedList(() -> parseOption(false)).stream()
+                  .map(option -> Map.entry(option.name(), option.value()))
+                  .toList()));
     }
     throw QueryException.createUnsupported("ALTER ... " + Ascii.toUpperCase(cursor.parseLabel()));
   }
