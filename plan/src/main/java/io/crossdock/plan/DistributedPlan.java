@@ -30,6 +30,7 @@ public record DistributedPlan(List<Stage> stages, EvaluationContext context) {
             context.scheduledTimeMicros(),
             context.timeZone(),
             context.userName(),
-            true));
+            true,
+            context.operatorMemoryBytes()));
   }
 }

@@ -8,16 +8,19 @@ package io.crossdock.plan;
  * @param scheduledTimeMicros the result of {@code scheduled_time()}
  * @param timeZone the session's time zone id
  * @param isProfiled whether tasks measure each operator, which costs two clock reads per batch
+ * @param operatorMemoryBytes the size above which an operator spills even if the pool has free
+ *     memory; 0 for none
  */
 public record EvaluationContext(
     long nowMicros,
     long scheduledTimeMicros,
     String timeZone,
     String userName,
-    boolean isProfiled) {
+    boolean isProfiled,
+    long operatorMemoryBytes) {
 
   public EvaluationContext(
       long nowMicros, long scheduledTimeMicros, String timeZone, String userName) {
-    this(nowMicros, scheduledTimeMicros, timeZone, userName, false);
+    this(nowMicros, scheduledTimeMicros, timeZone, userName, false, 0);
   }
 }

@@ -8,6 +8,7 @@ import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>When its table outgrows the cache or its memory, the table is frozen: rows of its groups,
  * which include the frequent keys, are still aggregated, and the others are radix-partitioned, in
  * memory or on disk. Each partition is then aggregated in the same way. States are never spilled,
- * so this also serves the functions that cannot be merged.
+ * so this also serves the functions that cannot be merged. The states of those grow with each row,
+ * even in a frozen table, so their input is first partitioned until a partition fits in memory or
+ * is mostly one group.
  */
 public final class HashAggregationOperator implements Operator {
   private static final long MAX_TABLE_BYTES = 8 << 20;
@@ -42,6 +45,7 @@ public final class HashAggregationOperator implements Operator {
   private final PlanNode.Aggregate node;
   private final OperatorContext context;
   private final OperatorMemory memory;
+  private final boolean collectsRows;
   private final Deque<Level> levels = new ArrayDeque<>();
   private GroupedStates states;
   private @Nullable PartitionedRows overflow;
@@ -55,6 +59,8 @@ public final class HashAggregationOperator implements Operator {
     this.context = context;
     states = new GroupedStates(node, context.getWorkingSetBytes());
     memory = new OperatorMemory(context);
+    collectsRows =
+        node.calls().stream().anyMatch(call -> !AggregateRegistry.resolve(call).isMergeable());
   }
 
   @Override
@@ -64,6 +70,12 @@ public final class HashAggregationOperator implements Operator {
 
   @Override
   public void addInput(RowBatch batch) {
+    if (collectsRows
+        && overflow == null
+        && states.getGroupCount() == 0
+        && needsPartitioning(batch)) {
+      overflow = createPartitions();
+    }
     if (overflow != null) {
       if (missingRows.length < batch.rowCount()) {
         missingRows = new int[batch.rowCount()];
@@ -85,13 +97,7 @@ public final class HashAggregationOperator implements Operator {
       memory.requireBytes(peakBytes);
     } else if (states.getRetainedBytes() > getTableLimitBytes() || !memory.tryReserve(peakBytes)) {
       memory.forceReserve(peakBytes);
-      overflow =
-          new PartitionedRows(
-              node.input().getOutputTypes(),
-              states.getKeyIndexes(),
-              PARTITION_COUNT,
-              levels.size(),
-              context);
+      overflow = createPartitions();
     }
   }
 
@@ -121,6 +127,34 @@ public final class HashAggregationOperator implements Operator {
       return output;
     }
     return null;
+  }
+
+  /**
+   * The size of the operator's input is unknown, and that of a partition is estimated from its
+   * first rows.
+   */
+  private boolean needsPartitioning(RowBatch firstBatch) {
+    if (levels.isEmpty()) {
+      return true;
+    }
+    Level level = levels.getLast();
+    long rowCount = level.rows.getRowCount(level.nextPartition - 1);
+    RowBuffer sample = new RowBuffer(node.input().getOutputTypes());
+    sample.appendBatch(firstBatch);
+    return levels.size() < MAX_DEPTH
+        && rowCount > firstBatch.rowCount()
+        && (levels.size() == 1 || rowCount < level.rows.getTotalRowCount() * 7 / 8)
+        && sample.getRetainedBytes() * rowCount
+            > context.getGuaranteedBytes() * firstBatch.rowCount();
+  }
+
+  private PartitionedRows createPartitions() {
+    return new PartitionedRows(
+        node.input().getOutputTypes(),
+        states.getKeyIndexes(),
+        PARTITION_COUNT,
+        levels.size(),
+        context);
   }
 
   private void readPartition(SourceOperator source) {

@@ -47,7 +47,7 @@ public final class BroadcastJoinSource extends SequentialSource {
         builder =
             new JoinTableBuilder(
                 join,
-                new OperatorMemory(sharedBuilds.createReservation(), context.getGuaranteedBytes()),
+                new OperatorMemory(sharedBuilds.createReservation(), context),
                 JoinTableBuilder.OverflowPolicy.STOP);
         buildSource = buildFactory.get();
         yield builder.createLoader(buildSource);

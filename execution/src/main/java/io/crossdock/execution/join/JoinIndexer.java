@@ -10,7 +10,6 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.IntVector;
 import io.crossdock.vector.PhysicalType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
@@ -41,7 +40,7 @@ final class JoinIndexer {
   private final GroupTable keys;
   private final List<ValueRange> keyRanges;
   private final @Nullable KeySummary[] summaries;
-  private final IntVector nullKeyRows = new IntVector(DataType.INTEGER);
+  private final @Nullable PartialKeyIndex partialKeys;
   private final int[] sliceKeyIds;
   private final long[] valueScratch;
 
@@ -51,6 +50,7 @@ final class JoinIndexer {
   private JoinTable.@Nullable RowIndex rowIndex;
   private Phase phase = Phase.INSERT_KEYS;
   private int offset;
+  private boolean hasNullKey;
 
   JoinIndexer(PlanNode.Join join, BuildColumn[] columns, int rowCount, List<ValueRange> keyRanges) {
     this.join = join;
@@ -61,6 +61,7 @@ final class JoinIndexer {
     keySlices = keyTypes.stream().map(FlatVector::create).toList();
     keys = new GroupTable(keyTypes);
     this.keyRanges = keyRanges;
+    partialKeys = JoinSemantics.testsNullKeyPairs(join) ? new PartialKeyIndex(join.keys()) : null;
     if (keys.prefersPages(rowCount, keyRanges)) {
       phase = Phase.FIND_PAGES;
     } else {
@@ -83,8 +84,12 @@ final class JoinIndexer {
   }
 
   /** Returns the bytes that indexing {@code rowCount} rows needs, besides a copy of the keys. */
-  static long estimateBytes(int rowCount) {
-    return GroupTable.estimateIndexBytes(rowCount) + (long) rowCount * Long.BYTES;
+  static long estimateBytes(PlanNode.Join join, int rowCount) {
+    return GroupTable.estimateIndexBytes(rowCount)
+        + (long) rowCount * Long.BYTES
+        + (JoinSemantics.testsNullKeyPairs(join)
+            ? PartialKeyIndex.estimateBytes(join.keys().size(), rowCount)
+            : 0);
   }
 
   /** Does one step, and returns the table after the last. */
@@ -125,9 +130,10 @@ final class JoinIndexer {
       recordKeyIds(count);
     }
     for (int row = 0; mayHaveNulls && join.type() == JoinType.MARK && row < count; row++) {
-      if (JoinSemantics.hasNullKey(join, keySlices, row)) {
-        nullKeyRows.appendInt(offset + row);
-      }
+      hasNullKey |= JoinSemantics.hasNullKey(join, keySlices, row);
+    }
+    if (partialKeys != null) {
+      partialKeys.addRows(keySlices, offset, count);
     }
   }
 
@@ -204,6 +210,10 @@ final class JoinIndexer {
         filters.add(new RuntimeFilter(join.keys().get(i).left(), summary));
       }
     }
-    return new JoinTable(keys, keptColumns, rowCount, rowIndex, nullKeyRows, List.copyOf(filters));
+    if (partialKeys != null) {
+      partialKeys.linkEntries();
+    }
+    return new JoinTable(
+        keys, keptColumns, rowCount, rowIndex, hasNullKey, partialKeys, List.copyOf(filters));
   }
 }

@@ -194,14 +194,16 @@ public final class JoinProbeOperator implements Operator {
     if (condition == null) {
       for (int row = 0; row < rowCount; row++) {
         boolean hasNullPair =
-            (keyIds[row] == PairCursor.NULL_KEY ? table.rowCount : table.nullKeyRows.getSize()) > 0;
+            keyIds[row] == PairCursor.NULL_KEY ? table.rowCount > 0 : table.hasNullKey;
         outcomes[row] =
             hasNullPair && outcomes[row] == PairCursor.UNMATCHED
                 ? PairCursor.UNKNOWN
                 : outcomes[row];
       }
     } else {
-      int count = cursor.findNullKeyPairs(keyIds, rowCount, outcomes);
+      int count =
+          cursor.findNullKeyPairs(
+              batch.selectColumns(keyIndexes).columns(), keyIds, rowCount, outcomes);
       if (count > 0) {
         condition.filterPairs(batch, cursor, count, outcomes);
       }

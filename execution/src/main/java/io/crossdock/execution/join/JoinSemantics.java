@@ -41,12 +41,17 @@ final class JoinSemantics {
     return join.type() == JoinType.MARK && join.keys().stream().anyMatch(key -> !key.matchesNull());
   }
 
+  /** Returns true if a mark depends on more than the existence of a NULL key. */
+  static boolean testsNullKeyPairs(PlanNode.Join join) {
+    return hasNullableMark(join) && (join.keys().size() > 1 || join.filter() != null);
+  }
+
   /**
    * Returns the predicate to evaluate on pairs, or null. For a mark that NULL keys do not decide
    * alone, it includes the keys.
    */
   static @Nullable Expression getPairCondition(PlanNode.Join join) {
-    if (!hasNullableMark(join) || (join.keys().size() == 1 && join.filter() == null)) {
+    if (!testsNullKeyPairs(join)) {
       return join.filter();
     }
     List<Expression> terms = new ArrayList<>();

@@ -1,7 +1,6 @@
 package io.crossdock.execution.join;
 
 import io.crossdock.execution.hash.GroupTable;
-import io.crossdock.vector.IntVector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +22,11 @@ public final class JoinTable {
   /** The rows grouped by key id, or null if each key id is its only row. */
   final @Nullable RowIndex rowIndex;
 
-  /** For a MARK join, the rows that have NULL in a key that does not match NULL. */
-  final IntVector nullKeyRows;
+  /** For a MARK join, whether a row has NULL in a key that does not match NULL. */
+  final boolean hasNullKey;
+
+  /** Null unless {@link JoinSemantics#testsNullKeyPairs}. */
+  final @Nullable PartialKeyIndex partialKeys;
 
   private final List<RuntimeFilter> runtimeFilters;
 
@@ -39,13 +41,15 @@ public final class JoinTable {
       @Nullable BuildColumn[] columns,
       int rowCount,
       @Nullable RowIndex rowIndex,
-      IntVector nullKeyRows,
+      boolean hasNullKey,
+      @Nullable PartialKeyIndex partialKeys,
       List<RuntimeFilter> runtimeFilters) {
     this.keys = keys;
     this.columns = columns;
     this.rowCount = rowCount;
     this.rowIndex = rowIndex;
-    this.nullKeyRows = nullKeyRows;
+    this.hasNullKey = hasNullKey;
+    this.partialKeys = partialKeys;
     this.runtimeFilters = runtimeFilters;
   }
 
@@ -61,7 +65,8 @@ public final class JoinTable {
   }
 
   long getRetainedBytes() {
-    long byteCount = keys.getRetainedBytes() + nullKeyRows.getRetainedBytes();
+    long byteCount =
+        keys.getRetainedBytes() + (partialKeys == null ? 0 : partialKeys.getRetainedBytes());
     for (BuildColumn column : columns) {
       byteCount += column == null ? 0 : column.getRetainedBytes();
     }

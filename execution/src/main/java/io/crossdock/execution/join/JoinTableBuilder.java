@@ -126,7 +126,7 @@ public final class JoinTableBuilder implements AutoCloseable {
   private void addBatch(RowBatch batch) {
     int count = batch.rowCount();
     rowCount = Math.addExact(rowCount, count);
-    long byteCount = JoinIndexer.estimateBytes(rowCount);
+    long byteCount = JoinIndexer.estimateBytes(join, rowCount);
     long largestColumnBytes = 0;
     for (int i = 0; i < columns.length; i++) {
       columns[i].appendRows(batch.getColumn(i), count);

@@ -1,7 +1,10 @@
 package io.crossdock.execution.join;
 
 import io.crossdock.execution.hash.IdSelection;
+import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.RowBatch;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,8 @@ final class PairCursor {
    */
   static final int NULL_KEY = -2;
 
+  private static final int FIRST_CANDIDATE_COUNT = 8;
+
   final int[] probeRows = new int[RowBatch.MAX_ROW_COUNT];
   final int[] buildRows = new int[RowBatch.MAX_ROW_COUNT];
 
@@ -28,6 +33,10 @@ final class PairCursor {
 
   /** The number of the current probe row's pairs that were returned. */
   private int pairOffset;
+
+  // The position of the current probe row in the table's PartialKeyIndex.
+  private int nextChain;
+  private int nextEntry;
 
   PairCursor(JoinTable table) {
     this.table = table;
@@ -84,26 +93,41 @@ final class PairCursor {
   }
 
   /**
-   * Like {@link #findPairs}, for the pairs of UNMATCHED probe rows in which either row has a NULL
-   * key.
+   * Like {@link #findPairs}, for the candidates of UNMATCHED probe rows in which either row has a
+   * NULL key. One pair can decide a row, so the number of a row's pairs doubles with each call.
    */
-  int findNullKeyPairs(int[] keyIds, int rowCount, byte[] outcomes) {
-    int[] nullKeyRows = table.nullKeyRows.getValues();
+  int findNullKeyPairs(
+      List<? extends ColumnVector> keys, int[] keyIds, int rowCount, byte[] outcomes) {
+    PartialKeyIndex index = Objects.requireNonNull(table.partialKeys);
     int count = 0;
     for (; row < rowCount; row++, pairOffset = 0) {
-      if (outcomes[row] != UNMATCHED) {
+      if (outcomes[row] != UNMATCHED || (keyIds[row] != NULL_KEY && !table.hasNullKey)) {
         continue;
       }
-      boolean isNullKey = keyIds[row] == NULL_KEY;
-      int end = isNullKey ? table.rowCount : table.nullKeyRows.getSize();
-      for (; pairOffset < end && count < probeRows.length; pairOffset++, count++) {
-        probeRows[count] = row;
-        buildRows[count] = isNullKey ? pairOffset : nullKeyRows[pairOffset];
+      if (pairOffset == 0) {
+        nextChain = 0;
+        nextEntry = PartialKeyIndex.NO_ENTRY;
       }
-      if (pairOffset < end) {
-        break;
+      boolean matchesAllRows = index.matchesAllRows(keys, row);
+      int end = count + Math.min(probeRows.length - count, FIRST_CANDIDATE_COUNT + pairOffset);
+      while (matchesAllRows ? pairOffset < table.rowCount : findCandidate(index, keys)) {
+        if (count == end) {
+          return count;
+        }
+        probeRows[count] = row;
+        buildRows[count++] = matchesAllRows ? pairOffset : index.getRow(nextEntry);
+        nextEntry = matchesAllRows ? nextEntry : index.getNextEntry(nextEntry);
+        pairOffset++;
       }
     }
     return count;
+  }
+
+  /** Moves to the next chain of the current probe row if necessary; false after the last. */
+  private boolean findCandidate(PartialKeyIndex index, List<? extends ColumnVector> keys) {
+    while (nextEntry == PartialKeyIndex.NO_ENTRY && nextChain < index.getChainCount()) {
+      nextEntry = index.findFirstEntry(keys, row, nextChain++);
+    }
+    return nextEntry != PartialKeyIndex.NO_ENTRY;
   }
 }

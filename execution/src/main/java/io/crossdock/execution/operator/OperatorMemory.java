@@ -14,15 +14,17 @@ public final class OperatorMemory implements AutoCloseable {
 
   private final MemoryReservation reservation;
   private final long guaranteedBytes;
+  private final long limitBytes;
   private @Nullable CompletableFuture<Void> pendingRequest;
 
   public OperatorMemory(OperatorContext context) {
-    this(context.createReservation(), context.getGuaranteedBytes());
+    this(context.createReservation(), context);
   }
 
-  public OperatorMemory(MemoryReservation reservation, long guaranteedBytes) {
+  public OperatorMemory(MemoryReservation reservation, OperatorContext context) {
     this.reservation = reservation;
-    this.guaranteedBytes = guaranteedBytes;
+    guaranteedBytes = context.getGuaranteedBytes();
+    limitBytes = context.getEvaluationContext().operatorMemoryBytes();
   }
 
   /** Declares whether the operator spills when {@link #tryReserve} reports a revocation. */
@@ -32,11 +34,12 @@ public final class OperatorMemory implements AutoCloseable {
 
   /**
    * Resizes the reservation, or returns false if the operator should spill. Never fails up to the
-   * guaranteed size.
+   * guaranteed size, unless the job has a lower limit.
    */
   public boolean tryReserve(long byteCount) {
     long currentBytes = reservation.getSizeBytes();
-    if (byteCount > guaranteedBytes && reservation.isRevocationRequested()) {
+    if ((limitBytes > 0 && byteCount > limitBytes)
+        || (byteCount > guaranteedBytes && reservation.isRevocationRequested())) {
       return false;
     }
     if (byteCount <= currentBytes && byteCount >= currentBytes / 2) {

@@ -45,6 +45,7 @@ class RandomQueryDifferentialTest {
           .map(Pattern::compile)
           .toList();
 
+  private static final List<Integer> MEMORY_LIMITS_KB = List.of(0, 1, 0, 16);
   private static final int MAX_RESULT_ROWS = 50_000;
 
   private final AtomicLong nextSeed = new AtomicLong(FIRST_SEED);
@@ -121,7 +122,11 @@ class RandomQueryDifferentialTest {
           int sizeFactor =
               (targetsRewrites ? REWRITE_SIZE_FACTORS : SIZE_FACTORS)
                   .get((int) (seed % SIZE_FACTORS.size()));
-          DatabasePair.executeSql(pair.crossdock(), "SET size_estimate_factor = " + sizeFactor);
+          String settings =
+              "SET size_estimate_factor = %d; SET operator_memory_kb = %d"
+                  .formatted(
+                      sizeFactor, MEMORY_LIMITS_KB.get((int) (seed % MEMORY_LIMITS_KB.size())));
+          DatabasePair.executeSql(pair.crossdock(), settings);
           if (targetsRewrites) {
             String plan = Outcome.runQuery(pair.crossdock(), "EXPLAIN " + sql).rows().toString();
             REWRITE_PATTERNS.stream()
@@ -131,9 +136,7 @@ class RandomQueryDifferentialTest {
           String difference =
               expected.findDifference(Outcome.runQuery(pair.crossdock(), sql), true);
           if (difference != null) {
-            differences.add(
-                "seed %d: %s%n  SET size_estimate_factor = %d; %s"
-                    .formatted(seed, difference, sizeFactor, sql));
+            differences.add("seed %d: %s%n  %s; %s".formatted(seed, difference, settings, sql));
           }
         }
       }

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -24,6 +25,12 @@ class SpillDifferentialTest {
   private static final long FIRST_SEED = Long.getLong("differential.seed", 1);
   private static final int QUERY_COUNT = Integer.getInteger("differential.queries", 8);
   private static final int THREAD_COUNT = Integer.getInteger("differential.threads", 2);
+
+  /** The values that these aggregates collect exceed the memory of a worker. */
+  private static final List<String> COLLECTING_QUERIES =
+      List.of(
+          "SELECT percentile_disc(0.7) WITHIN GROUP (ORDER BY t) FROM facts",
+          "SELECT sum(length(s)), max(md5(s)) FROM (SELECT string_agg(t, ',' ORDER BY t) AS s FROM details GROUP BY n) groups");
 
   @Test
   void agreesWithPostgres() throws Exception {
@@ -43,8 +50,11 @@ class SpillDifferentialTest {
       }
       List<Future<String>> comparisons =
           executor.invokeAll(
-              LongStream.range(FIRST_SEED, FIRST_SEED + QUERY_COUNT)
-                  .<Callable<String>>mapToObj(seed -> () -> compareQuery(postgres, cluster, seed))
+              Stream.concat(
+                      COLLECTING_QUERIES.stream(),
+                      LongStream.range(FIRST_SEED, FIRST_SEED + QUERY_COUNT)
+                          .mapToObj(seed -> new SpillQueryGenerator(seed).createQuery()))
+                  .<Callable<String>>map(sql -> () -> compareQuery(postgres, cluster, sql))
                   .toList());
       List<String> differences = new ArrayList<>();
       for (Future<String> comparison : comparisons) {
@@ -59,16 +69,15 @@ class SpillDifferentialTest {
                   .getFirst());
       System.out.printf(
           "Compared %d queries, of which %d spilled; %d differ%n",
-          QUERY_COUNT, spilledCount, differences.size());
+          comparisons.size(), spilledCount, differences.size());
       assertThat(String.join("\n", differences)).isEmpty();
       assertThat(spilledCount).isPositive();
     }
   }
 
   /** Returns the difference between the two results, or null. */
-  private static String compareQuery(PostgresServer postgres, TestCluster cluster, long seed)
+  private static String compareQuery(PostgresServer postgres, TestCluster cluster, String sql)
       throws SQLException {
-    String sql = new SpillQueryGenerator(seed).createQuery();
     try (DatabasePair pair =
         new DatabasePair(postgres.openConnection(), cluster.openConnection())) {
       pair.executeSql("SET statement_timeout = '10min'");
@@ -80,7 +89,7 @@ class SpillDifferentialTest {
           expected.isError()
               ? expected.message()
               : expected.findDifference(Outcome.runQuery(pair.crossdock(), sql), false);
-      return difference == null ? null : "seed %d: %s%n  %s".formatted(seed, difference, sql);
+      return difference == null ? null : "%s%n  %s".formatted(difference, sql);
     }
   }
 }

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Compares the TPC-H and TPC-DS queries with DuckDB. The properties {@code crossdock.tpcScale},
- * {@code crossdock.workerMemory} and {@code crossdock.tpcQueries} (a regular expression for names)
- * change the run.
+ * {@code crossdock.workerMemory}, {@code crossdock.operatorMemoryKb} and {@code
+ * crossdock.tpcQueries} (a regular expression for names) change the run.
  */
 class TpcQueryTest {
   private static final double SCALE_FACTOR =
@@ -54,6 +54,8 @@ class TpcQueryTest {
       oracle.loadDataset(dataset);
       SqlCluster.useNewSchema(client.getConnection());
       dataset.loadTables(client, null);
+      client.executeSql(
+          "SET operator_memory_kb = " + Integer.getInteger("crossdock.operatorMemoryKb", 0));
       for (Query query : queries) {
         if (!query.name().matches(System.getProperty("crossdock.tpcQueries", ".*"))) {
           continue;

@@ -75,6 +75,7 @@ public record SessionSettings(Map<String, String> values) {
           new Definition("integer_datetimes", "on", true, null),
           new Definition("IntervalStyle", "postgres", true, allowAny("postgres")),
           new Definition("max_identifier_length", "63", false, null),
+          new Definition("operator_memory_kb", "0", false, allowAny("0|[1-9][0-9]{0,8}")),
           new Definition("search_path", "\"$user\", public", false, value -> value),
           new Definition("server_encoding", "UTF8", true, null),
           new Definition("password_encryption", "scram-sha-256", false, null),

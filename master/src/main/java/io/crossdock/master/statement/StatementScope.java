@@ -106,7 +106,9 @@ public record StatementScope(
         ChronoUnit.MICROS.between(Instant.EPOCH, startTime),
         ChronoUnit.MICROS.between(Instant.EPOCH, scheduledTime),
         settings.getValue("timezone"),
-        userName);
+        userName,
+        false,
+        Long.parseLong(settings.getValue("operator_memory_kb")) << 10);
   }
 
   @Override
