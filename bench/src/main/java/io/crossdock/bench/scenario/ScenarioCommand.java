@@ -17,7 +17,8 @@ import picocli.CommandLine.Command;
       OverloadScenario.class,
       RunawayQueryScenario.class,
       SkewedJoinScenario.class,
-      WorkerLossScenario.class
+      WorkerLossScenario.class,
+      SpillingJoinScenario.class,
     })
 public final class ScenarioCommand {
   public static final String NAME = "scenario";
