@@ -5,6 +5,7 @@ import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.vector.memory.MemoryReservation;
 import java.util.LinkedHashSet;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class SegmentMemory implements AutoCloseable {
     /** Null once the chunk has been evicted or deleted. */
     volatile byte @Nullable [] bytes;
 
+    private final long creationNanos = System.nanoTime();
     private boolean isDirty;
 
     Chunk(long position, byte[] bytes) {
@@ -32,6 +34,9 @@ final class SegmentMemory implements AutoCloseable {
   }
 
   private static final long MAX_DIRTY_BYTES_PER_CLASS = 512L << 20;
+
+  /** A younger chunk has probably not been read yet, so it is worth as much as a new one. */
+  private static final long MIN_REPLACED_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final long dirtyLimitBytes;
   private final long cacheLimitBytes;
@@ -71,9 +76,21 @@ final class SegmentMemory implements AutoCloseable {
     dirtyBytes += chunk.length;
   }
 
-  /** Moves a chunk that is on disk to the cache. */
+  /**
+   * Moves a chunk that is on disk to the cache, unless that would replace a young one. Passing all
+   * of a large shuffle through the cache gains no hit, and the collector would copy every chunk.
+   */
   synchronized void markWritten(Chunk chunk, IoClass ioClass) {
-    if (clearDirty(chunk, ioClass)) {
+    if (!clearDirty(chunk, ioClass)) {
+      return;
+    }
+    boolean isFull = cachedBytes + chunk.length > cacheLimitBytes;
+    if (isFull
+        && (cachedChunks.isEmpty()
+            || chunk.creationNanos - cachedChunks.getFirst().creationNanos
+                < MIN_REPLACED_AGE_NANOS)) {
+      chunk.bytes = null;
+    } else {
       cachedChunks.add(chunk);
       cachedBytes += chunk.length;
       evictDownTo(cacheLimitBytes);

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class IoScheduler implements AutoCloseable {
   private static final IoClass[] CLASSES = IoClass.values();
 
+  /** During a checkpoint's I/O, bulk operations would lengthen the queues of the same devices. */
+  private static final int YIELDING_THREAD_DIVISOR = 32;
+
   private final Map<IoClass, Queue<Operation<?>>> queues = new EnumMap<>(IoClass.class);
   private final int[] runningCounts = new int[CLASSES.length];
   private final long[] finishedCounts = new long[CLASSES.length];
@@ -116,7 +119,7 @@ public final class IoScheduler implements AutoCloseable {
       }
       if (selected == null
           && activeThreadCount < threadCount
-          && runningCount < concurrencyLimits[ioClass.ordinal()]) {
+          && runningCount < getConcurrencyLimit(ioClass)) {
         selected = ioClass;
       }
     }
@@ -126,6 +129,14 @@ public final class IoScheduler implements AutoCloseable {
     runningCounts[selected.ordinal()]++;
     activeThreadCount++;
     return getQueue(selected).remove();
+  }
+
+  private int getConcurrencyLimit(IoClass ioClass) {
+    boolean yieldsToCheckpoint =
+        ioClass.compareTo(IoClass.BATCH) >= 0 && runningCounts[IoClass.CHECKPOINT.ordinal()] > 0;
+    return yieldsToCheckpoint
+        ? threadCount / YIELDING_THREAD_DIVISOR
+        : concurrencyLimits[ioClass.ordinal()];
   }
 
   /** Fails the queued operations and waits briefly for the running ones. */

@@ -56,13 +56,17 @@ record SpillingJoin(long rowCount) {
         "SELECT count(*), %s FROM %s a JOIN %s b ON a.k = b.k"
             .formatted(
                 IntStream.range(0, COLUMN_COUNT)
-                    .mapToObj(column ->
-                        "count(*) FILTER (WHERE a.c%d > b.c%d)".formatted(column, column))
+                    .mapToObj(
+                        column -> "count(*) FILTER (WHERE a.c%d > b.c%d)".formatted(column, column))
                     .collect(joining(", ")),
                 formatInput(1),
                 formatInput(KEY_MULTIPLIER));
     return Execution.runQuery(
-        client, new Query("spilling_join", "batch", sql), clock, clock.getSeconds(), deadlineSeconds);
+        client,
+        new Query("spilling_join", "batch", sql),
+        clock,
+        clock.getSeconds(),
+        deadlineSeconds);
   }
 
   Check checkResult(Execution execution) {

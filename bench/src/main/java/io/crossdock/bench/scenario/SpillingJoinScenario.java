@@ -1,6 +1,5 @@
 package io.crossdock.bench.scenario;
 
-import io.crossdock.bench.stream.CheckpointSampler;
 import io.crossdock.bench.BenchmarkCommand;
 import io.crossdock.bench.IntervalOptions;
 import io.crossdock.bench.Progress;
@@ -11,6 +10,7 @@ import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Distribution;
 import io.crossdock.bench.report.Report;
+import io.crossdock.bench.stream.CheckpointSampler;
 import io.crossdock.bench.stream.StreamOptions;
 import io.crossdock.bench.stream.StreamReport;
 import io.crossdock.bench.stream.StreamWorkload;
@@ -18,9 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.function.DoublePredicate;
 import java.util.function.ToDoubleFunction;
@@ -48,7 +46,8 @@ final class SpillingJoinScenario extends BenchmarkCommand {
       double replicaBytes,
       double lagSeconds) {}
 
-  private record CheckpointSample(double seenSeconds, boolean isCompleted, double durationSeconds) {}
+  private record CheckpointSample(
+      double seenSeconds, boolean isCompleted, double durationSeconds) {}
 
   @Mixin private IntervalOptions interval;
   @Mixin private StreamOptions streamOptions;
@@ -95,7 +94,8 @@ final class SpillingJoinScenario extends BenchmarkCommand {
       double endSeconds = joinSeconds + interval.measuredSeconds;
       SpillingJoin join =
           SpillingJoin.ofBuildBytes(buildMultiple * sampleWorkers(client, clock).poolBytes());
-      Progress.printStep("The join of %,d rows a side starts at %.0f s", join.rowCount(), joinSeconds);
+      Progress.printStep(
+          "The join of %,d rows a side starts at %.0f s", join.rowCount(), joinSeconds);
       streams.startEvents(clock, seed, endSeconds, true);
       Future<Execution> joinTask =
           Tasks.startTask(
@@ -120,7 +120,8 @@ final class SpillingJoinScenario extends BenchmarkCommand {
       double middleSeconds = (joinSeconds + overlapEndSeconds) / 2;
       report.checkAtMost(
           "growth of the mean lag from the join's first half to its second (s)",
-          computeMeanLag(middleSeconds, overlapEndSeconds) - computeMeanLag(joinSeconds, middleSeconds),
+          computeMeanLag(middleSeconds, overlapEndSeconds)
+              - computeMeanLag(joinSeconds, middleSeconds),
           SAMPLE_INTERVAL_SECONDS);
       report.addDistribution("append to visible, with join", views.freshness());
       report.addFigure("join time (s)", execution.getLatencySeconds());
@@ -149,13 +150,15 @@ final class SpillingJoinScenario extends BenchmarkCommand {
                     row.getDouble(3),
                     row.getDouble(4),
                     row.getDouble(5),
-                    row.getDouble(6), row.getDouble(7)))
+                    row.getDouble(6),
+                    row.getDouble(7)))
         .getFirst();
   }
 
   private void sampleCheckpoints(SqlClient client, RunClock clock) throws SQLException {
     for (CheckpointSampler.Sample sample : sampler.readNewCheckpoints(client)) {
-      checkpoints.add(new CheckpointSample(clock.getSeconds(), sample.isCompleted(), sample.durationSeconds()));
+      checkpoints.add(
+          new CheckpointSample(clock.getSeconds(), sample.isCompleted(), sample.durationSeconds()));
     }
   }
 
@@ -172,7 +175,8 @@ final class SpillingJoinScenario extends BenchmarkCommand {
         "aborted checkpoints",
         (double)
             checkpoints.stream()
-                .filter(sample -> !sample.isCompleted() && sample.seenSeconds() >= interval.warmupSeconds)
+                .filter(sample ->
+                    !sample.isCompleted() && sample.seenSeconds() >= interval.warmupSeconds)
                 .count(),
         0);
   }

@@ -17,6 +17,9 @@ import java.util.Map;
 
 /** Runs the masters and workers of a local cluster. */
 final class EngineNodes {
+  /** In a heap up to this size G1 marks continuously, and a full collection is short anyway. */
+  private static final long MAX_PARALLEL_GC_HEAP_BYTES = 768L << 20;
+
   static final String ADMIN_USER = "admin";
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -51,6 +54,7 @@ final class EngineNodes {
         List.of(
             "-Xmx" + spec.masterMemoryBytes() / 1024 + "k",
             "-Xms256m",
+            "-XX:+UseG1GC",
             "-XX:MaxGCPauseMillis=20",
             "-XX:ActiveProcessorCount=" + processorCount));
   }
@@ -67,6 +71,10 @@ final class EngineNodes {
     List<String> jvmOptions = new ArrayList<>();
     jvmOptions.add("-Xms" + heapKilobytes + "k");
     jvmOptions.add("-Xmx" + heapKilobytes + "k");
+    jvmOptions.add(
+        spec.workerMemoryBytes() <= MAX_PARALLEL_GC_HEAP_BYTES
+            ? "-XX:+UseParallelGC"
+            : "-XX:+UseG1GC");
     jvmOptions.add("-XX:+AlwaysPreTouch");
     jvmOptions.add("-XX:ActiveProcessorCount=" + spec.workerCores());
     if (System.getProperty("os.name").equals("Linux")) {
@@ -101,7 +109,7 @@ final class EngineNodes {
       throws IOException, InterruptedException {
     ClusterDirectory.writeProperties(directory.getConfigFile(node), config);
     List<String> jvmOptions = new ArrayList<>(roleJvmOptions);
-    jvmOptions.addAll(List.of("--add-modules=jdk.incubator.vector", "-XX:+UseG1GC"));
+    jvmOptions.add("--add-modules=jdk.incubator.vector");
     jvmOptions.addAll(spec.nodeJvmOptions());
     processes.startProcess(
         node,

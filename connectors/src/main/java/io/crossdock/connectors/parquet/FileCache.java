@@ -23,6 +23,9 @@ final class FileCache {
   /** Metadata beyond this share of the cache is evicted before columns. */
   private static final double PROTECTED_METADATA_SHARE = 0.25;
 
+  /** The time in which the limit for admissions grows from nothing to the capacity. */
+  private static final double RECOVERY_NANOS = 120e9;
+
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final int COUNTER_COUNT = 1 << 18;
   private static final int MAX_REQUEST_COUNT = 15;
@@ -42,11 +45,17 @@ final class FileCache {
   private long sizeBytes;
   private long metadataBytes;
 
+  /** The size to which tasks last shrank the cache, and when. */
+  private long admissionLimitBytes;
+
+  private long yieldTimeNanos = System.nanoTime();
+
   FileCache(MemoryPool pool) {
     this.pool = pool;
     this.reservation = pool.createReservation(MemoryClass.CACHE);
     this.capacityBytes = (long) (pool.getCapacityBytes() * MAX_POOL_SHARE);
-    pool.addEvictor(this::evictBytes);
+    pool.addEvictor(this::yieldBytes);
+    this.admissionLimitBytes = capacityBytes;
   }
 
   /** Counts a request for {@code key} and returns its value. */
@@ -69,7 +78,10 @@ final class FileCache {
     if (requestCount < minRequestCount || estimatedBytes > capacityBytes / 16) {
       return false;
     }
-    if (estimatedBytes <= getFreeBytes()) {
+    long limitBytes =
+        admissionLimitBytes
+            + (long) ((System.nanoTime() - yieldTimeNanos) / RECOVERY_NANOS * capacityBytes);
+    if (estimatedBytes <= Math.min(getFreeBytes(), limitBytes - sizeBytes)) {
       return true;
     }
     Map.Entry<Object, Entry> victim = getVictims().firstEntry();
@@ -95,6 +107,16 @@ final class FileCache {
 
   private long getFreeBytes() {
     return Math.min(capacityBytes - sizeBytes, pool.getCapacityBytes() - pool.getUsedBytes());
+  }
+
+  /**
+   * Gives memory to tasks. They will soon need it again, so refilling it as soon as it is free
+   * would transcode columns that are evicted before their next use.
+   */
+  private synchronized void yieldBytes(long byteCount) {
+    evictBytes(byteCount);
+    admissionLimitBytes = sizeBytes;
+    yieldTimeNanos = System.nanoTime();
   }
 
   private synchronized void evictBytes(long byteCount) {
