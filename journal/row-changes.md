@@ -27,7 +27,9 @@ conflict too.
 A retry alone does not get past compaction: a rewrite that takes longer than the compaction interval would lose every
 time. An intent in the log names the table, and a checkpoint drops a finished compaction of that table. The intent was
 first written after planning, which left the whole first query unprotected; it now precedes the snapshot. A checkpoint
-that is already committing can still conflict, and a session's statement then starts again.
+that was already preparing its commit could still land a compaction after the rewrite's tasks had ended, which gave 40001 at
+`COMMIT`. This was found by reading the code, not by a test. The start of a rewrite now writes a key of its table, on which
+a checkpoint with a compaction is conditional. A condition on all intents would have conflicted with every `INSERT`.
 
 Checkpoints first bypassed the commit queue. A transaction whose commit takes longer to prepare than the checkpoint
 interval then lost every compare-and-swap on a sink's table. A checkpoint now takes its turn in the queue, but waits at

@@ -17,12 +17,16 @@ public final class Relations {
   public static final Keyspace<Schema> SCHEMAS = new Keyspace<>("schemas", Schema.class);
   public static final Keyspace<Relation> KEYSPACE = new Keyspace<>("relations", Relation.class);
 
-  /** The last committed UPDATE, DELETE, MERGE or REPLACE WHERE of a table. */
+  /** An UPDATE, DELETE, MERGE or REPLACE WHERE of a table. */
   public record Rewrite(String writeId) {}
 
-  /** By relation id. */
+  /** The last committed rewrite, by relation id. */
   public static final Keyspace<Rewrite> LAST_REWRITES =
       new Keyspace<>("last_rewrites", Rewrite.class);
+
+  /** The rewrite that started last, committed or not, by relation id. */
+  static final Keyspace<Rewrite> STARTED_REWRITES =
+      new Keyspace<>("started_rewrites", Rewrite.class);
 
   private Relations() {}
 
@@ -74,6 +78,7 @@ public final class Relations {
     transaction.remove(KEYSPACE, buildKey(relation.schemaName(), relation.name()));
     transaction.remove(Grants.KEYSPACE, relation.id());
     transaction.remove(LAST_REWRITES, relation.id());
+    transaction.remove(STARTED_REWRITES, relation.id());
     if (relation.directory() != null) {
       Garbage.addDirectory(transaction, relation.directory());
     }

@@ -35,10 +35,22 @@ public record WriteIntent(
         });
   }
 
-  /** Returns whether a statement is replacing files of the table, which a compaction would fail. */
-  public static boolean isRewriting(MetadataView view, String tableId) {
-    return view.list(KEYSPACE).values().stream()
-        .anyMatch(intent -> tableId.equals(intent.rewrittenTableId()));
+  /** Stores this intent as that of {@code writeId}. */
+  public void addTo(MetadataTransaction transaction, String writeId) {
+    transaction.put(KEYSPACE, writeId, this);
+    if (rewrittenTableId != null) {
+      transaction.put(Relations.STARTED_REWRITES, rewrittenTableId, new Relations.Rewrite(writeId));
+    }
+  }
+
+  /**
+   * Returns whether a statement is replacing files of the table, which a compaction would fail.
+   * {@code transaction} conflicts with the start of such a statement, but not with other writes.
+   */
+  public static boolean isRewriting(MetadataTransaction transaction, String tableId) {
+    return transaction.get(Relations.STARTED_REWRITES, tableId).isPresent()
+        && transaction.getSnapshot().list(KEYSPACE).values().stream()
+            .anyMatch(intent -> tableId.equals(intent.rewrittenTableId()));
   }
 
   boolean isOrphaned(MetadataView view) {

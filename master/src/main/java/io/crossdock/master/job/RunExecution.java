@@ -228,15 +228,13 @@ final class RunExecution {
       }
       log.update(view -> {
         recordStart(view, location);
-        view.put(
-            WriteIntent.KEYSPACE,
-            runId,
-            new WriteIntent(
+        new WriteIntent(
                 plan.getAbortDirectory(),
                 lease.masterName(),
                 lease.masterIncarnation(),
                 job.jobId(),
-                plan.getRewrittenTableId()));
+                plan.getRewrittenTableId())
+            .addTo(view, runId);
         view.put(
             SnapshotPins.DURABLE_PINS, runId, new SnapshotPins.DurablePin(plan.listReadVersions()));
       });

@@ -111,7 +111,7 @@ public final class SqlTransaction {
   /** Logs a write's intent now, and aborts the write unless this transaction commits. */
   void beginWrite(String writeId, WriteIntent intent) {
     writeIds.add(writeId);
-    log.update(transaction -> transaction.put(WriteIntent.KEYSPACE, writeId, intent));
+    log.update(transaction -> intent.addTo(transaction, writeId));
   }
 
   /**

@@ -210,13 +210,15 @@ final class CheckpointLog {
       relations.add(relation);
       String baseLocation = requireNonNull(relation.metadataLocation());
       Preparation previous = preparations.get(tableId);
-      if (previous == null || !previous.baseLocation().equals(baseLocation)) {
-        FileChanges compacted =
-            compaction != null
-                    && compaction.tableId().equals(tableId)
-                    && !WriteIntent.isRewriting(transaction.getSnapshot(), tableId)
-                ? compaction.changes()
-                : null;
+      FileChanges compacted =
+          compaction != null
+                  && compaction.tableId().equals(tableId)
+                  && !WriteIntent.isRewriting(transaction, tableId)
+              ? compaction.changes()
+              : null;
+      if (previous == null
+          || !previous.baseLocation().equals(baseLocation)
+          || (previous.includesCompaction() && compacted == null)) {
         boolean expiresSnapshots =
             commitCounts.getOrDefault(tableId, 0) % EXPIRY_COMMIT_INTERVAL == 0;
         pending.add(
