@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param partitionKeys the output columns whose hash selects a row's partition; empty for one
  *     partition
  * @param isIndeterminate true if a rerun of a task can produce different rows
+ * @param keepsPages true if the only partition key is an integer whose runs of consecutive values
+ *     go to one partition. It is the same for all stages that one stage reads by partition
  */
 public record Stage(
     int id,
@@ -27,14 +29,15 @@ public record Stage(
     List<Column> partitionKeys,
     int partitionCount,
     boolean isIndeterminate,
-    @Nullable RangePartitioning ranges) {
+    @Nullable RangePartitioning ranges,
+    boolean keepsPages) {
   public Stage(
       int id,
       PlanNode root,
       List<Column> partitionKeys,
       int partitionCount,
       boolean isIndeterminate) {
-    this(id, root, partitionKeys, partitionCount, isIndeterminate, null);
+    this(id, root, partitionKeys, partitionCount, isIndeterminate, null, false);
   }
 
   public List<PlanNode.TableScan> getScans() {

@@ -11,10 +11,15 @@ public final class BytesVector extends VariableWidthVector {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int SHORT_VALUE_BYTES = 32;
+  private static final int MAX_CACHED_BYTES = 32 << 10;
 
   private byte[] ownedData = new byte[0];
   private byte[] data = ownedData;
   private int dataSize;
+
+  /** Keeps the compiler from removing loads whose purpose is to fill the CPU cache. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSink;
 
   public BytesVector(DataType type) {
     super(type, PhysicalType.BYTES);
@@ -133,10 +138,23 @@ public final class BytesVector extends VariableWidthVector {
     for (int i = 0; i < count; i++) {
       byteCount += input.lengths[rows[offset + i]];
     }
+    if (input.data.length > MAX_CACHED_BYTES) {
+      prefetchSink = input.loadFirstBytes(rows, offset, count);
+    }
     int position = allocateData(byteCount);
     for (int i = 0; i < count; i++) {
       position = copyValue(input, rows[offset + i], targetRow + i, position);
     }
+  }
+
+  /** Unlike the loop that copies values, this one is short enough to overlap its cache misses. */
+  private int loadFirstBytes(int[] rows, int offset, int count) {
+    byte[] bytes = data;
+    int bits = 0;
+    for (int i = 0; i < count; i++) {
+      bits |= bytes[Math.min(starts[rows[offset + i]], bytes.length - 1)];
+    }
+    return bits;
   }
 
   /**

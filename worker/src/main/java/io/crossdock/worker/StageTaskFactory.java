@@ -140,7 +140,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
         new ShuffleWriteOperator(
             writer,
             types,
-            new RowPartitioner(keyIndexes, partitionCount, false),
+            new RowPartitioner(keyIndexes, partitionCount, stage.stage().keepsPages()),
             getBufferBytes(MAX_SHUFFLE_BUFFER_BYTES),
             context.createReservation());
     return sink;

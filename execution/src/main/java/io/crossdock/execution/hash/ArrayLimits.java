@@ -3,6 +3,7 @@ package io.crossdock.execution.hash;
 /** Decides how sparse the array of a {@link GroupTable} may be before a hash index replaces it. */
 final class ArrayLimits {
   private static final int MIN_LENGTH = 1024;
+  private static final int MIN_RESERVED_LENGTH = 1 << 17;
 
   /**
    * An array that fits in the L2 cache beats a hash index even if it is sparse. A larger one must
@@ -25,8 +26,10 @@ final class ArrayLimits {
         <= Math.clamp(groupCount * SPARSE_ENTRIES_PER_GROUP, MIN_LENGTH, CACHED_LENGTH);
   }
 
-  boolean allowsArray(double codeCount, long groupCount) {
-    return allowsCachedArray(codeCount, groupCount)
+  /** {@code isReserved} is true for a table that is sized once, and then probed by many rows. */
+  boolean allowsArray(double codeCount, long groupCount, boolean isReserved) {
+    return (isReserved && codeCount <= MIN_RESERVED_LENGTH)
+        || allowsCachedArray(codeCount, groupCount)
         || codeCount <= (double) Math.min(groupCount * DENSE_ENTRIES_PER_GROUP, maxLength);
   }
 

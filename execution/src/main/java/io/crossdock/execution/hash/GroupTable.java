@@ -104,7 +104,8 @@ public final class GroupTable {
    * #reserveGroups}, which has the same arguments.
    */
   public boolean prefersPages(int groupCount, List<ValueRange> ranges) {
-    return allowsPages && !limits.allowsArray((double) ranges.getFirst().getSize() + 1, groupCount);
+    return allowsPages
+        && !limits.allowsArray((double) ranges.getFirst().getSize() + 1, groupCount, true);
   }
 
   /**
@@ -369,7 +370,7 @@ public final class GroupTable {
     if (candidate == packing && mode != Mode.TAGGED) {
       return mode;
     }
-    if (limits.allowsArray((double) candidate.getCodeCount(), groupCount)) {
+    if (limits.allowsArray((double) candidate.getCodeCount(), groupCount, expectedGroupCount > 0)) {
       return Mode.ARRAY;
     }
     return candidate.getCodeBits() <= index.getTagBits(groupCount) ? Mode.TAGGED : Mode.WORDS;

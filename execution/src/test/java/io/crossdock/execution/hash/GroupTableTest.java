@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.execution.testing.RandomColumn;
 import io.crossdock.execution.testing.TestRows;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.VectorHasher;
 import java.util.ArrayList;
@@ -72,6 +73,49 @@ class GroupTableTest {
           new GroupTable(List.of(DataType.BIGINT)),
           TestRows.createBatches(List.of(DataType.BIGINT), rows, new Random(2)),
           2);
+    }
+  }
+
+  @Test
+  void followsKeysThatChangeBetweenDenseAndSparse() {
+    Random random = new Random(3);
+    List<DataType> types = List.of(DataType.BIGINT);
+    GroupTable table = new GroupTable(types);
+    List<List<Object>> rows = new ArrayList<>();
+    for (long runStart : new long[] {-30_000, 1L << 40, Long.MIN_VALUE, Long.MAX_VALUE - 50_000}) {
+      for (int row = 0; row < 40_000; row++) {
+        rows.add(TestRows.createRow(row % 997 == 0 ? null : runStart + row + random.nextInt(5000)));
+      }
+    }
+    checkTable(table, TestRows.createBatches(types, rows, random), 3);
+    assertThat(table.isIndexedDirectly()).isTrue();
+
+    table.clear();
+    random.longs(60_000).forEach(key -> rows.add(TestRows.createRow(key)));
+    checkTable(table, TestRows.createBatches(types, rows, random), 3);
+    assertThat(table.isIndexedDirectly()).isFalse();
+  }
+
+  @Test
+  void reservesPagesOnlyForDenseKeys() {
+    for (long stride : new long[] {1, 1000}) {
+      LongVector keys = new LongVector(DataType.BIGINT);
+      LongStream.range(0, 4000).forEach(i -> keys.appendLong(((i / 1000) << 40) + i * stride));
+      List<ValueRange> ranges = List.of(new ValueRange());
+      ranges.getFirst().addValues(keys.getValues(), null, 4000);
+      GroupTable table = new GroupTable(List.of(DataType.BIGINT));
+      assertThat(table.prefersPages(4000, ranges)).isTrue();
+      assertThat(table.reservePages(keys, 4000, 4000)).isEqualTo(stride == 1);
+      table.reserveGroups(4000, ranges);
+      int[] ids = new int[4000];
+      table.addRows(List.of(keys), 4000, ids);
+
+      // An absent key in a page, an absent page and NULL.
+      keys.getValues()[0] = 1001;
+      keys.getValues()[1] = -1;
+      keys.setNull(2);
+      table.createLookup().findRows(List.of(keys), 4000, ids);
+      assertThat(ids).isEqualTo(IntStream.range(0, 4000).map(i -> i < 3 ? -1 : i).toArray());
     }
   }
 

@@ -18,6 +18,7 @@ import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
@@ -43,7 +44,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 class ShuffleOperatorTest {
   private static final List<DataType> TYPES =
-      List.of(DataType.BIGINT, DataType.INTEGER, DataType.TEXT);
+      List.of(DataType.BIGINT, DataType.INTEGER, DataType.TEXT, DataType.TEXT);
   private static final int ROW_COUNT = 300_000;
 
   @TempDir Path directory;
@@ -62,7 +63,22 @@ class ShuffleOperatorTest {
       sequences.appendInt(sequence);
       labels.appendString("label-" + sequence % 7);
     }
-    return RowBatch.of(rowCount, keys, sequences, labels);
+    BytesVector entries = new BytesVector(DataType.TEXT);
+    DictionaryVector tags = new DictionaryVector(DataType.TEXT);
+    int[] indexes = tags.reset(entries, rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      indexes[row] = row;
+      Optional.ofNullable(getTag(firstSequence + row))
+          .ifPresentOrElse(entries::appendString, entries::appendNull);
+    }
+    return RowBatch.of(rowCount, keys, sequences, labels, tags);
+  }
+
+  /** Returns few distinct values in the first half of the rows, and then many. */
+  private static @Nullable String getTag(int sequence) {
+    return sequence % 13 == 0
+        ? null
+        : "tag-" + (sequence < ROW_COUNT / 2 ? sequence % 11 : sequence);
   }
 
   private static @Nullable RowBatch pollBlocking(SourceOperator operator) {
@@ -139,6 +155,8 @@ class ShuffleOperatorTest {
               sequences.add(batch.getColumn(1).getInt(row));
               assertThat(batch.getColumn(2).getString(row))
                   .isEqualTo("label-" + sequences.getLast() % 7);
+              assertThat(batch.getColumn(3).isNull(row) ? null : batch.getColumn(3).getString(row))
+                  .isEqualTo(getTag(sequences.getLast()));
             }
           }
         }

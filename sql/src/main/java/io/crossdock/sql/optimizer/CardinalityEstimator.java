@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates the output of plan nodes from table statistics, and caches the result for each node.
@@ -42,6 +43,7 @@ final class CardinalityEstimator {
   private final ScanPlanner scanPlanner;
   private final boolean isStream;
   private final IdentityHashMap<PlanNode, Estimate> estimates = new IdentityHashMap<>();
+  private final Map<Column, ColumnEstimate> scanEstimates = new HashMap<>();
   private final Map<ScanSource, TableStatistics> statistics = new HashMap<>();
 
   CardinalityEstimator(ScanPlanner scanPlanner, boolean isStream) {
@@ -95,6 +97,11 @@ final class CardinalityEstimator {
     };
   }
 
+  /** Returns null unless {@code column} is read by a scan that has been estimated. */
+  @Nullable ColumnEstimate findScanEstimate(Column column) {
+    return scanEstimates.get(column);
+  }
+
   Estimate getEstimate(PlanNode node) {
     Estimate estimate = estimates.get(node);
     if (estimate == null) {
@@ -106,7 +113,11 @@ final class CardinalityEstimator {
 
   private Estimate computeEstimate(PlanNode node) {
     return switch (node) {
-      case TableScan scan -> estimateScan(scan);
+      case TableScan scan -> {
+        Estimate estimate = estimateScan(scan);
+        scanEstimates.putAll(estimate.columns());
+        yield estimate;
+      }
       case Values values -> new Estimate(values.rows().size(), Map.of());
       case ExchangeRead read ->
           throw new IllegalArgumentException("stage " + read.stageId() + " has no estimate");

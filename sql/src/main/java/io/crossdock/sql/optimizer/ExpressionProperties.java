@@ -16,6 +16,7 @@ import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.Expression.Not;
 import io.crossdock.plan.Expression.Or;
 import io.crossdock.vector.TypeKind;
+import java.util.List;
 import java.util.Set;
 
 /** Facts about expressions that decide whether a rewrite is valid. */
@@ -59,6 +60,9 @@ final class ExpressionProperties {
       case Comparison comparison -> comparison.operator() == ComparisonOperator.NOT_DISTINCT;
       case Coalesce coalesce ->
           coalesce.operands().stream().anyMatch(ExpressionProperties::isNeverNull);
+      case Expression.Case(List<Expression.When> branches, Expression defaultResult) ->
+          isNeverNull(defaultResult)
+              && branches.stream().allMatch(branch -> isNeverNull(branch.result()));
       case And _, Or _, Not _ ->
           expression.getChildren().stream().allMatch(ExpressionProperties::isNeverNull);
       default -> false;

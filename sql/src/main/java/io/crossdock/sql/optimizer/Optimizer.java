@@ -39,7 +39,13 @@ public final class Optimizer {
                   subplan -> stagePlanner.planSharedStage(planOperators(subplan, estimator)))
               .shareSubplans(result);
     }
-    return new DistributedPlan(stagePlanner.planStages(planOperators(result, estimator)), context);
+    result = planOperators(result, estimator);
+    if (settings.isEnabled(Rewrite.TOP_N_AGGREGATION)) {
+      result =
+          new TopNAggregationRewriter(estimator, idAllocator, stagePlanner::planSharedStage)
+              .rewritePlan(result);
+    }
+    return new DistributedPlan(stagePlanner.planStages(result), context);
   }
 
   private PlanNode planOperators(PlanNode plan, CardinalityEstimator estimator) {

@@ -73,8 +73,11 @@ public final class PlanPrinter {
               + stage.id()
               + (stage.partitionCount() == 1
                   ? ""
-                  : ": %d partitions by %s"
-                      .formatted(stage.partitionCount(), formatList(stage.partitionKeys())))
+                  : ": %d partitions by %s%s"
+                      .formatted(
+                          stage.partitionCount(),
+                          stage.keepsPages() ? "pages of " : "",
+                          formatList(stage.partitionKeys())))
               + formatRanges(stage.ranges())
               + (stage.isIndeterminate() ? " (indeterminate)" : ""));
       appendTree(stage.root(), 1, suffixFormatter, lines);

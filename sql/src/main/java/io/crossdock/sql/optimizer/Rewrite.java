@@ -3,7 +3,9 @@ package io.crossdock.sql.optimizer;
 /** The cost-based rewrites that a session can disable, to measure or avoid one. */
 public enum Rewrite {
   AGGREGATION_PUSHDOWN,
+  PAGE_PARTITIONING,
   RANGE_PARTITIONING,
   SEMI_JOIN_REDUCTION,
-  SHARED_SUBPLANS
+  SHARED_SUBPLANS,
+  TOP_N_AGGREGATION
 }

@@ -1,21 +1,37 @@
 package io.crossdock.sql.optimizer;
 
+import io.crossdock.execution.hash.IntegerColumns;
+import io.crossdock.execution.hash.PagedIndex;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode.ExchangeRead;
 import io.crossdock.plan.Stage;
 import io.crossdock.sql.optimizer.Fragment.Distribution;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the stages of a plan, and chooses their partition counts. */
 final class StageList {
+  /** Fewer pages would leave the partitions uneven. */
+  private static final int MIN_PAGES_PER_PARTITION = 32;
+
+  /** A sparser key fills its pages too little to index an array. */
+  private static final double MAX_RANGE_PER_KEY = 6;
+
+  /** A key with more rows per value may have adjacent hot values. */
+  private static final double MAX_ROWS_PER_KEY = 16;
+
   private record Entry(Fragment fragment, List<Column> keys, double byteCount) {}
 
   private final CostModel costModel;
+  private final Function<Column, @Nullable ColumnEstimate> keyEstimator;
   private final List<Entry> entries = new ArrayList<>();
 
-  StageList(CostModel costModel) {
+  StageList(CostModel costModel, Function<Column, @Nullable ColumnEstimate> keyEstimator) {
+    this.keyEstimator = keyEstimator;
     this.costModel = costModel;
   }
 
@@ -71,6 +87,13 @@ final class StageList {
         groupPartitionCounts[groupId] = partitionCount;
       }
     }
+    BitSet hashedGroups = new BitSet();
+    for (int id = 0; id < entries.size(); id++) {
+      int groupId = findGroup(groupIds, id);
+      if (!isDenseKey(entries.get(id).keys(), groupPartitionCounts[groupId])) {
+        hashedGroups.set(groupId);
+      }
+    }
     List<Stage> stages = new ArrayList<>();
     for (Entry entry : entries) {
       Fragment fragment = entry.fragment();
@@ -81,9 +104,23 @@ final class StageList {
               entry.keys(),
               groupPartitionCounts[findGroup(groupIds, stages.size())],
               Determinism.isIndeterminate(fragment.root()),
-              fragment.ranges()));
+              fragment.ranges(),
+              !hashedGroups.get(findGroup(groupIds, stages.size()))));
     }
     return List.copyOf(stages);
+  }
+
+  /** Returns true if {@code keys} is one integer column of many, mostly consecutive values. */
+  private boolean isDenseKey(List<Column> keys, int partitionCount) {
+    ColumnEstimate key =
+        keys.size() == 1 && IntegerColumns.isSupported(keys.getFirst().type())
+            ? keyEstimator.apply(keys.getFirst())
+            : null;
+    return key != null
+        && key.domainSize()
+            >= (double) (MIN_PAGES_PER_PARTITION << PagedIndex.PAGE_BITS) * partitionCount
+        && key.maximum() - key.minimum() <= MAX_RANGE_PER_KEY * key.domainSize()
+        && key.sourceRowCount() <= MAX_ROWS_PER_KEY * key.domainSize();
   }
 
   private static int findGroup(int[] groupIds, int stageId) {

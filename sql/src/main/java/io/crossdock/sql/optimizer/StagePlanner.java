@@ -66,7 +66,13 @@ final class StagePlanner {
     rangeAligner =
         new RangeAligner(
             new RangePlanner(scanPlanner, estimator, costModel), estimator, costModel, settings);
-    stages = new StageList(costModel);
+    stages =
+        new StageList(
+            costModel,
+            key ->
+                settings.isEnabled(Rewrite.PAGE_PARTITIONING)
+                    ? estimator.findScanEstimate(key)
+                    : null);
   }
 
   List<Stage> planStages(PlanNode plan) {
