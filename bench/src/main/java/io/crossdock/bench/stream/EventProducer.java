@@ -2,12 +2,19 @@ package io.crossdock.bench.stream;
 
 import io.crossdock.bench.BenchmarkException;
 import io.crossdock.bench.RunClock;
+import io.crossdock.bench.Tasks;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -20,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventProducer implements AutoCloseable {
   private static final double MARKER_INTERVAL_SECONDS = 0.1;
+
+  /** About half of what one thread encodes and compresses on a slow core. */
+  private static final long EVENTS_PER_SECOND_PER_SENDER = 200_000;
+
+  private static final int MAX_QUEUED_STEP_COUNT = 32;
 
   /** Events at or beyond {@code nextOffsets} were sent, and so appended, after {@code seconds}. */
   record Marker(double seconds, long[] nextOffsets) {}
@@ -67,21 +79,19 @@ final class EventProducer implements AutoCloseable {
   Production writeEvents(
       EventSettings settings, long eventCount, boolean isThrottled, RunClock clock)
       throws InterruptedException {
-    Callback callback =
-        (_, exception) -> {
-          if (exception != null) {
-            sendFailure.compareAndSet(null, exception);
-          }
-        };
+    int senderCount =
+        (int)
+            Math.min(
+                settings.partitionCount(),
+                Math.ceilDiv(settings.eventsPerSecond(), EVENTS_PER_SECOND_PER_SENDER));
+    List<Sender> senders = Stream.generate(Sender::new).limit(senderCount).toList();
     EventGenerator generator = new EventGenerator(settings);
-    EventEncoder encoder = new EventEncoder();
     long[] nextOffsets = new long[settings.partitionCount()];
     List<Marker> markers = new ArrayList<>();
-    long eventsPerStep = Math.clamp(settings.eventsPerSecond() / 1000, 1, 256);
+    long eventsPerStep = Math.clamp(settings.eventsPerSecond() / 1000, 1, 1024);
     double maxLagSeconds = 0;
-    long recordTimestamp = 0;
-    for (long index = 0; index < eventCount; index++) {
-      if (index % eventsPerStep == 0) {
+    try {
+      for (long index = 0; index < eventCount; ) {
         checkSendFailure();
         if (isThrottled) {
           double scheduledSeconds = (double) index / (double) settings.eventsPerSecond();
@@ -92,19 +102,72 @@ final class EventProducer implements AutoCloseable {
             || clock.getSeconds() >= markers.getLast().seconds() + MARKER_INTERVAL_SECONDS) {
           markers.add(new Marker(clock.getSeconds(), nextOffsets.clone()));
         }
-        recordTimestamp = System.currentTimeMillis();
+        for (long end = Math.min(eventCount, index + eventsPerStep); index < end; index++) {
+          ShipmentEvent event = generator.generateEvent();
+          byte[] key = event.encodeKey();
+          int partition = ShipmentEvent.selectPartition(key, nextOffsets.length);
+          nextOffsets[partition]++;
+          senders.get(partition % senderCount).addEvent(new KeyedEvent(partition, key, event));
+        }
+        for (Sender sender : senders) {
+          sender.submitEvents(MAX_QUEUED_STEP_COUNT);
+        }
       }
-      ShipmentEvent event = generator.generateEvent();
-      byte[] key = event.encodeKey();
-      int partition = ShipmentEvent.selectPartition(key, nextOffsets.length);
-      nextOffsets[partition]++;
-      producer.send(
-          new ProducerRecord<>(topic, partition, recordTimestamp, key, encoder.encodeEvent(event)),
-          callback);
+      for (Sender sender : senders) {
+        sender.submitEvents(0);
+      }
+    } finally {
+      senders.forEach(sender -> sender.executor.shutdownNow());
     }
     producer.flush();
     checkSendFailure();
     return new Production(settings, markers, nextOffsets, maxLagSeconds);
+  }
+
+  private record KeyedEvent(int partition, byte[] key, ShipmentEvent event) {}
+
+  /** Encodes and sends the events of some partitions, in order, on its own thread. */
+  private final class Sender {
+    final ExecutorService executor =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("event-sender").daemon().factory());
+    private final EventEncoder encoder = new EventEncoder();
+    private final Deque<Future<?>> queuedSteps = new ArrayDeque<>();
+    private List<KeyedEvent> events = new ArrayList<>();
+
+    void addEvent(KeyedEvent event) {
+      events.add(event);
+    }
+
+    /** Queues the added events as one step, and waits until at most {@code maxStepCount} remain. */
+    void submitEvents(int maxStepCount) throws InterruptedException {
+      List<KeyedEvent> step = events;
+      events = new ArrayList<>(step.size());
+      queuedSteps.add(executor.submit(() -> sendEvents(step)));
+      while (queuedSteps.size() > maxStepCount) {
+        Tasks.awaitTask(queuedSteps.remove());
+      }
+    }
+
+    private void sendEvents(List<KeyedEvent> step) {
+      Callback callback =
+          (_, exception) -> {
+            if (exception != null) {
+              sendFailure.compareAndSet(null, exception);
+            }
+          };
+      long recordTimestamp = System.currentTimeMillis();
+      for (KeyedEvent keyed : step) {
+        producer.send(
+            new ProducerRecord<>(
+                topic,
+                keyed.partition(),
+                recordTimestamp,
+                keyed.key(),
+                encoder.encodeEvent(keyed.event())),
+            callback);
+      }
+    }
   }
 
   private void checkSendFailure() {
