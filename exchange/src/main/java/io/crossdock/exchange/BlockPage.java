@@ -74,7 +74,7 @@ record BlockPage(PageHeader header, List<ByteBuffer> frames) {
     }
 
     private Outcome addFrames(int segmentIndex, SegmentContents segment) throws IOException {
-      SegmentIndex index = mayBlock ? segment.loadIndex() : segment.getCachedIndex();
+      SegmentIndex index = mayBlock ? segment.loadIndexRange(request.firstPartition(), request.endPartition()) : segment.getCachedIndex();
       if (index == null) {
         return Outcome.WOULD_BLOCK;
       }

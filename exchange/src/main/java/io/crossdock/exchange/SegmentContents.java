@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One copy of a sealed segment: in the local store, in the blob store or inline. */
 abstract class SegmentContents {
   private volatile @Nullable SegmentIndex index;
+  private volatile @Nullable IndexSummary summary;
 
   /** Returns a range of the segment if it is in memory, and otherwise null. Never blocks. */
   abstract @Nullable ByteBuffer readCached(long position, int length);
@@ -26,6 +27,22 @@ abstract class SegmentContents {
   /** Keeps an index that was read from the segment, for later reads. */
   void cacheIndex(SegmentIndex loaded) {
     index = loaded;
+  }
+
+  /** Prepares for reads without a cached index. */
+  final void summarizeIndex(SegmentIndex fullIndex, long sizeBytes) {
+    summary = new IndexSummary(fullIndex, sizeBytes);
+  }
+
+  /** Like {@link #loadIndex}, but the result may lack the frames of other partitions. */
+  final SegmentIndex loadIndexRange(int firstPartition, int endPartition) throws IOException {
+    IndexSummary currentSummary = summary;
+    if (index != null || currentSummary == null) {
+      return loadIndex();
+    }
+    try (BlobReader reader = openReader()) {
+      return currentSummary.readRange(reader, firstPartition, endPartition);
+    }
   }
 
   /** Returns the index, and blocks to read it unless it is cached. */

@@ -13,18 +13,23 @@ import java.util.Arrays;
  * frameCount:int crc32c:int version:int magic:int}).
  */
 record SegmentIndex(long[] positions, int[] lengths, int[] partitions) {
-  private static final int ENTRY_BYTES = 16;
+  static final int ENTRY_BYTES = 16;
+
   private static final int FOOTER_BYTES = 16;
   private static final int FORMAT_VERSION = 1;
   private static final int MAGIC = 0x47455358;
 
   /** Returns the index of the first frame whose partition is at least {@code partition}. */
   int findFirstFrame(int partition) {
+    return countSmaller(partitions, partition);
+  }
+
+  static int countSmaller(int[] sortedValues, int value) {
     int low = 0;
-    int high = partitions.length;
+    int high = sortedValues.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (partitions[middle] < partition) {
+      if (sortedValues[middle] < value) {
         low = middle + 1;
       } else {
         high = middle;
@@ -37,13 +42,17 @@ record SegmentIndex(long[] positions, int[] lengths, int[] partitions) {
     return positions.length * ENTRY_BYTES + FOOTER_BYTES;
   }
 
-  void writeTrailer(ByteSink sink) {
-    int start = sink.getSize();
-    for (int frame = 0; frame < positions.length; frame++) {
+  void writeEntries(int firstFrame, int endFrame, ByteSink sink) {
+    for (int frame = firstFrame; frame < endFrame; frame++) {
       sink.writeLong(positions[frame]);
       sink.writeInt(lengths[frame]);
       sink.writeInt(partitions[frame]);
     }
+  }
+
+  void writeTrailer(ByteSink sink) {
+    int start = sink.getSize();
+    writeEntries(0, positions.length, sink);
     sink.writeInt(positions.length);
     sink.writeInt(BlockFrames.computeChecksum(sink.getBytes(), start, sink.getSize() - start));
     sink.writeInt(FORMAT_VERSION);
@@ -73,6 +82,11 @@ record SegmentIndex(long[] positions, int[] lengths, int[] partitions) {
     if (footer.getInt(4) != BlockFrames.computeChecksum(entryBytes, 0, entryBytes.length)) {
       throw new IOException("the checksum of the segment index does not match");
     }
+    return parseEntries(entryBytes, frameCount, sizeBytes - trailerBytes);
+  }
+
+  /** Parses entries whose frames must end within {@code dataBytes}. */
+  static SegmentIndex parseEntries(byte[] entryBytes, int frameCount, long dataBytes) throws IOException {
     ByteBuffer entries = ByteBuffer.wrap(entryBytes).order(ByteOrder.LITTLE_ENDIAN);
     SegmentIndex index =
         new SegmentIndex(new long[frameCount], new int[frameCount], new int[frameCount]);
@@ -80,9 +94,9 @@ record SegmentIndex(long[] positions, int[] lengths, int[] partitions) {
       index.positions[frame] = entries.getLong();
       index.lengths[frame] = entries.getInt();
       index.partitions[frame] = entries.getInt();
-      if (index.positions[frame] + index.lengths[frame] > sizeBytes - trailerBytes) {
+      if (index.positions[frame] + index.lengths[frame] > dataBytes) {
         throw new IOException(
-            "frame %d ends beyond the segment's %d bytes".formatted(frame, sizeBytes));
+            "frame %d ends beyond the segment's %d bytes of data".formatted(frame, dataBytes));
       }
     }
     return index;

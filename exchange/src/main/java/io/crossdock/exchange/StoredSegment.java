@@ -181,7 +181,9 @@ final class StoredSegment extends SegmentContents {
   }
 
   private void finishWriting() {
-    if (resources.memory().hasTooManyIndexes()) {
+    SegmentIndex index = getCachedIndex();
+    if (index != null && resources.memory().hasTooManyIndexes()) {
+      summarizeIndex(index, getSizeBytes());
       replaceIndex(null);
       resources.memory().updateReservations();
     }
@@ -190,7 +192,9 @@ final class StoredSegment extends SegmentContents {
 
   @Override
   void cacheIndex(SegmentIndex loaded) {
-    if (!resources.memory().hasTooManyIndexes()) {
+    if (resources.memory().hasTooManyIndexes()) {
+      summarizeIndex(loaded, getSizeBytes());
+    } else {
       replaceIndex(loaded);
       resources.memory().updateReservations();
     }

@@ -33,6 +33,9 @@ final class ShuffleBuffer {
   /** Small blocks are encoded and read more slowly, and large buffers leave the CPU cache. */
   private static final int TARGET_BLOCK_ROWS = RowBatch.MAX_ROW_COUNT / 2;
 
+  /** The buffer grows to at most twice its limit to give each partition this much. */
+  private static final int MIN_BLOCK_BYTES = 8 << 10;
+
   private final List<DataType> types;
   private final int partitionCount;
   private final long limitBytes;
@@ -60,7 +63,7 @@ final class ShuffleBuffer {
       List<DataType> types, RowPartitioner partitioner, long limitBytes, SegmentWriter writer) {
     this.types = types;
     partitionCount = partitioner.getPartitionCount();
-    this.limitBytes = limitBytes;
+    this.limitBytes = Math.clamp((long) partitionCount * MIN_BLOCK_BYTES, limitBytes, 2 * limitBytes);
     this.writer = writer;
     this.partitioner = partitioner;
     stringIds = new StringIds[types.size()];

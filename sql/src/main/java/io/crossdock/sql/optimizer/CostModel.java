@@ -23,6 +23,14 @@ final class CostModel {
   private static final long MAX_PARTITION_BYTES = 128L << 20;
   private static final int MAX_PARTITION_COUNT = 8192;
 
+  /**
+   * A producer divides its buffer between the partitions. With less memory than this for each, a
+   * block has a few rows, and it is cheaper to let the consumers spill.
+   */
+  private static final int CORE_BYTES_PER_PARTITION = 32 << 10;
+
+  private static final int MIN_PARTITION_LIMIT = 256;
+
   private final OptimizerSettings settings;
 
   CostModel(OptimizerSettings settings) {
@@ -61,7 +69,7 @@ final class CostModel {
     int minimum = Math.min(settings.coreCount(), 64);
     return (int)
         Math.min(
-            MAX_PARTITION_COUNT,
+            Math.clamp(coreMemoryBytes / CORE_BYTES_PER_PARTITION, MIN_PARTITION_LIMIT, MAX_PARTITION_COUNT),
             minimum * Math.ceil(Math.max(1, Math.max(forMemory, forCache) / minimum)));
   }
 
