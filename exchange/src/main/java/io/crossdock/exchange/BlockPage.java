@@ -74,7 +74,10 @@ record BlockPage(PageHeader header, List<ByteBuffer> frames) {
     }
 
     private Outcome addFrames(int segmentIndex, SegmentContents segment) throws IOException {
-      SegmentIndex index = mayBlock ? segment.loadIndexRange(request.firstPartition(), request.endPartition()) : segment.getCachedIndex();
+      SegmentIndex index =
+          mayBlock
+              ? segment.loadIndexRange(request.firstPartition(), request.endPartition())
+              : segment.getCachedIndex();
       if (index == null) {
         return Outcome.WOULD_BLOCK;
       }

@@ -5,8 +5,9 @@ import io.crossdock.vector.encoding.ByteSink;
 import java.io.IOException;
 
 /**
- * What stays in memory of a {@link SegmentIndex} that does not: the first partition and the checksum
- * of each page of entries. A reader of a few partitions then loads only their pages. Immutable.
+ * What stays in memory of a {@link SegmentIndex} that does not: the first partition and the
+ * checksum of each page of entries. A reader of a few partitions then loads only their pages.
+ * Immutable.
  */
 final class IndexSummary {
   private static final int PAGE_ENTRY_COUNT = 256;
@@ -44,7 +45,8 @@ final class IndexSummary {
       int offset = (page - firstPage) * PAGE_BYTES;
       int length = Math.min(PAGE_BYTES, entries.length - offset);
       if (BlockFrames.computeChecksum(entries, offset, length) != checksums[page]) {
-        throw new IOException("the checksum of page %d of the segment index does not match".formatted(page));
+        throw new IOException(
+            "the checksum of page %d of the segment index does not match".formatted(page));
       }
     }
     return SegmentIndex.parseEntries(entries, count, entriesPosition);

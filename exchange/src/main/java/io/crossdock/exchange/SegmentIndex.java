@@ -86,7 +86,8 @@ record SegmentIndex(long[] positions, int[] lengths, int[] partitions) {
   }
 
   /** Parses entries whose frames must end within {@code dataBytes}. */
-  static SegmentIndex parseEntries(byte[] entryBytes, int frameCount, long dataBytes) throws IOException {
+  static SegmentIndex parseEntries(byte[] entryBytes, int frameCount, long dataBytes)
+      throws IOException {
     ByteBuffer entries = ByteBuffer.wrap(entryBytes).order(ByteOrder.LITTLE_ENDIAN);
     SegmentIndex index =
         new SegmentIndex(new long[frameCount], new int[frameCount], new int[frameCount]);

@@ -42,6 +42,8 @@ class IndexSummaryTest {
 
   private static long[] listPositions(SegmentIndex index, int firstPartition, int endPartition) {
     return Arrays.copyOfRange(
-        index.positions(), index.findFirstFrame(firstPartition), index.findFirstFrame(endPartition));
+        index.positions(),
+        index.findFirstFrame(firstPartition),
+        index.findFirstFrame(endPartition));
   }
 }

@@ -1,6 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.parquet.read.PageRun;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.vector.memory.MemoryReservation;
@@ -69,7 +68,7 @@ final class FileCache {
         requestCounts[i] = (byte) (requestCounts[i] / 2);
       }
     }
-    Entry entry = (type == CachedColumn.class || type == PageRun.class ? columns : metadata).get(key);
+    Entry entry = (type == CachedColumn.class ? columns : metadata).get(key);
     return entry == null ? null : type.cast(entry.value());
   }
 
@@ -94,7 +93,7 @@ final class FileCache {
   /** Stores a value if older entries can make room for it. */
   synchronized void putValue(Object key, Object value, long valueBytes) {
     long entryBytes = valueBytes + ENTRY_OVERHEAD_BYTES;
-    SequencedMap<Object, Entry> entries = value instanceof CachedColumn || value instanceof PageRun ? columns : metadata;
+    SequencedMap<Object, Entry> entries = value instanceof CachedColumn ? columns : metadata;
     if (entries.containsKey(key) || entryBytes > sizeBytes + getFreeBytes()) {
       return;
     }

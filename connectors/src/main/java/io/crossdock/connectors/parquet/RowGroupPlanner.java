@@ -1,8 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.parquet.read.PageRun;
-import io.crossdock.parquet.format.LittleEndian;
-import java.util.Arrays;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
@@ -45,12 +42,6 @@ final class RowGroupPlanner {
 
   /** Disables the column cache as the value of {@code minRequestCount}. */
   static final int NEVER_ADMIT = Integer.MAX_VALUE;
-
-  /**
-   * Caches the stored bytes of a chunk instead of the exchange encoding. They are smaller, but each
-   * hit decodes them again. Off by default; see journal/parquet-encodings.md.
-   */
-  private static final boolean CACHES_STORED_BYTES = Boolean.getBoolean("crossdock.cachesStoredBytes");
 
   private final List<ScanColumn> columns;
   private final int[] outputIndexes;
@@ -130,18 +121,13 @@ final class RowGroupPlanner {
       RowGroupPlan.ColumnKey key =
           new RowGroupPlan.ColumnKey(
               plan.file.key, plan.rowGroup.index(), leaf.index(), getType(columnIndex));
-      PageRun storedChunk = CACHES_STORED_BYTES ? cache.findValue(key, PageRun.class) : null;
-      if (storedChunk != null) {
-        plan.pageRuns.put(leaf, List.of(storedChunk));
-        return;
-      }
-      CachedColumn cached = CACHES_STORED_BYTES ? null : cache.findValue(key, CachedColumn.class);
+      CachedColumn cached = cache.findValue(key, CachedColumn.class);
       if (cached != null) {
         plan.cachedColumns.put(columnIndex, cached);
         return;
       }
       long estimatedBytes =
-          CACHES_STORED_BYTES ? plan.rowGroup.getChunk(leaf).total_compressed_size : plan.rowGroup.getChunk(leaf).total_uncompressed_size + 4L * plan.rowGroup.rowCount();
+          plan.rowGroup.getChunk(leaf).total_uncompressed_size + 4L * plan.rowGroup.rowCount();
       isAdmitted = cache.shouldAdmit(key, estimatedBytes, minRequestCount);
       if (isAdmitted) {
         plan.admittedColumns.put(columnIndex, key);
@@ -274,19 +260,6 @@ final class RowGroupPlanner {
         .readPages(plan.file.key, ranges.values().stream().flatMap(List::stream).toList())
         .thenAccept(runs ->
             ranges.forEach((leaf, leafRanges) ->
-                plan.pageRuns.put(leaf, leafRanges.stream().map(runs::get).toList())))
-        .thenRun(() -> cacheStoredBytes(plan));
-  }
-
-  private void cacheStoredBytes(RowGroupPlan plan) {
-    if (CACHES_STORED_BYTES) {
-      plan.admittedColumns.forEach((index, key) -> {
-        PageRun run = Objects.requireNonNull(plan.pageRuns.get(plan.file.findLeaf(index))).getFirst();
-        int end = run.offset() + run.length() + LittleEndian.PADDING_BYTES;
-        byte[] bytes = Arrays.copyOfRange(run.bytes(), run.offset(), end);
-        cache.putValue(key, new PageRun(bytes, 0, run.length(), 0), bytes.length);
-      });
-      plan.admittedColumns.clear();
-    }
+                plan.pageRuns.put(leaf, leafRanges.stream().map(runs::get).toList())));
   }
 }

@@ -63,7 +63,8 @@ final class ShuffleBuffer {
       List<DataType> types, RowPartitioner partitioner, long limitBytes, SegmentWriter writer) {
     this.types = types;
     partitionCount = partitioner.getPartitionCount();
-    this.limitBytes = Math.clamp((long) partitionCount * MIN_BLOCK_BYTES, limitBytes, 2 * limitBytes);
+    this.limitBytes =
+        Math.clamp((long) partitionCount * MIN_BLOCK_BYTES, limitBytes, 2 * limitBytes);
     this.writer = writer;
     this.partitioner = partitioner;
     stringIds = new StringIds[types.size()];

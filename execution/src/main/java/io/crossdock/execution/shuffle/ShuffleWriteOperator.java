@@ -26,7 +26,8 @@ public final class ShuffleWriteOperator implements Operator {
   /**
    * Takes ownership of {@code writer} and {@code reservation}.
    *
-   * @param bufferLimitBytes the bound on the unencoded rows that wait for a block; up to twice this with many partitions
+   * @param bufferLimitBytes the bound on the unencoded rows that wait for a block; up to twice this
+   *     with many partitions
    */
   public ShuffleWriteOperator(
       SegmentWriter writer,

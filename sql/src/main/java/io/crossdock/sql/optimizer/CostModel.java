@@ -69,7 +69,10 @@ final class CostModel {
     int minimum = Math.min(settings.coreCount(), 64);
     return (int)
         Math.min(
-            Math.clamp(coreMemoryBytes / CORE_BYTES_PER_PARTITION, MIN_PARTITION_LIMIT, MAX_PARTITION_COUNT),
+            Math.clamp(
+                coreMemoryBytes / CORE_BYTES_PER_PARTITION,
+                MIN_PARTITION_LIMIT,
+                MAX_PARTITION_COUNT),
             minimum * Math.ceil(Math.max(1, Math.max(forMemory, forCache) / minimum)));
   }
 
