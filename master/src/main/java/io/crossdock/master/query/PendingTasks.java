@@ -9,12 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tasks of a stage that wait for a slot, in index order per preferred worker. Other workers
- * take from a worker's queue only after it has taken none for {@code localityWaitTicks}.
+ * take from a worker's queue only once its length, times the ticks since that worker took a task,
+ * reaches {@code localityWaitTicks}. That product estimates the last task's wait.
  */
 final class PendingTasks {
   private static final class WorkerQueue {
     final TreeMap<Integer, Task> tasks = new TreeMap<>();
-    int idleTickCount;
+    long idleTickCount;
   }
 
   private final int localityWaitTicks;
@@ -50,11 +51,19 @@ final class PendingTasks {
   boolean handleTick() {
     int previousCount = expiredQueues.size();
     byPreferredWorker.forEach((worker, queue) -> {
-      if (++queue.idleTickCount >= localityWaitTicks) {
+      if (++queue.idleTickCount * queue.tasks.size() >= localityWaitTicks) {
         expiredQueues.put(worker, queue);
       }
     });
     return expiredQueues.size() > previousCount;
+  }
+
+  /** Lets any worker take the tasks that now prefer the lost worker {@code workerName}. */
+  void expireQueue(String workerName) {
+    WorkerQueue queue = byPreferredWorker.get(workerName);
+    if (queue != null) {
+      expiredQueues.put(workerName, queue);
+    }
   }
 
   /** Removes the first task below {@code endIndex} that prefers {@code workerName}. */

@@ -50,8 +50,8 @@ final class StageRun {
 
   private static final int MIN_TASK_COUNT_FOR_COMPRESSION = 64;
 
-  /** About the time that a task loses by reading its columns from the blob store. */
-  private static final int LOCALITY_WAIT_TICKS = 3;
+  /** About the time that a task loses by reading its columns from a busy blob store. */
+  private static final int LOCALITY_WAIT_TICKS = 10;
 
   final Stage stage;
   final List<StageRun> inputs = new ArrayList<>();
@@ -361,6 +361,7 @@ final class StageRun {
         publishHolders(task);
       }
     }
+    pending.expireQueue(worker.getWorker().name());
   }
 
   /** Makes a committed task pending again. It reruns only if the stage is needed. */

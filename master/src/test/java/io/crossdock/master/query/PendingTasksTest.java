@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class PendingTasksTest {
   @Test
   void otherWorkersTakeTasksOnlyFromAQueueThatDoesNotAdvance() {
-    PendingTasks pending = new PendingTasks(2);
+    PendingTasks pending = new PendingTasks(6);
     for (int index = 0; index < 4; index++) {
       pending.addTask(new Task(index, new StageLayout.TaskInput(List.of(), 0, 0, "w1", null)));
     }
@@ -21,5 +21,8 @@ class PendingTasksTest {
     assertThat(pending.pollAny(4, _ -> true).index).isOne();
     assertThat(pending.pollPreferred("w1", 4).index).isEqualTo(2);
     assertThat(pending.pollAny(4, _ -> true)).isNull();
+
+    pending.expireQueue("w1");
+    assertThat(pending.pollAny(4, _ -> true).index).isEqualTo(3);
   }
 }
