@@ -22,7 +22,9 @@ import io.crossdock.master.job.LeaseManager;
 import io.crossdock.master.job.OverloadController;
 import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.query.QueryScheduler;
+import io.crossdock.master.query.RecentQueries;
 import io.crossdock.master.query.StageSummary;
+import io.crossdock.master.query.WorkerWarmer;
 import io.crossdock.master.raft.RaftMetadataLog;
 import io.crossdock.master.session.MasterSessionFactory;
 import io.crossdock.master.session.ScramVerifier;
@@ -65,6 +67,7 @@ public final class MasterServer implements AutoCloseable {
   private final RaftMetadataLog log;
   private final WorkerRegistry workers = new WorkerRegistry();
   private final QueryScheduler scheduler = new QueryScheduler();
+  private final WorkerWarmer workerWarmer;
   private final SessionFactory sessionFactory;
   private final CompletableFuture<Boolean> initialization = new CompletableFuture<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -111,7 +114,9 @@ public final class MasterServer implements AutoCloseable {
                     .map(MasterGroup.MasterStatus::pinnedFiles)
                     .orElse(SnapshotPins.PinnedFiles.ALL));
 
-    workers.addListener(scheduler);
+    RecentQueries recentQueries = new RecentQueries();
+    workerWarmer = new WorkerWarmer(scheduler, recentQueries, context.ownership()::generateJobId);
+    workers.addListener(workerWarmer);
     workers.addListener(admission);
     StreamService streams = StreamManager.start(context);
     SystemCatalog systemCatalog = new SystemCatalog(transport, masters::getPeerConnections);
@@ -133,7 +138,7 @@ public final class MasterServer implements AutoCloseable {
         new StatementServices(
             context,
             masters,
-            new JobRegistry(admission, scheduler, transport),
+            new JobRegistry(admission, scheduler, recentQueries, transport),
             systemCatalog,
             streams,
             segments);
@@ -234,7 +239,7 @@ public final class MasterServer implements AutoCloseable {
   private void forwardToScheduler(WorkerMessage message, MessageContext context) {
     workers
         .findWorker(context.getConnection())
-        .ifPresent(worker -> scheduler.handleReport(worker, message));
+        .ifPresent(worker -> workerWarmer.handleReport(worker, message));
   }
 
   private void replyWithLiveJobs(FindLiveJobs request, MessageContext context) {

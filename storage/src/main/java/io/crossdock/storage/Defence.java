@@ -53,6 +53,9 @@ public enum Defence {
   /** A lagging stream reduces the limits of batch jobs, and then of queries. */
   LAG_THROTTLING,
 
+  /** A new worker replays recent queries before it gets tasks. */
+  WORKER_WARM_UP,
+
   /** Shuffle output is copied to a peer in the background. */
   SHUFFLE_REPLICATION,
 

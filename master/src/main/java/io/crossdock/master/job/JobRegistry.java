@@ -3,6 +3,7 @@ package io.crossdock.master.job;
 import io.crossdock.master.query.JobPlan;
 import io.crossdock.master.query.JobSpec;
 import io.crossdock.master.query.QueryScheduler;
+import io.crossdock.master.query.RecentQueries;
 import io.crossdock.master.query.RunningJob;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
@@ -50,6 +51,7 @@ public final class JobRegistry {
     private final Cancellation cancellation;
     private volatile @Nullable Instant startedAt;
     private volatile @Nullable RunningJob running;
+    private @Nullable JobPlan plan;
 
     private TrackedJob(
         String jobId,
@@ -74,6 +76,7 @@ public final class JobRegistry {
       startedAt = Instant.now();
       RunningJob job = scheduler.submitJob(new JobSpec(jobId, workloadClass, plan, null));
       running = job;
+      this.plan = plan;
       cancellation.addListener(job::cancel);
       // A client that reads its result slowly, or not at all, does not keep other jobs queued.
       job.getCompletion().whenComplete((_, _) -> ticket.close());
@@ -103,6 +106,8 @@ public final class JobRegistry {
       } else if (workloadClass == WorkloadClass.BATCH) {
         LOGGER.info(
             "Job {} of user {} succeeded after {} ms", jobId, userName, summary.elapsedMs());
+      } else if (plan != null) {
+        recentQueries.addQuery(plan, summary.counters().cpuMs());
       }
       synchronized (history) {
         activeJobs.remove(jobId);
@@ -134,10 +139,16 @@ public final class JobRegistry {
 
   private final AdmissionController admission;
   private final QueryScheduler scheduler;
+  private final RecentQueries recentQueries;
   private final Map<String, TrackedJob> activeJobs = new ConcurrentHashMap<>();
   private final Queue<JobSummary> history = new ArrayDeque<>();
 
-  public JobRegistry(AdmissionController admission, QueryScheduler scheduler, Transport transport) {
+  public JobRegistry(
+      AdmissionController admission,
+      QueryScheduler scheduler,
+      RecentQueries recentQueries,
+      Transport transport) {
+    this.recentQueries = recentQueries;
     this.admission = admission;
     this.scheduler = scheduler;
     transport.registerHandler(

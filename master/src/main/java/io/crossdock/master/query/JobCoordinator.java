@@ -461,7 +461,7 @@ final class JobCoordinator {
   private void chooseLayout(StageRun stage) {
     List<LiveWorker> available =
         workers.values().stream()
-            .filter(worker -> !worker.isDraining())
+            .filter(WorkerSlots::isInService)
             .map(WorkerSlots::getWorker)
             .toList();
     if (available.isEmpty()) {

@@ -12,6 +12,7 @@ import io.crossdock.plan.Stage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Everything that determines a job's answer: the stages, their time and their splits.
@@ -40,6 +41,18 @@ public record JobPlan(
       }
     }
     return new JobPlan(plan, splits, keyBounds, sizeFactor);
+  }
+
+  /** Returns a plan whose divided scans read only the splits that {@code isSelected} accepts. */
+  JobPlan selectSplits(Predicate<Split> isSelected) {
+    Map<Integer, List<Split>> splits = new HashMap<>(splitsByScanId);
+    plan.stages().stream()
+        .flatMap(stage -> stage.getScans().stream())
+        .filter(scan -> !scan.isReplicated())
+        .forEach(scan ->
+            splits.put(
+                scan.scanId(), getSplits(scan.scanId()).stream().filter(isSelected).toList()));
+    return new JobPlan(plan, splits, keyBoundsByScanId, sizeFactor);
   }
 
   List<Split> getSplits(int scanId) {

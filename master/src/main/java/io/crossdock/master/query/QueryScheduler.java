@@ -124,8 +124,20 @@ public final class QueryScheduler implements Membership.Listener {
 
   @Override
   public synchronized void onWorkerJoined(LiveWorker worker) {
+    addWarmingWorker(worker);
+    endWarmUp(worker);
+  }
+
+  /** Adds a worker that can hold replicas, and gets no tasks until {@link #endWarmUp}. */
+  synchronized void addWarmingWorker(LiveWorker worker) {
     WorkerSlots slots = new WorkerSlots(worker);
+    slots.setWarmingUp(true);
     workers.put(worker.address(), slots);
+  }
+
+  synchronized void endWarmUp(LiveWorker worker) {
+    WorkerSlots slots = requireNonNull(workers.get(worker.address()));
+    slots.setWarmingUp(false);
     List.copyOf(jobs.values()).forEach(job -> handleJobEvent(job, null, () -> {}));
     fillWorker(slots);
   }

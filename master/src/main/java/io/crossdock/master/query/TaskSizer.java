@@ -214,6 +214,10 @@ final class TaskSizer {
     };
   }
 
+  boolean isPreferred(Split split, String workerName) {
+    return workerName.equals(findPreferredWorker(split));
+  }
+
   /** Rendezvous hashing: a change of membership moves only the splits of the changed worker. */
   private @Nullable String findPreferredWorker(Split split) {
     if (!(split instanceof Split.File(FileSplit file))) {

@@ -30,6 +30,7 @@ final class WorkerSlots {
   private Set<AttemptId> stalledAttempts = Set.of();
   private int remainingExclusionHeartbeats;
   private boolean isDraining;
+  private boolean isWarmingUp;
   private long startedTaskCount;
 
   WorkerSlots(LiveWorker worker) {
@@ -44,13 +45,18 @@ final class WorkerSlots {
     isDraining = true;
   }
 
-  boolean isDraining() {
-    return isDraining;
+  void setWarmingUp(boolean isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
+  }
+
+  /** Returns whether layouts count on the worker, which may still be excluded for a period. */
+  boolean isInService() {
+    return !isDraining && !isWarmingUp;
   }
 
   /** Returns whether the worker gets new tasks. */
   boolean isAvailable() {
-    return !isDraining && remainingExclusionHeartbeats == 0;
+    return isInService() && remainingExclusionHeartbeats == 0;
   }
 
   /** Gives the worker no new tasks for a period. */

@@ -41,6 +41,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -73,7 +74,7 @@ final class SimulatedWorker implements Connection {
 
   private record RunningAttempt(TaskAssignment assignment, StartStage stage) {}
 
-  final Queue<MasterMessage> inbox = new ArrayDeque<>();
+  final Queue<MasterMessage> inbox = new ConcurrentLinkedQueue<>();
   final Queue<WorkerMessage> outbox = new ArrayDeque<>();
   final Set<SegmentId> segments = new LinkedHashSet<>();
   final LiveWorker identity;

@@ -1,0 +1,161 @@
+package io.crossdock.master.query;
+
+import io.crossdock.master.cluster.LiveWorker;
+import io.crossdock.master.cluster.Membership;
+import io.crossdock.protocol.WorkerMessage;
+import io.crossdock.storage.Defence;
+import io.crossdock.vector.WorkloadClass;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes the workers to the scheduler. A new process that joins a busy cluster first replays this
+ * master's recent queries on the splits that it will own, and their results are discarded. That
+ * compiles the code and fills the column cache that the real queries need; otherwise every query
+ * would wait for its tasks on that worker. Thread-safe.
+ */
+public final class WorkerWarmer implements Membership.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerWarmer.class);
+  private static final Duration MAX_DURATION = Duration.ofSeconds(20);
+
+  /** A replay has a scheduler of its own, whose only worker is the new one. */
+  private record Replay(QueryScheduler scheduler, Thread thread) {}
+
+  private final QueryScheduler scheduler;
+  private final RecentQueries recentQueries;
+  private final Supplier<String> jobIdGenerator;
+  private final Duration maxDuration;
+  private final List<LiveWorker> workers = new ArrayList<>();
+  private final Map<String, Long> lastIncarnations = new HashMap<>();
+  private final Map<LiveWorker, Replay> replays = new ConcurrentHashMap<>();
+
+  public WorkerWarmer(
+      QueryScheduler scheduler, RecentQueries recentQueries, Supplier<String> jobIdGenerator) {
+    this(scheduler, recentQueries, jobIdGenerator, MAX_DURATION);
+  }
+
+  WorkerWarmer(
+      QueryScheduler scheduler,
+      RecentQueries recentQueries,
+      Supplier<String> jobIdGenerator,
+      Duration maxDuration) {
+    this.maxDuration = maxDuration;
+    this.scheduler = scheduler;
+    this.recentQueries = recentQueries;
+    this.jobIdGenerator = jobIdGenerator;
+  }
+
+  /** At least half of the workers always take tasks. */
+  @Override
+  public synchronized void onWorkerJoined(LiveWorker worker) {
+    workers.add(worker);
+    Long lastIncarnation = lastIncarnations.put(worker.name(), worker.incarnation());
+    boolean isNewProcess = lastIncarnation == null || lastIncarnation != worker.incarnation();
+    List<JobPlan> plans = recentQueries.listPlans();
+    if (!Defence.WORKER_WARM_UP.isEnabled()
+        || !isNewProcess
+        || plans.isEmpty()
+        || 2 * (replays.size() + 1) > workers.size()) {
+      scheduler.onWorkerJoined(worker);
+      return;
+    }
+    scheduler.addWarmingWorker(worker);
+    QueryScheduler replayScheduler = new QueryScheduler();
+    replayScheduler.onWorkerJoined(worker);
+    TaskSizer placement = new TaskSizer(List.copyOf(workers), 1);
+    Thread thread =
+        Thread.ofVirtual()
+            .name("warm-up-" + worker.name())
+            .unstarted(() -> replayPlans(worker, plans, placement, replayScheduler));
+    replays.put(worker, new Replay(replayScheduler, thread));
+    thread.start();
+  }
+
+  @Override
+  public synchronized void onWorkerDraining(LiveWorker worker) {
+    scheduler.onWorkerDraining(worker);
+    endWarmUps();
+  }
+
+  @Override
+  public synchronized void onWorkerLost(LiveWorker worker) {
+    workers.remove(worker);
+    scheduler.onWorkerLost(worker);
+    endWarmUps();
+  }
+
+  /** Passes a report or heartbeat to the schedulers that may have started its task. */
+  public void handleReport(LiveWorker sender, WorkerMessage message) {
+    scheduler.handleReport(sender, message);
+    Replay replay = replays.isEmpty() ? null : replays.get(sender);
+    if (replay != null) {
+      replay.scheduler().handleReport(sender, message);
+    }
+  }
+
+  /** A cluster that shrinks needs the capacity more than it needs warm workers. */
+  private void endWarmUps() {
+    replays.values().forEach(replay -> replay.thread().interrupt());
+    List.copyOf(replays.keySet()).forEach(this::endWarmUp);
+  }
+
+  private synchronized void endWarmUp(LiveWorker worker) {
+    if (replays.remove(worker) != null && workers.contains(worker)) {
+      scheduler.endWarmUp(worker);
+    }
+  }
+
+  private void replayPlans(
+      LiveWorker worker, List<JobPlan> plans, TaskSizer placement, QueryScheduler replayScheduler) {
+    long startNanos = System.nanoTime();
+    int replayedCount = 0;
+    try {
+      for (JobPlan plan : plans) {
+        JobPlan share = plan.selectSplits(split -> placement.isPreferred(split, worker.name()));
+        discardResult(
+            replayScheduler.submitJob(
+                new JobSpec(jobIdGenerator.get(), WorkloadClass.INTERACTIVE, share, null)),
+            startNanos + maxDuration.toNanos());
+        replayedCount++;
+      }
+    } catch (TimeoutException | InterruptedException e) {
+      LOGGER.debug("The warm-up of worker {} ends early", worker.name(), e);
+    } finally {
+      endWarmUp(worker);
+    }
+    LOGGER.info(
+        "Worker {} replayed {} of {} recent queries in {} ms",
+        worker.name(),
+        replayedCount,
+        plans.size(),
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+  }
+
+  private static void discardResult(RunningJob job, long deadlineNanos)
+      throws InterruptedException, TimeoutException {
+    try {
+      boolean hasOutput = false;
+      do {
+        hasOutput =
+            job.requestNextOutput(hasOutput)
+                .get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                .isPresent();
+      } while (hasOutput);
+    } catch (ExecutionException e) {
+      // The plan's snapshot is no longer pinned, so its files may have been deleted.
+      LOGGER.debug("A replayed query failed", e);
+    } finally {
+      job.release();
+    }
+  }
+}
