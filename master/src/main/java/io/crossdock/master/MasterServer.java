@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import io.crossdock.rpc.RecordCodec;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.exchange.SegmentClient;
@@ -91,7 +92,7 @@ public final class MasterServer implements AutoCloseable {
 
   private MasterServer(MasterConfig config, NettyTransport transport) throws IOException {
     this.config = config;
-    Thread.ofPlatform().daemon().name("planner-warm-up").start(SqlPlanner::warmUp);
+    Thread.ofPlatform().daemon().name("planner-warm-up").start(() -> SqlPlanner.warmUp(RecordCodec::encode));
     log = new RaftMetadataLog(config, transport, SNAPSHOT_INTERVAL);
     BlobStore blobStore = BlobStores.create(config.s3());
     SnapshotPins pins = new SnapshotPins(log);

@@ -1,5 +1,7 @@
 package io.crossdock.sql;
 
+import io.crossdock.plan.DistributedPlan;
+import java.util.function.Consumer;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.IdAllocator;
@@ -37,9 +39,9 @@ public final class SqlPlanner {
     return new Literal(DataType.UNKNOWN, ScalarValue.ofText(text));
   }
 
-  /** Loads and exercises the planner's classes, which takes about a second. */
-  public static void warmUp() {
-    PlannerWarmUp.planSampleQueries();
+  /** Loads and exercises the planner's classes, which takes about a second. Passes on the sample plans. */
+  public static void warmUp(Consumer<DistributedPlan> planConsumer) {
+    PlannerWarmUp.planSampleQueries(planConsumer);
   }
 
   public LogicalPlan planQuery(ParsedQuery query, List<Literal> parameters) {

@@ -53,7 +53,7 @@ class SqlPlannerTest implements RelationResolver {
 
   @Test
   void plansWarmUpQueries() {
-    SqlPlanner.warmUp();
+    SqlPlanner.warmUp(plan -> assertThat(plan.stages()).isNotEmpty());
   }
 
   @ParameterizedTest

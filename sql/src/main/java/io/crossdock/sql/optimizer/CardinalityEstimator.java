@@ -102,6 +102,11 @@ final class CardinalityEstimator {
     return scanEstimates.get(column);
   }
 
+  /** Returns the rows of all sources below {@code node}, before any filter. */
+  double countScannedRows(PlanNode node) {
+    return node.findNodes(TableScan.class).stream().mapToDouble(scan -> getSourceRowCount(scan.source())).sum();
+  }
+
   Estimate getEstimate(PlanNode node) {
     Estimate estimate = estimates.get(node);
     if (estimate == null) {
@@ -187,8 +192,11 @@ final class CardinalityEstimator {
               : ColumnEstimate.ofDomain(
                   scan.source() instanceof ScanSource.Kafka ? 1000 : rowCount, rowCount));
     }
-    return FilterEstimator.applyConjuncts(
+    Estimate filtered = FilterEstimator.applyConjuncts(
         new Estimate(rowCount, columns), Expressions.splitConjuncts(scan.filter()));
+    ColumnEstimate.Origin origin = new ColumnEstimate.Origin(scan.scanId(), filtered.rowCount());
+    filtered.columns().replaceAll((_, column) -> column.withOrigin(origin));
+    return filtered;
   }
 
   private static ColumnEstimate convertStatistics(
@@ -205,7 +213,7 @@ final class CardinalityEstimator {
         rowCount,
         Math.clamp((double) known.nullCount() / rowCount, 0, 1),
         minimum,
-        maximum);
+        maximum, null);
   }
 
   private Estimate concatenateBranches(

@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer;
 
+import java.util.HashMap;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
@@ -55,10 +56,19 @@ record Estimate(double rowCount, Map<Column, ColumnEstimate> columns) {
   /** Returns the number of distinct combinations of {@code keys}. */
   double getGroupCount(List<Column> keys) {
     double combinationCount = 1;
+    Map<ColumnEstimate.Origin, Double> countsByOrigin = new HashMap<>();
     for (Column key : keys) {
-      combinationCount = Math.min(rowCount, combinationCount * getColumn(key).domainSize());
+      ColumnEstimate column = getColumn(key);
+      if (column.origin() == null) {
+        combinationCount *= column.domainSize();
+      } else {
+        countsByOrigin.merge(column.origin(), column.domainSize(), (a, b) -> a * b);
+      }
     }
-    return combinationCount;
+    for (Map.Entry<ColumnEstimate.Origin, Double> entry : countsByOrigin.entrySet()) {
+      combinationCount *= Math.min(entry.getKey().rowCount(), entry.getValue());
+    }
+    return Math.min(rowCount, combinationCount);
   }
 
   Estimate withRowCount(double newRowCount) {

@@ -90,7 +90,7 @@ final class FilterEstimator {
         .columns()
         .put(
             column,
-            ColumnEstimate.ofDomain(Math.min(old.domainSize(), valueCount), old.sourceRowCount()));
+            ColumnEstimate.ofDomain(Math.min(old.domainSize(), valueCount), old.sourceRowCount()).withOrigin(old.origin()));
     return (1 - old.nullFraction()) * Math.min(1, valueCount / old.domainSize());
   }
 
@@ -113,7 +113,7 @@ final class FilterEstimator {
                 old.sourceRowCount(),
                 0,
                 minimum,
-                maximum));
+                maximum, old.origin()));
     return (1 - old.nullFraction()) * fraction;
   }
 }

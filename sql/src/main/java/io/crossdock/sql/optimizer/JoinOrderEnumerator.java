@@ -43,6 +43,7 @@ final class JoinOrderEnumerator {
   private final CostModel costModel;
   private final List<JoinTree> leaves = new ArrayList<>();
   private final Map<Column, Integer> inputIndexes = new HashMap<>();
+  private final BitSet largeInputs = new BitSet();
   private final List<Edge> edges = new ArrayList<>();
   private final List<List<Operand>> equivalenceClasses = new ArrayList<>();
 
@@ -60,6 +61,7 @@ final class JoinOrderEnumerator {
         inputIndexes.put(column, leaves.size());
         columns.put(column, estimator.getEstimate(input).getColumn(column));
       }
+      largeInputs.set(leaves.size(), estimator.countScannedRows(input) > 2 * CostModel.SINGLE_TASK_ROW_COUNT);
       BitSet members = new BitSet();
       members.set(leaves.size());
       leaves.add(new JoinTree(members, estimator.getSize(input), 0, null, null));
@@ -147,11 +149,20 @@ final class JoinOrderEnumerator {
             + second.cost()
             + costModel.getOutputCost(size)
             + matches.candidateCount() * (matches.hasKeys() ? 0.5 : 2);
-    double firstProbeCost = costModel.getJoinCost(first.size(), second.size());
-    double secondProbeCost = costModel.getJoinCost(second.size(), first.size());
+    double firstProbeCost = getJoinCost(first, second);
+    double secondProbeCost = getJoinCost(second, first);
     return firstProbeCost <= secondProbeCost
         ? new JoinTree(inputs, size, cost + firstProbeCost, first, second)
         : new JoinTree(inputs, size, cost + secondProbeCost, second, first);
+  }
+
+  /**
+   * A small table is a safer build side than the few rows that are expected from a large one: it
+   * needs no stage, and a hot key in a filter cannot make it large.
+   */
+  private double getJoinCost(JoinTree probe, JoinTree build) {
+    boolean needsStage = build.inputs().intersects(largeInputs) && !probe.inputs().intersects(largeInputs);
+    return costModel.getJoinCost(probe.size(), build.size()) + (needsStage ? CostModel.SINGLE_TASK_ROW_COUNT : 0);
   }
 
   /** The row pairs that agree on the keys, and those of them that pass the other conjuncts. */

@@ -400,7 +400,7 @@ final class StagePlanner {
     boolean isLocal =
         root.findNodes(ExchangeRead.class).isEmpty()
             && !Determinism.isIndeterminate(root)
-            && countScannedRows(root)
+            && estimator.countScannedRows(root)
                 <= Math.max(
                     2 * CostModel.SINGLE_TASK_ROW_COUNT, 2 * estimator.getRowCount(logicalNode));
     return isLocal ? replicateScans(root) : stages.addExchange(input, List.of(), 0).root();
@@ -409,16 +409,10 @@ final class StagePlanner {
   /** Runs a fragment that scans few rows as one task, which saves the stage of an exchange. */
   private Fragment preferSingleTask(Fragment input) {
     return input.distribution() == Distribution.SPLITS
-            && countScannedRows(input.root()) <= CostModel.SINGLE_TASK_ROW_COUNT
+            && estimator.countScannedRows(input.root()) <= CostModel.SINGLE_TASK_ROW_COUNT
             && input.root().findNodes(Join.class).stream().noneMatch(join -> join.keys().isEmpty())
         ? new Fragment(replicateScans(input.root()), Distribution.SINGLE, List.of())
         : input;
-  }
-
-  private double countScannedRows(PlanNode root) {
-    return root.findNodes(TableScan.class).stream()
-        .mapToDouble(scan -> estimator.getSourceRowCount(scan.source()))
-        .sum();
   }
 
   private static PlanNode replicateScans(PlanNode node) {
