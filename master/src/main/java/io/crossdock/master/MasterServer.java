@@ -1,6 +1,5 @@
 package io.crossdock.master;
 
-import io.crossdock.rpc.RecordCodec;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.exchange.SegmentClient;
@@ -40,6 +39,7 @@ import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FindLiveJobs;
 import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NettyTransport;
+import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.TransportConfig;
 import io.crossdock.sql.SqlPlanner;
 import io.crossdock.storage.BlobStore;
@@ -92,7 +92,10 @@ public final class MasterServer implements AutoCloseable {
 
   private MasterServer(MasterConfig config, NettyTransport transport) throws IOException {
     this.config = config;
-    Thread.ofPlatform().daemon().name("planner-warm-up").start(() -> SqlPlanner.warmUp(RecordCodec::encode));
+    Thread.ofPlatform()
+        .daemon()
+        .name("planner-warm-up")
+        .start(() -> SqlPlanner.warmUp(RecordCodec::encode));
     log = new RaftMetadataLog(config, transport, SNAPSHOT_INTERVAL);
     BlobStore blobStore = BlobStores.create(config.s3());
     SnapshotPins pins = new SnapshotPins(log);

@@ -1,7 +1,6 @@
 package io.crossdock.sql;
 
 import io.crossdock.plan.DistributedPlan;
-import java.util.function.Consumer;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.IdAllocator;
@@ -15,6 +14,7 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /**
  * Turns the query of one statement into a logical plan. Every method throws {@code QueryException}
@@ -39,7 +39,10 @@ public final class SqlPlanner {
     return new Literal(DataType.UNKNOWN, ScalarValue.ofText(text));
   }
 
-  /** Loads and exercises the planner's classes, which takes about a second. Passes on the sample plans. */
+  /**
+   * Loads and exercises the planner's classes, which takes about a second. Passes on the sample
+   * plans.
+   */
   public static void warmUp(Consumer<DistributedPlan> planConsumer) {
     PlannerWarmUp.planSampleQueries(planConsumer);
   }

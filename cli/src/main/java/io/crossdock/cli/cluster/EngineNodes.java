@@ -1,6 +1,5 @@
 package io.crossdock.cli.cluster;
 
-import java.util.stream.Stream;
 import io.crossdock.cli.Main;
 import io.crossdock.cli.cluster.ClusterDirectory.Secret;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Runs the masters and workers of a local cluster. */
 final class EngineNodes {
@@ -22,10 +22,25 @@ final class EngineNodes {
   private static final long MAX_PARALLEL_GC_HEAP_BYTES = 768L << 20;
 
   /**
-   * Most of a master's code runs a few times per query. These options compile it early and without profiling
-   * overhead, and leave the optimizing compiler to hot loops; see journal/query-fixed-cost.md. {@code bin/crossdock master} has the same ones.
+   * Most of a master's code runs a few times per query. These options compile it early and without
+   * profiling overhead, and leave the optimizing compiler to hot loops; see
+   * journal/query-fixed-cost.md. {@code bin/crossdock master} has the same ones.
    */
-  private static final List<String> MASTER_COMPILER_OPTIONS = List.of("-XX:Tier0InvokeNotifyFreqLog=3", "-XX:Tier3InvocationThreshold=20", "-XX:Tier3MinInvocationThreshold=10", "-XX:Tier3CompileThreshold=200", "-XX:Tier4InvocationThreshold=100000", "-XX:Tier4MinInvocationThreshold=12000", "-XX:Tier4CompileThreshold=300000", "-XX:+UnlockDiagnosticVMOptions", "-XX:-C1ProfileVirtualCalls", "-XX:-C1ProfileBranches", "-XX:-C1ProfileCheckcasts", "-XX:-C1ProfileInlinedCalls", "-XX:TypeProfileLevel=0");
+  private static final List<String> MASTER_COMPILER_OPTIONS =
+      List.of(
+          "-XX:Tier0InvokeNotifyFreqLog=3",
+          "-XX:Tier3InvocationThreshold=20",
+          "-XX:Tier3MinInvocationThreshold=10",
+          "-XX:Tier3CompileThreshold=200",
+          "-XX:Tier4InvocationThreshold=100000",
+          "-XX:Tier4MinInvocationThreshold=12000",
+          "-XX:Tier4CompileThreshold=300000",
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-C1ProfileVirtualCalls",
+          "-XX:-C1ProfileBranches",
+          "-XX:-C1ProfileCheckcasts",
+          "-XX:-C1ProfileInlinedCalls",
+          "-XX:TypeProfileLevel=0");
 
   static final String ADMIN_USER = "admin";
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
@@ -58,12 +73,15 @@ final class EngineNodes {
     startNode(
         node,
         config,
-        Stream.concat(Stream.of(
-            "-Xmx" + spec.masterMemoryBytes() / 1024 + "k",
-            "-Xms256m",
-            "-XX:+UseG1GC",
-            "-XX:MaxGCPauseMillis=20",
-            "-XX:ActiveProcessorCount=" + processorCount), MASTER_COMPILER_OPTIONS.stream()).toList());
+        Stream.concat(
+                Stream.of(
+                    "-Xmx" + spec.masterMemoryBytes() / 1024 + "k",
+                    "-Xms256m",
+                    "-XX:+UseG1GC",
+                    "-XX:MaxGCPauseMillis=20",
+                    "-XX:ActiveProcessorCount=" + processorCount),
+                MASTER_COMPILER_OPTIONS.stream())
+            .toList());
   }
 
   void startWorker(Node node) throws IOException, InterruptedException {

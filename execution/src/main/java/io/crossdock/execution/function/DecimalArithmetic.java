@@ -12,6 +12,7 @@ import static io.crossdock.execution.function.Trait.INFALLIBLE;
 import static io.crossdock.execution.function.TypeCoercion.createNumericType;
 import static io.crossdock.execution.function.TypeCoercion.getIntegerDigits;
 
+import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
@@ -19,6 +20,7 @@ import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.Quotients;
+import io.crossdock.vector.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -90,6 +92,15 @@ final class DecimalArithmetic {
     table
         .define("abs, @", "Absolute value.")
         .add("numeric -> numeric", _ -> createNegationKernel(false), DENSE, INFALLIBLE);
+  }
+
+  /** Returns true for a sum, difference or product whose type has room for every result. */
+  static boolean alwaysFits(Expression.Call call) {
+    return (call.name().equals("+") || call.name().equals("-") || call.name().equals("*"))
+        && call.type().kind() == TypeKind.NUMERIC
+        && call.type().precision() < DataType.MAX_PRECISION
+        && call.arguments().stream()
+            .allMatch(argument -> argument.type().kind() == TypeKind.NUMERIC);
   }
 
   private static int getMaxScale(List<DataType> types) {

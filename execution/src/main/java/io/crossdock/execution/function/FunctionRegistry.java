@@ -54,10 +54,11 @@ public final class FunctionRegistry {
         node ->
             switch (node) {
               case Expression.Call call ->
-                  !resolveOverload(call.name(), call.arguments())
-                      .overload()
-                      .traits()
-                      .contains(Trait.INFALLIBLE);
+                  !DecimalArithmetic.alwaysFits(call)
+                      && !resolveOverload(call.name(), call.arguments())
+                          .overload()
+                          .traits()
+                          .contains(Trait.INFALLIBLE);
               case Expression.Cast cast -> Casts.canFail(cast.operand().type(), cast.type());
               default -> false;
             });

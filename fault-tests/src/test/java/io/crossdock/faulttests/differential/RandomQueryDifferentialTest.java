@@ -39,6 +39,7 @@ class RandomQueryDifferentialTest {
   private static final List<Pattern> REWRITE_PATTERNS =
       Stream.of(
               "Aggregate intermediate",
+              "(?s)Window.*Read stage.*(Window|TopN \\d )",
               "key ranges of k\\)",
               "key ranges of k, k",
               "(?s)Read stage (\\d+)\\b.*Read stage \\1\\b")

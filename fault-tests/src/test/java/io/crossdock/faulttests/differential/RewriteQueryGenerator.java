@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 
 /**
  * Generates one query of the shapes that the optimizer's cost-based rewrites need: aggregations
- * above joins, joins and groups on a clustered key, and subqueries that are read twice.
+ * above joins, joins and groups on a clustered key, filters on ranks, and subqueries that are read
+ * twice.
  */
 final class RewriteQueryGenerator {
   /** A query with the columns c0, c1, ... */
@@ -38,7 +39,8 @@ final class RewriteQueryGenerator {
 
   String createQuery() {
     Select select =
-        switch (random.nextInt(5)) {
+        switch (random.nextInt(6)) {
+          case 4 -> createRankedQuery();
           case 0, 1 -> createStarAggregation();
           case 2, 3 -> createClusteredQuery();
           default -> readTwice(isChosen(2) ? createStarAggregation() : createClusteredQuery());
@@ -134,6 +136,34 @@ final class RewriteQueryGenerator {
     };
   }
 
+  /** Orders row numbers by all selected columns, so that tied rows are equal. */
+  private Select createRankedQuery() {
+    List<Term> columns = RandomTables.getColumns("f.");
+    Term key = expressions.pickOne(columns);
+    Term value = expressions.pickOne(columns);
+    String window =
+        " OVER (%s ORDER BY %s %s, %s)"
+            .formatted(
+                isChosen(3) ? "" : "PARTITION BY " + key.sql(),
+                value.sql(),
+                pickOne("", "DESC", "NULLS FIRST"),
+                key.sql());
+    Select ranked =
+        selectTerms(
+            List.of(
+                key,
+                value,
+                new Term(pickOne("row_number()", "rank()", "dense_rank()") + window, BIGINT),
+                new Term(
+                    pickOne("rank()", "dense_rank()", "dense_rank()", "count(*)") + window,
+                    BIGINT)),
+            "large f" + createCondition(" WHERE ", columns));
+    return new Select(
+        "SELECT * FROM (%s) r WHERE c2 %s %d"
+            .formatted(ranked.sql(), pickOne("<", "<=", "=", "<=", ">"), random.nextInt(5)),
+        ranked.types());
+  }
+
   private Select readTwice(Select shared) {
     String sql =
         pickOne(
@@ -157,7 +187,10 @@ final class RewriteQueryGenerator {
       outputs.add(
           switch (random.nextInt(4)) {
             case 0 -> new Term(expressions.createAggregate(type, columns, false), type);
-            case 1 -> new Term("count(" + pickOne("*", column.sql()) + ")", BIGINT);
+            case 1 ->
+                new Term(
+                    "count(" + pickOne("*", column.sql(), "DISTINCT " + column.sql()) + ")",
+                    BIGINT);
             case 2 -> new Term("sum(" + columns.getFirst().sql() + ")", BIGINT);
             default ->
                 new Term(

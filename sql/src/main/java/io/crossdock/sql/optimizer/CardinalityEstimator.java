@@ -4,6 +4,7 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinKey;
+import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Aggregate;
 import io.crossdock.plan.PlanNode.ExchangeRead;
@@ -104,7 +105,9 @@ final class CardinalityEstimator {
 
   /** Returns the rows of all sources below {@code node}, before any filter. */
   double countScannedRows(PlanNode node) {
-    return node.findNodes(TableScan.class).stream().mapToDouble(scan -> getSourceRowCount(scan.source())).sum();
+    return node.findNodes(TableScan.class).stream()
+        .mapToDouble(scan -> getSourceRowCount(scan.source()))
+        .sum();
   }
 
   Estimate getEstimate(PlanNode node) {
@@ -192,8 +195,9 @@ final class CardinalityEstimator {
               : ColumnEstimate.ofDomain(
                   scan.source() instanceof ScanSource.Kafka ? 1000 : rowCount, rowCount));
     }
-    Estimate filtered = FilterEstimator.applyConjuncts(
-        new Estimate(rowCount, columns), Expressions.splitConjuncts(scan.filter()));
+    Estimate filtered =
+        FilterEstimator.applyConjuncts(
+            new Estimate(rowCount, columns), Expressions.splitConjuncts(scan.filter()));
     ColumnEstimate.Origin origin = new ColumnEstimate.Origin(scan.scanId(), filtered.rowCount());
     filtered.columns().replaceAll((_, column) -> column.withOrigin(origin));
     return filtered;
@@ -213,7 +217,8 @@ final class CardinalityEstimator {
         rowCount,
         Math.clamp((double) known.nullCount() / rowCount, 0, 1),
         minimum,
-        maximum, null);
+        maximum,
+        null);
   }
 
   private Estimate concatenateBranches(
@@ -237,12 +242,28 @@ final class CardinalityEstimator {
     return new Estimate(rowCount, columns);
   }
 
+  /** After an inner join, a foreign key is also a column of the smaller table. */
+  private static void shareOrigin(
+      JoinKey key, Estimate left, Estimate right, Map<Column, ColumnEstimate> columns) {
+    ColumnEstimate leftColumn = left.getColumn(key.left());
+    ColumnEstimate rightColumn = right.getColumn(key.right());
+    ColumnEstimate.Origin origin =
+        leftColumn.sourceRowCount() < rightColumn.sourceRowCount()
+            ? leftColumn.origin()
+            : rightColumn.origin();
+    columns.put(key.left(), leftColumn.withOrigin(origin));
+    columns.put(key.right(), rightColumn.withOrigin(origin));
+  }
+
   private Estimate estimateJoin(Join join) {
     Estimate left = getEstimate(join.left());
     Estimate right = getEstimate(join.right());
     Map<Column, ColumnEstimate> columns = new HashMap<>();
     join.left().getOutputColumns().forEach(column -> columns.put(column, left.getColumn(column)));
     join.right().getOutputColumns().forEach(column -> columns.put(column, right.getColumn(column)));
+    if (join.type() == JoinType.INNER) {
+      join.keys().forEach(key -> shareOrigin(key, left, right, columns));
+    }
     JoinSelectivity selectivity = new JoinSelectivity(left.rowCount(), right.rowCount());
     join.keys()
         .forEach(key ->

@@ -1,10 +1,10 @@
 package io.crossdock.sql.optimizer;
 
-import org.jspecify.annotations.Nullable;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ScalarValue.DoubleValue;
 import io.crossdock.vector.ScalarValue.Int128Value;
 import io.crossdock.vector.ScalarValue.LongValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates for one column of a node.
@@ -17,16 +17,23 @@ import io.crossdock.vector.ScalarValue.LongValue;
  * @param origin null for a computed column
  */
 record ColumnEstimate(
-    double domainSize, double sourceRowCount, double nullFraction, double minimum, double maximum, @Nullable Origin origin) {
+    double domainSize,
+    double sourceRowCount,
+    double nullFraction,
+    double minimum,
+    double maximum,
+    @Nullable Origin origin) {
   /** A scan, and the rows that pass its filter. They bound the combinations of its columns. */
   record Origin(int scanId, double rowCount) {}
 
   static ColumnEstimate ofDomain(double domainSize, double sourceRowCount) {
-    return new ColumnEstimate(Math.max(1, domainSize), sourceRowCount, 0, Double.NaN, Double.NaN, null);
+    return new ColumnEstimate(
+        Math.max(1, domainSize), sourceRowCount, 0, Double.NaN, Double.NaN, null);
   }
 
   ColumnEstimate withOrigin(@Nullable Origin newOrigin) {
-    return new ColumnEstimate(domainSize, sourceRowCount, nullFraction, minimum, maximum, newOrigin);
+    return new ColumnEstimate(
+        domainSize, sourceRowCount, nullFraction, minimum, maximum, newOrigin);
   }
 
   /** Returns the position of a value on the number line, or NaN if it has none. */

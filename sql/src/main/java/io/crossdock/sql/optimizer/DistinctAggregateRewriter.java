@@ -17,6 +17,7 @@ import io.crossdock.plan.PlanNode.Expand;
 import io.crossdock.plan.PlanNode.Project;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -110,8 +111,13 @@ final class DistinctAggregateRewriter {
     int index = 0;
     for (Map.Entry<DistinctInput, List<AggregateCall>> entry : distinctCalls.entrySet()) {
       index++;
-      Map<Column, Column> copies = expansion.addCopies(entry.getKey().arguments(), index);
-      innerKeys.addAll(copies.values());
+      Set<Column> arguments = entry.getKey().arguments();
+      Map<Column, Column> copies =
+          arguments.size() == 1
+                  && entry.getValue().stream().allMatch(call -> call.name().equals("count"))
+              ? expansion.addCountedValue(arguments.iterator().next(), index)
+              : expansion.addCopies(arguments, index);
+      copies.values().stream().filter(copy -> !innerKeys.contains(copy)).forEach(innerKeys::add);
       Expression isSelected = createTagTest(tag, index);
       if (entry.getKey().filter() != null) {
         Column filter = expansion.addCopy(entry.getKey().filter(), index);
@@ -207,6 +213,7 @@ final class DistinctAggregateRewriter {
   private final class Expansion {
     final List<Column> outputs = new ArrayList<>();
     final List<List<Expression>> projections = new ArrayList<>();
+    final Map<DataType, Column> countedValues = new HashMap<>();
 
     Expansion(int projectionCount) {
       for (int i = 0; i < projectionCount; i++) {
@@ -231,6 +238,21 @@ final class DistinctAggregateRewriter {
               ? column
               : idAllocator.createColumn("is_selected", value.type());
       return addColumn(template, i -> i == index ? value : Literal.ofNull(value.type()));
+    }
+
+    /** Counted values share one column per type, which keeps the first aggregation's key narrow. */
+    Map<Column, Column> addCountedValue(Column value, int index) {
+      DataType type = value.type().isInteger() ? DataType.BIGINT : value.type();
+      Column column =
+          countedValues.computeIfAbsent(
+              type,
+              _ -> addColumn(idAllocator.createColumn("value", type), _ -> Literal.ofNull(type)));
+      projections
+          .get(index)
+          .set(
+              outputs.indexOf(column),
+              type.equals(value.type()) ? value : new Expression.Cast(value, type));
+      return Map.of(value, column);
     }
 
     Map<Column, Column> addCopies(Set<Column> columns, int index) {

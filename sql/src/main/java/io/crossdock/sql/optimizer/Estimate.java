@@ -1,6 +1,5 @@
 package io.crossdock.sql.optimizer;
 
-import java.util.HashMap;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
@@ -11,6 +10,7 @@ import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.Expression.When;
 import io.crossdock.plan.Expressions;
 import io.crossdock.vector.TypeKind;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -90,7 +90,8 @@ final class FilterEstimator {
         .columns()
         .put(
             column,
-            ColumnEstimate.ofDomain(Math.min(old.domainSize(), valueCount), old.sourceRowCount()).withOrigin(old.origin()));
+            ColumnEstimate.ofDomain(Math.min(old.domainSize(), valueCount), old.sourceRowCount())
+                .withOrigin(old.origin()));
     return (1 - old.nullFraction()) * Math.min(1, valueCount / old.domainSize());
   }
 
@@ -113,7 +114,8 @@ final class FilterEstimator {
                 old.sourceRowCount(),
                 0,
                 minimum,
-                maximum, old.origin()));
+                maximum,
+                old.origin()));
     return (1 - old.nullFraction()) * fraction;
   }
 }

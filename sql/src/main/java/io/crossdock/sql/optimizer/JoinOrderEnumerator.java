@@ -61,7 +61,8 @@ final class JoinOrderEnumerator {
         inputIndexes.put(column, leaves.size());
         columns.put(column, estimator.getEstimate(input).getColumn(column));
       }
-      largeInputs.set(leaves.size(), estimator.countScannedRows(input) > 2 * CostModel.SINGLE_TASK_ROW_COUNT);
+      largeInputs.set(
+          leaves.size(), estimator.countScannedRows(input) > 2 * CostModel.SINGLE_TASK_ROW_COUNT);
       BitSet members = new BitSet();
       members.set(leaves.size());
       leaves.add(new JoinTree(members, estimator.getSize(input), 0, null, null));
@@ -161,8 +162,10 @@ final class JoinOrderEnumerator {
    * needs no stage, and a hot key in a filter cannot make it large.
    */
   private double getJoinCost(JoinTree probe, JoinTree build) {
-    boolean needsStage = build.inputs().intersects(largeInputs) && !probe.inputs().intersects(largeInputs);
-    return costModel.getJoinCost(probe.size(), build.size()) + (needsStage ? CostModel.SINGLE_TASK_ROW_COUNT : 0);
+    boolean needsStage =
+        build.inputs().intersects(largeInputs) && !probe.inputs().intersects(largeInputs);
+    return costModel.getJoinCost(probe.size(), build.size())
+        + (needsStage ? CostModel.SINGLE_TASK_ROW_COUNT : 0);
   }
 
   /** The row pairs that agree on the keys, and those of them that pass the other conjuncts. */

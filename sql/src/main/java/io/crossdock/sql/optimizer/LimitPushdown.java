@@ -9,7 +9,7 @@ import io.crossdock.plan.PlanNode.TopN;
 /** Moves limits below projections, and replaces a sort under a small limit by a top-N. */
 final class LimitPushdown {
   /** A top-N keeps its rows in memory, whereas a sort can spill. */
-  private static final long MAX_TOP_ROW_COUNT = 100_000;
+  static final long MAX_TOP_ROW_COUNT = 100_000;
 
   private LimitPushdown() {}
 

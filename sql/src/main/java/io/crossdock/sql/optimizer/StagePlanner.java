@@ -113,7 +113,8 @@ final class StagePlanner {
       case ExchangeRead read when sharedReaders.containsKey(read) -> sharedReaders.get(read);
       case Values _, ExchangeRead _ -> new Fragment(node, Distribution.SINGLE, List.of());
       case TableScan scan -> new Fragment(scan, Distribution.SPLITS, List.of());
-      case Filter _, Project _, Expand _, Unnest _, TimeWindow _ ->
+      case Filter filter -> planFilter(filter);
+      case Project _, Expand _, Unnest _, TimeWindow _ ->
           applyNode(node, planNode(node.getInputs().getFirst()));
       case Aggregate aggregate when aggregate.step().outputsStates() ->
           applyNode(node, planNode(aggregate.input()));
@@ -147,6 +148,20 @@ final class StagePlanner {
 
   private static Fragment applyNode(PlanNode node, Fragment input) {
     return input.withRoot(node.mapInputs(_ -> input.root()));
+  }
+
+  private Fragment planFilter(Filter filter) {
+    RankLimit limit = settings.isEnabled(Rewrite.RANK_LIMIT) ? RankLimit.findLimit(filter) : null;
+    if (limit == null || !limit.isSelective(estimator, costModel)) {
+      return applyNode(filter, planNode(filter.input()));
+    }
+    Window window = limit.window();
+    Fragment input = planNode(window.input());
+    if (!input.isGroupedBy(window.partitionKeys())) {
+      input = input.withRoot(limit.createPartialStep(input.root(), idAllocator));
+    }
+    return applyNode(
+        filter, applyNode(window, groupBy(input, window.input(), window.partitionKeys())));
   }
 
   private Fragment planInTwoSteps(PlanNode partialStep, PlanNode finalStep) {

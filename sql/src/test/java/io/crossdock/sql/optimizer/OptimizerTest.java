@@ -169,4 +169,32 @@ final class OptimizerTest {
     assertThat(explainQuery(query.formatted(""))).containsOnlyOnce("Scan shipment_events");
     assertThat(explainQuery(query.formatted(" WHERE hub_id = 1"))).contains("where (hub_id = 1)");
   }
+
+  @Test
+  void dropsRowsBeyondARankLimitBeforeTheShuffle() {
+    String query =
+        "SELECT * FROM (SELECT event_id, %s OVER (PARTITION BY %s ORDER BY charge) AS r FROM shipment_events) t WHERE r <= 3";
+    String partialStep = "(?s)Read stage 0.*Filter .*Window.*Scan";
+    assertThat(explainQuery(query.formatted("rank()", "carrier_id"))).containsPattern(partialStep);
+    assertThat(explainQuery(query.formatted("count(*)", "carrier_id")))
+        .doesNotContainPattern(partialStep);
+    assertThat(explainQuery(query.formatted("rank()", "tracking_code")))
+        .doesNotContainPattern(partialStep);
+  }
+
+  @Test
+  void boundsTheGroupsOfOneTablesColumnsByItsRows() {
+    assertThat(
+            explainQuery(
+                "SELECT hub_id, name, country, max(note) FROM shipment_events JOIN hubs USING (hub_id) GROUP BY 1, 2, 3"))
+        .contains("Read stage 0 (all partitions)");
+  }
+
+  @Test
+  void buildsOnASmallTableEvenIfFewerRowsAreExpectedFromALargeOne() {
+    assertThat(
+            explainQuery(
+                "SELECT name FROM shipment_events JOIN hubs USING (hub_id) WHERE customer_id = 7"))
+        .startsWith("Stage 0\n");
+  }
 }
