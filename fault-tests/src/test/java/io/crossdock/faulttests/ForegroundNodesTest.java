@@ -7,8 +7,6 @@ import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.query.SqlClient;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -55,15 +53,15 @@ class ForegroundNodesTest {
         "-ext",
         "san=dns:localhost,ip:127.0.0.1");
     runKeytool("-exportcert", "-rfc", "-file", directory.resolve("certificate.pem").toString());
-    int[] ports = findFreePorts(4);
-    String masters = "m1=127.0.0.1:" + ports[0];
+    int basePort = TestPorts.takeBasePort();
+    String masters = "m1=127.0.0.1:" + basePort;
     startNode(
         masters,
         "master",
         "--name=m1",
         "--data-directory=m1",
-        "--sql-port=" + ports[1],
-        "--http-port=" + ports[2],
+        "--sql-port=" + (basePort + 1),
+        "--http-port=" + (basePort + 2),
         "--warehouse=tables",
         "--admin-password-file=secret",
         "--startup-mode=create_cluster");
@@ -74,19 +72,19 @@ class ForegroundNodesTest {
             "--name=w1",
             "--data-directory=w1",
             "--cores=1",
-            "--port=" + ports[3]);
+            "--port=" + (basePort + 3));
     try (HttpClient client =
         HttpClient.newBuilder()
             .proxy(HttpClient.Builder.NO_PROXY)
             .sslContext(createTrustContext())
             .build()) {
       TestCluster.waitUntil(
-          "the worker has registered", () -> isWorkerRegistered(client, ports[2]));
+          "the worker has registered", () -> isWorkerRegistered(client, basePort + 2));
     }
 
     String url =
         "jdbc:postgresql://localhost:%d/crossdock?user=admin&password=%s&sslmode="
-            .formatted(ports[1], SECRET);
+            .formatted(basePort + 1, SECRET);
     assertThatThrownBy(() -> DriverManager.getConnection(url + "disable").close())
         .hasMessageContaining("requires TLS");
     try (SqlClient client =
@@ -171,16 +169,5 @@ class ForegroundNodesTest {
     } catch (IOException exception) {
       return false;
     }
-  }
-
-  private static int[] findFreePorts(int count) throws IOException {
-    List<ServerSocket> sockets = new ArrayList<>();
-    for (int index = 0; index < count; index++) {
-      sockets.add(new ServerSocket(0, 0, InetAddress.getLoopbackAddress()));
-    }
-    for (ServerSocket socket : sockets) {
-      socket.close();
-    }
-    return sockets.stream().mapToInt(ServerSocket::getLocalPort).toArray();
   }
 }

@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.faulttests.TestCluster;
+import io.crossdock.faulttests.TestPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -30,16 +29,19 @@ import org.junit.jupiter.api.io.TempDir;
 class SecuredKafkaTest {
   private static final String PASSWORD = "correct-horse-battery";
   private static final String KEYSTORE_PASSWORD = "test-keystore";
+  private static final int BROKER_STARTUP_TIMEOUT_MILLIS = 180_000;
 
   @TempDir Path directory;
 
   @Test
   void readsWithSaslOverTlsAndReportsRejectedLogins() throws Exception {
-    String plaintextAddress = "127.0.0.1:" + findFreePort();
-    String securedAddress = "127.0.0.1:" + findFreePort();
+    int basePort = TestPorts.takeBasePort();
+    String plaintextAddress = "127.0.0.1:" + basePort;
+    String securedAddress = "127.0.0.1:" + (basePort + 1);
+    String controllerAddress = "127.0.0.1:" + (basePort + 2);
     String certificate = createKeystore();
     try (TestCluster cluster = TestCluster.start("secured-kafka", "--masters=1", "--workers=1")) {
-      Process broker = startBroker(cluster, plaintextAddress, securedAddress);
+      Process broker = startBroker(cluster, plaintextAddress, securedAddress, controllerAddress);
       try {
         prepareTopic(plaintextAddress);
         cluster.executeSql(
@@ -121,7 +123,9 @@ class SecuredKafkaTest {
   }
 
   private static void prepareTopic(String address) throws Exception {
-    Map<String, Object> properties = Map.of("bootstrap.servers", address);
+    Map<String, Object> properties =
+        Map.of(
+            "bootstrap.servers", address, "default.api.timeout.ms", BROKER_STARTUP_TIMEOUT_MILLIS);
     try (Admin admin = Admin.create(properties);
         KafkaProducer<byte[], byte[]> producer =
             new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
@@ -162,9 +166,9 @@ class SecuredKafkaTest {
     assertThat(result.exitCode()).as("%s", result).isZero();
   }
 
-  private Process startBroker(TestCluster cluster, String plaintextAddress, String securedAddress)
+  private Process startBroker(
+      TestCluster cluster, String plaintextAddress, String securedAddress, String controllerAddress)
       throws IOException {
-    String controllerAddress = "127.0.0.1:" + findFreePort();
     String listeners = "PLAINTEXT://%s,SASL_SSL://%s".formatted(plaintextAddress, securedAddress);
     Path config =
         Files.write(
@@ -203,11 +207,5 @@ class SecuredKafkaTest {
 
   private static String getJdkProgram(String name) {
     return Path.of(System.getProperty("java.home"), "bin", name).toString();
-  }
-
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
   }
 }
