@@ -21,6 +21,12 @@
       <artifactId>crossdock-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- The compiler needs the annotations of pgjdbc's COPY API, which pgjdbc declares only for run time. -->
+    <dependency>
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>3.55.1</version>
+    </dependency>
     <!-- These two only order the build: the tests run them as processes. -->
     <dependency>
       <groupId>io.crossdock</groupId>

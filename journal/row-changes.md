@@ -34,3 +34,10 @@ a checkpoint with a compaction is conditional. A condition on all intents would 
 Checkpoints first bypassed the commit queue. A transaction whose commit takes longer to prepare than the checkpoint
 interval then lost every compare-and-swap on a sink's table. A checkpoint now takes its turn in the queue, but waits at
 most 10 s for one statement, against 60 s between statements, to keep output visible within 30 s.
+
+## In the fault suite
+
+One client rewrites the table of a second sink with `UPDATE`, `MERGE`, `REPLACE WHERE` and a transaction of `DELETE` and
+`INSERT`. Its own rows are checked as a register, and the sink's rows by the exactly-once rule, so the checker needed no new
+model. `COPY FROM` and `add_files` are appends to the ledger. The first run of all six scenarios had 294 successful rewrites
+and no violation. The suite does not assert that a compaction committed between two rewrites.

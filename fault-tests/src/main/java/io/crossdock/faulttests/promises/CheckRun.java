@@ -23,11 +23,15 @@ final class CheckRun {
 
   /** Returns whether the history has no violation. */
   static boolean runCheck(
-      String jdbcUrl, String bootstrapServers, Path historyFile, FaultSchedule schedule)
+      String jdbcUrl,
+      String bootstrapServers,
+      LedgerImports imports,
+      Path historyFile,
+      FaultSchedule schedule)
       throws Exception {
     List<Violation> violations = new ArrayList<>();
     try (History history = new History(historyFile);
-        Workload workload = new Workload(jdbcUrl, bootstrapServers, history)) {
+        Workload workload = new Workload(jdbcUrl, bootstrapServers, imports, history)) {
       try {
         workload.startClients();
         System.out.println("The workload is running; history: " + historyFile.toAbsolutePath());

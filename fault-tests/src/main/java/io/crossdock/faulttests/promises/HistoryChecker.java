@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 final class HistoryChecker {
   private static final String DUPLICATE_OBJECT = "42710";
   private static final String UNDEFINED_OBJECT = "42704";
+  private static final String SERIALIZATION_FAILURE = "40001";
   private static final String CONNECTION_FAILURE = "08006";
 
   private final List<Operation> operations;
@@ -145,7 +146,8 @@ final class HistoryChecker {
   private void checkFailures() {
     for (Operation operation : operations) {
       if (operation.isSuccessful()
-          || (operation.kind() == Kind.CREATE_JOB && isJobAcknowledged(operation))) {
+          || (operation.kind() == Kind.CREATE_JOB && isJobAcknowledged(operation))
+          || isConflictWithUnfinishedRewrite(operation)) {
         continue;
       }
       // A client notices a closed connection only at its next statement.
@@ -161,6 +163,20 @@ final class HistoryChecker {
         addViolation(Promise.AVAILABILITY, operation, "no fault permits this failure");
       }
     }
+  }
+
+  /**
+   * One client sends all rewrites, so only one whose outcome it never learned can be concurrent.
+   */
+  private boolean isConflictWithUnfinishedRewrite(Operation operation) {
+    return operation.kind() == Kind.REWRITE
+        && operation.hasSqlState(SERIALIZATION_FAILURE)
+        && operations.stream()
+            .anyMatch(earlier ->
+                earlier.kind() == Kind.REWRITE
+                    && earlier.precedes(operation)
+                    && earlier.failure() != null
+                    && earlier.failure().isOutcomeUnknown());
   }
 
   private Stream<Operation> selectSuccessful(Kind kind) {

@@ -44,6 +44,10 @@ record Operation(
     OVERWRITE,
     /** Rows as for {@link #READ_LEDGER}. */
     READ_REGISTER,
+    /** A statement of {@link RewriteStatements}; the subject is its write id. */
+    REWRITE,
+    /** Rows as for {@link #READ_LEDGER}. */
+    READ_REWRITTEN,
     /** Rows of due minute and state for the scheduled job. */
     READ_SCHEDULED_RUNS,
     /** Rows of due minute and row count from the scheduled job's table. */

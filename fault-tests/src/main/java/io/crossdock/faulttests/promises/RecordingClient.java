@@ -20,6 +20,8 @@ import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 /**
  * A SQL client that sends each statement to a random master, so that every master coordinates every
@@ -32,6 +34,10 @@ final class RecordingClient implements AutoCloseable {
 
   /** Gives the small tables of the workload plans with shuffles and many tasks. */
   private static final String SESSION_SETTINGS = "SET size_estimate_factor = 100";
+
+  private interface Request {
+    List<String> sendRequest(SqlClient client, String sql) throws SQLException;
+  }
 
   private final class Master {
     final String address;
@@ -70,16 +76,39 @@ final class RecordingClient implements AutoCloseable {
 
   /** Runs {@code sql} once. A failure is part of the returned operation. */
   Operation executeSql(Kind kind, Object subject, String sql) {
+    return recordRequest(
+        kind,
+        subject,
+        sql,
+        kind == Kind.QUERY || kind == Kind.BASELINE
+            ? RecordingClient::readQueryResult
+            : RecordingClient::readRows);
+  }
+
+  /** Like {@link #executeSql}, for a COPY FROM STDIN of {@code data}. */
+  Operation executeCopy(Kind kind, Object subject, String sql, String data) {
+    return recordRequest(
+        kind,
+        subject,
+        sql,
+        (client, resolvedSql) -> {
+          CopyIn copy =
+              client.getConnection().unwrap(PGConnection.class).getCopyAPI().copyIn(resolvedSql);
+          byte[] bytes = data.getBytes(UTF_8);
+          copy.writeToCopy(bytes, 0, bytes.length);
+          copy.endCopy();
+          return List.of();
+        });
+  }
+
+  private Operation recordRequest(Kind kind, Object subject, String sql, Request request) {
     Master master = masters.get(ThreadLocalRandom.current().nextInt(masters.size()));
     String resolvedSql = sql.replace("$", namePrefix);
     List<String> rows = List.of();
     Failure failure = null;
     long startNanos = history.readNanos();
     try {
-      rows =
-          kind == Kind.QUERY || kind == Kind.BASELINE
-              ? readQueryResult(master.client, resolvedSql)
-              : readRows(master.client, resolvedSql);
+      rows = request.sendRequest(master.client, resolvedSql);
     } catch (SQLException exception) {
       failure =
           new Failure(

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,6 +40,12 @@ public final class RemoteCheck implements Callable<Integer> {
   @Option(names = "--history-file", defaultValue = "history.jsonl")
   private Path historyFile;
 
+  @Option(
+      names = "--shared-directory",
+      description =
+          "An empty directory that this client and every node see at the same absolute path. Enables add_files")
+  private @Nullable Path sharedDirectory;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new RemoteCheck()).execute(arguments));
   }
@@ -49,6 +56,7 @@ public final class RemoteCheck implements Callable<Integer> {
         CheckRun.runCheck(
             jdbcUrl,
             bootstrapServers,
+            new LedgerImports(sharedDirectory),
             historyFile,
             (workload, history) -> {
               history.addFault(

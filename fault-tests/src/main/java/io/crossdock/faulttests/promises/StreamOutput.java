@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * The views and the sink of the workload. Each is read, together with its error table, as rows of
+ * The views and the sinks of the workload. Each is read, together with its error table, as rows of
  * partition, group id, event count, sum of sequence numbers and count of distinct values. The event
  * counts of a partition therefore add up to the length of the prefix that the state claims.
  */
@@ -24,7 +24,7 @@ enum StreamOutput {
       """
           .formatted(Event.FIRST_WINDOW_MINUTE, Event.HUB_COUNT)),
 
-  /** Has its own source, and so checkpoints independently of the other two. */
+  /** Reads the second source, and so checkpoints independently of the other view. */
   PARCEL_TOTALS(
       """
       CREATE MATERIALIZED VIEW $parcel_totals AS
@@ -42,6 +42,14 @@ enum StreamOutput {
       """
       SELECT partition_index, hub_id, count(*), sum(sequence_number), count(DISTINCT sequence_number)
       FROM $events GROUP BY 1, 2\
+      """),
+
+  /** Shares its table with {@link RewriteStatements}. */
+  REWRITTEN_INGEST(
+      "CREATE SINK $rewritten_ingest INTO $rewritten AS SELECT partition_index, sequence_number, hub_id, 0 FROM $second_source",
+      """
+      SELECT partition_index, hub_id, count(*), sum(sequence_number), count(DISTINCT sequence_number)
+      FROM $rewritten WHERE partition_index >= 0 GROUP BY 1, 2\
       """);
 
   private static final long ERROR_GROUP_ID = -1;
@@ -68,6 +76,7 @@ enum StreamOutput {
         "CREATE TABLE $hubs AS SELECT CAST(x AS BIGINT) AS hub_id, CAST(x / 2 AS BIGINT) AS region_id FROM generate_series(0, %d) g(x)"
             .formatted(Event.HUB_COUNT - 1),
         "CREATE TABLE $events (partition_index BIGINT, sequence_number BIGINT, hub_id BIGINT)",
+        "CREATE TABLE $rewritten (partition_index BIGINT, sequence_number BIGINT, hub_id BIGINT, write_id BIGINT)",
         "CREATE SOURCE $first_source " + sourceDefinition,
         "CREATE SOURCE $second_source " + sourceDefinition);
   }
@@ -77,7 +86,8 @@ enum StreamOutput {
   }
 
   String formatDropSql() {
-    return (this == INGEST ? "DROP SINK " : "DROP MATERIALIZED VIEW ") + getSqlName();
+    return (createSql.startsWith("CREATE SINK") ? "DROP SINK " : "DROP MATERIALIZED VIEW ")
+        + getSqlName();
   }
 
   String formatStateQuery() {
@@ -100,7 +110,7 @@ enum StreamOutput {
     return switch (this) {
       case WINDOW_TOTALS -> event.computeWindowIndex() * Event.HUB_COUNT + event.computeHubId();
       case PARCEL_TOTALS -> event.computeHubId() / 2;
-      case INGEST -> event.computeHubId();
+      case INGEST, REWRITTEN_INGEST -> event.computeHubId();
     };
   }
 
@@ -111,7 +121,7 @@ enum StreamOutput {
     return switch (this) {
       case WINDOW_TOTALS -> event.sequence() % 1000;
       case PARCEL_TOTALS -> event.computeParcelId();
-      case INGEST -> event.sequence();
+      case INGEST, REWRITTEN_INGEST -> event.sequence();
     };
   }
 

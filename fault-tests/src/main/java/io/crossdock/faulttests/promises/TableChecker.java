@@ -12,7 +12,7 @@ import java.util.Set;
 
 /**
  * Checks the reads of one table against its writes. The ledger must hold every confirmed write, and
- * the register the latest one.
+ * a register the latest one.
  */
 final class TableChecker {
   /** The earliest start of a request that may have applied each write. */
@@ -30,6 +30,7 @@ final class TableChecker {
   static List<Violation> findViolations(List<Operation> operations) {
     TableChecker ledger = new TableChecker();
     TableChecker register = new TableChecker();
+    TableChecker rewritten = new TableChecker();
     for (Operation operation : operations) {
       switch (operation.kind()) {
         case APPEND, CREATE_JOB -> ledger.addWrite(operation);
@@ -37,16 +38,20 @@ final class TableChecker {
         case READ_LEDGER -> ledger.addRead(operation);
         case OVERWRITE -> register.addWrite(operation);
         case READ_REGISTER -> register.addRead(operation);
+        case REWRITE -> rewritten.addWrite(operation);
+        case READ_REWRITTEN -> rewritten.addRead(operation);
         default -> {}
       }
     }
     for (Operation read : ledger.reads) {
       ledger.checkLedgerRead(read, ledger.checkRows(read));
     }
-    for (Operation read : register.reads) {
-      register.checkRegisterRead(read, register.checkRows(read));
+    for (TableChecker checker : List.of(register, rewritten)) {
+      for (Operation read : checker.reads) {
+        checker.checkRegisterRead(read, checker.checkRows(read));
+      }
+      ledger.violations.addAll(checker.violations);
     }
-    ledger.violations.addAll(register.violations);
     return ledger.violations;
   }
 

@@ -30,6 +30,9 @@ final class Workload implements AutoCloseable {
   private static final Duration READ_DELAY = Duration.ofMillis(200);
   private static final Duration WRITE_DELAY = Duration.ofMillis(300);
 
+  /** Exceeds the checkpoint interval, so that a compaction can commit between two rewrites. */
+  private static final Duration SLOW_WRITE_DELAY = Duration.ofMillis(800);
+
   /** One iteration of a client's loop. Returns whether it succeeded. */
   private interface Step {
     boolean runStep(RecordingClient client, long iteration)
@@ -63,6 +66,7 @@ final class Workload implements AutoCloseable {
 
   private final String jdbcUrl;
   private final String bootstrapServers;
+  private final LedgerImports imports;
   private final History history;
   private final String namePrefix = "check" + System.currentTimeMillis() + "_";
   private final EventTopic topic;
@@ -73,7 +77,9 @@ final class Workload implements AutoCloseable {
   private final Map<StreamOutput, Long> visibleEventCounts = new ConcurrentHashMap<>();
   private volatile boolean isStopping;
 
-  Workload(String jdbcUrl, String bootstrapServers, History history) throws InterruptedException {
+  Workload(String jdbcUrl, String bootstrapServers, LedgerImports imports, History history)
+      throws InterruptedException {
+    this.imports = imports;
     this.jdbcUrl = jdbcUrl;
     this.bootstrapServers = bootstrapServers;
     this.history = history;
@@ -95,6 +101,7 @@ final class Workload implements AutoCloseable {
               Stream.of(StreamOutput.values()).map(StreamOutput::getCreateSql))
           .flatMap(statements -> statements)
           .forEach(sql -> requireSuccess(client.executeSql(Kind.SETUP, "", sql)));
+      requireSuccess(client.executeSql(Kind.REWRITE, 0, RewriteStatements.formatInsert(0)));
       for (int index = 0; index < BatchStatements.QUERIES.size(); index++) {
         requireSuccess(client.executeSql(Kind.BASELINE, index, BatchStatements.QUERIES.get(index)));
       }
@@ -113,6 +120,12 @@ final class Workload implements AutoCloseable {
     }
     startLoop("append", WRITE_DELAY, this::appendRows);
     startLoop("overwrite", WRITE_DELAY, (client, _) -> overwriteRows(client));
+    startLoop("rewrite", SLOW_WRITE_DELAY, this::rewriteRows);
+    startLoop(
+        "import",
+        SLOW_WRITE_DELAY,
+        (client, iteration) ->
+            imports.importRows(client, lastWriteId.incrementAndGet(), iteration).isSuccessful());
     startLoop("table-reader", READ_DELAY, (client, _) -> readTables(client));
     for (StreamOutput output : StreamOutput.values()) {
       startLoop(output.name(), READ_DELAY, (client, _) -> readOutput(client, output));
@@ -221,6 +234,13 @@ final class Workload implements AutoCloseable {
         .isSuccessful();
   }
 
+  private boolean rewriteRows(RecordingClient client, long iteration) {
+    long writeId = lastWriteId.incrementAndGet();
+    return client
+        .executeSql(Kind.REWRITE, writeId, RewriteStatements.formatRewrite(writeId, iteration))
+        .isSuccessful();
+  }
+
   /** Creates a job, with retries, and follows it until its run has ended or has disappeared. */
   private boolean runJob(RecordingClient client) throws InterruptedException {
     long writeId = lastWriteId.incrementAndGet();
@@ -252,6 +272,7 @@ final class Workload implements AutoCloseable {
     return Stream.of(
             client.executeSql(Kind.READ_LEDGER, "", BatchStatements.formatTableRead("ledger")),
             client.executeSql(Kind.READ_REGISTER, "", BatchStatements.formatTableRead("register")),
+            client.executeSql(Kind.READ_REWRITTEN, "", RewriteStatements.READ_QUERY),
             client.executeSql(Kind.READ_SCHEDULED_RUNS, "", BatchStatements.SCHEDULED_RUNS_QUERY),
             client.executeSql(
                 Kind.READ_SCHEDULED_OUTPUT, "", BatchStatements.SCHEDULED_OUTPUT_QUERY))

@@ -9,6 +9,7 @@ import static io.crossdock.faulttests.promises.FaultInjector.Phase.LOG_COMMIT;
 import static io.crossdock.faulttests.promises.FaultInjector.Phase.UPLOAD;
 
 import com.google.common.base.Throwables;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The fault sequences. Each runs on its own cluster; a seed chooses the nodes and the delays. */
@@ -132,6 +133,7 @@ enum FaultScenario {
     return CheckRun.runCheck(
         cluster.getJdbcUrl(),
         cluster.getBootstrapServers(),
+        new LedgerImports(Files.createDirectories(outputDirectory.resolve("added-files"))),
         outputDirectory.resolve("history.jsonl"),
         (workload, history) -> injectFaults(new FaultInjector(cluster, workload, history, seed)));
   }

@@ -105,6 +105,27 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsLostRewrite() {
+    addSuccess(Kind.REWRITE, 1);
+    addSuccess(Kind.READ_REWRITTEN, "", formatWrite(1));
+    addSuccess(Kind.REWRITE, 2);
+    assertViolations();
+    addSuccess(Kind.READ_REWRITTEN, "", formatWrite(1));
+    assertViolations(Promise.WRITE_DURABILITY);
+  }
+
+  @Test
+  void permitsRewriteConflictOnlyAfterAnUnknownOutcome() {
+    addFailure(Kind.REWRITE, 1, "40001");
+    assertViolations(Promise.AVAILABILITY);
+    operations.clear();
+    faults.add(new FaultInterval("kill", 0, 5, Set.of(ADDRESS), false));
+    addFailure(Kind.REWRITE, 1, "08006");
+    addFailure(Kind.REWRITE, 2, "40001");
+    assertViolations();
+  }
+
+  @Test
   void detectsStaleOverwrite() {
     addSuccess(OVERWRITE, 1);
     addSuccess(OVERWRITE, 2);
