@@ -138,23 +138,30 @@ public final class BytesVector extends VariableWidthVector {
     for (int i = 0; i < count; i++) {
       byteCount += input.lengths[rows[offset + i]];
     }
-    if (input.data.length > MAX_CACHED_BYTES) {
-      prefetchSink = input.loadFirstBytes(rows, offset, count);
-    }
+    input.prefetchValues(rows, offset, count);
     int position = allocateData(byteCount);
     for (int i = 0; i < count; i++) {
       position = copyValue(input, rows[offset + i], targetRow + i, position);
     }
   }
 
-  /** Unlike the loop that copies values, this one is short enough to overlap its cache misses. */
-  private int loadFirstBytes(int[] rows, int offset, int count) {
+  /**
+   * Loads the values of {@code count} of {@code rows} into the CPU cache. Unlike a loop that copies
+   * or compares them, this one is short enough to overlap its cache misses. Negative rows are allowed.
+   */
+  public void prefetchValues(int[] rows, int offset, int count) {
     byte[] bytes = data;
+    if (bytes.length <= MAX_CACHED_BYTES) {
+      return;
+    }
     int bits = 0;
     for (int i = 0; i < count; i++) {
-      bits |= bytes[Math.min(starts[rows[offset + i]], bytes.length - 1)];
+      int row = Math.max(rows[offset + i], 0);
+      bits += bytes[Math.min(starts[row], bytes.length - 1)] + lengths[row];
     }
-    return bits;
+    if (bits == Integer.MIN_VALUE) {
+      prefetchSink = bits;
+    }
   }
 
   /**

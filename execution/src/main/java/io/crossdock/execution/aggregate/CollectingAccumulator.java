@@ -1,5 +1,8 @@
 package io.crossdock.execution.aggregate;
 
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.IntVector;
+import java.util.Arrays;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.sort.BatchSorter;
 import io.crossdock.plan.Column;
@@ -14,7 +17,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps all input rows, for the functions that need a group's values in order. Not mergeable. */
-final class CollectingAccumulator extends ListAccumulator {
+final class CollectingAccumulator extends AbstractAccumulator {
   /** Computes the result of one group. */
   interface Finisher {
     /**
@@ -44,6 +47,17 @@ final class CollectingAccumulator extends ListAccumulator {
   private final @Nullable BatchSorter sorter;
 
   private int[] keptRows = new int[0];
+  private final IntVector rowGroupIds = new IntVector(DataType.INTEGER);
+  private int[] groupRowCounts = new int[0];
+  private int maxGroupRowCount;
+
+  /** The first {@link #placedCount} stored rows, by group. Adding rows discards them. */
+  private int[] groupedRows = new int[0];
+
+  /** For each group, the index in {@link #groupedRows} after its placed rows. */
+  private int[] groupEnds = new int[0];
+
+  private int placedCount;
 
   /**
    * Rows in which the argument at {@code requiredArgument} is NULL are ignored; -1 keeps all rows.
@@ -84,23 +98,51 @@ final class CollectingAccumulator extends ListAccumulator {
     for (int row = 0; row < rowCount; row++) {
       if (requiredArgument < 0 || !arguments.get(requiredArgument).isNull(row)) {
         keptRows[count++] = row;
-        linkEntry(groupIds[row]);
+        rowGroupIds.appendInt(groupIds[row]);
+maxGroupRowCount = Math.max(maxGroupRowCount, ++groupRowCounts[groupIds[row]]);
       }
     }
     storedRows.appendRows(
         new RowBatch(arguments, rowCount).selectColumns(storedInputs), keptRows, 0, count);
+    placedCount = 0;
+  }
+
+  /** Does one step of a stable counting sort of the stored rows by group. */
+  private void placeRows() {
+    int rowCount = storedRows.getRowCount();
+    if (placedCount == 0) {
+      groupedRows = groupedRows.length < rowCount ? new int[rowCount] : groupedRows;
+      for (int groupId = 0, start = 0; groupId < getGroupCount(); groupId++) {
+        groupEnds[groupId] = start;
+        start += groupRowCounts[groupId];
+      }
+    }
+    int[] ids = rowGroupIds.getValues();
+    int end = Math.min(rowCount, placedCount + ROWS_PER_STEP);
+    for (int row = placedCount; row < end; row++) {
+      groupedRows[groupEnds[ids[row]]++] = row;
+    }
+    placedCount = end;
+  }
+
+  private int[] listRows(int groupId) {
+    int count = groupRowCounts[groupId];
+    return count == 0 ? new int[0] : Arrays.copyOfRange(groupedRows, groupEnds[groupId] - count, groupEnds[groupId]);
   }
 
   @Override
   public boolean prepareResults(int[] groupIds, int count) {
-    if (sorter != null && !sorter.isFinished()) {
-      sorter.runStep();
+    if (placedCount < storedRows.getRowCount()) {
+placeRows();
+return false;
+}
+if (sorter != null && !sorter.isFinished()) { sorter.runStep();
       return false;
     }
     RowBatch batch = storedRows.getBatch();
     long rowCount = 0;
     while (preparedGroups.size() < count) {
-      int[] rows = listEntries(groupIds[preparedGroups.size()]);
+      int[] rows = listRows(groupIds[preparedGroups.size()]);
       preparedGroups.add(rows);
       if (sorter != null) {
         sorter.startSort(batch, rows, rows.length);
@@ -133,13 +175,28 @@ final class CollectingAccumulator extends ListAccumulator {
   public void clear() {
     super.clear();
     storedRows.clear();
+rowGroupIds.clear();
+maxGroupRowCount = 0;
+placedCount = 0;
   }
 
   /** Includes the scratch memory for reading the largest group, beyond what growth needs. */
   @Override
   public long getRetainedBytes() {
-    return super.getRetainedBytes()
-        + storedRows.getRetainedBytes()
-        + (long) getMaxEntryCount() * Long.BYTES;
+    return storedRows.getRetainedBytes()
+        + rowGroupIds.getRetainedBytes()
+        + 2L * groupEnds.length * Integer.BYTES
+        + (long) maxGroupRowCount * Long.BYTES;
+  }
+
+  @Override
+  void growArrays(int groupCapacity) {
+    groupRowCounts = Arrays.copyOf(groupRowCounts, groupCapacity);
+    groupEnds = Arrays.copyOf(groupEnds, groupCapacity);
+  }
+
+  @Override
+  void initializeGroups(int start, int end) {
+    Arrays.fill(groupRowCounts, start, end, 0);
   }
 }

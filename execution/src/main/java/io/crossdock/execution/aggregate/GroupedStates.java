@@ -1,5 +1,7 @@
 package io.crossdock.execution.aggregate;
 
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.DictionaryVector;
 import com.google.common.primitives.Ints;
 import io.crossdock.execution.hash.GroupTable;
 import io.crossdock.execution.hash.IdSelection;
@@ -31,7 +33,8 @@ final class GroupedStates {
    */
   private final Map<Integer, Accumulator> keyMinimums = new HashMap<>();
 
-  private final RowBuffer outputKeys;
+  private final List<FlatVector> flatKeys;
+private final List<DictionaryVector> encodedKeys;
   private final RowSelector selector;
   private int[] groupIds = new int[0];
   private int[] foundRows = new int[0];
@@ -51,7 +54,8 @@ final class GroupedStates {
             : new int[0];
     table = new GroupTable(ColumnLayout.getTypes(node.groupKeys()), maxBytes / 3);
     aggregates = new AggregateSet(node.calls(), readsStates ? List.of() : inputColumns);
-    outputKeys = new RowBuffer(ColumnLayout.getTypes(node.groupKeys()));
+    flatKeys = node.groupKeys().stream().map(key -> FlatVector.create(key.type())).toList();
+encodedKeys = node.groupKeys().stream().map(key -> new DictionaryVector(key.type())).toList();
     for (int i = 0; i < keyIndexes.length; i++) {
       Column key = node.groupKeys().get(i);
       if (key.type().isFloatingPoint() || key.type().equals(DataType.INTERVAL)) {
@@ -153,12 +157,12 @@ final class GroupedStates {
       aggregates.ensureGroupCount(getGroupCount());
       return null;
     }
-    outputKeys.clear();
-    outputKeys.appendRange(table.getKeys(), outputOffset, count);
-    keyMinimums.forEach((position, minimum) ->
-        minimum.readResults(outputGroupIds, count, outputKeys.getColumn(position)));
+    List<ColumnVector> columns = new ArrayList<>();
+    for (int i = 0; i < keyIndexes.length; i++) {
+      columns.add(table.readKeys(i, outputOffset, count, flatKeys.get(i), encodedKeys.get(i)));
+    }
+    keyMinimums.forEach((position, minimum) -> minimum.readResults(outputGroupIds, count, flatKeys.get(position)));
     outputOffset += count;
-    List<ColumnVector> columns = new ArrayList<>(outputKeys.getBatch().columns());
     columns.addAll(
         node.step().outputsStates()
             ? aggregates.readStates(outputGroupIds, count)

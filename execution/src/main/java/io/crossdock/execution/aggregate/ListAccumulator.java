@@ -9,18 +9,16 @@ abstract class ListAccumulator extends AbstractAccumulator {
   private final IntVector previousEntries = new IntVector(DataType.INTEGER);
   private int[] lastEntries = new int[0];
   private int[] entryCounts = new int[0];
-  private int maxEntryCount;
+  
 
   /** Adds the entry with the next id to a group. */
   final void linkEntry(int groupId) {
     previousEntries.appendInt(lastEntries[groupId]);
     lastEntries[groupId] = previousEntries.getSize() - 1;
-    maxEntryCount = Math.max(maxEntryCount, ++entryCounts[groupId]);
+    entryCounts[groupId]++;
   }
 
-  final int getMaxEntryCount() {
-    return maxEntryCount;
-  }
+  
 
   /** Returns the entries of a group in the order of their addition. */
   final int[] listEntries(int groupId) {
@@ -37,7 +35,7 @@ abstract class ListAccumulator extends AbstractAccumulator {
   public void clear() {
     super.clear();
     previousEntries.clear();
-    maxEntryCount = 0;
+    
   }
 
   @Override

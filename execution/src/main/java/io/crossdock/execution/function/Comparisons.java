@@ -92,6 +92,13 @@ public final class Comparisons {
           output[i] = (first[i] == second[i]) ^ isNegated;
         }
       }
+      case DoubleVector doubles -> {
+        double[] first = doubles.getValues();
+        double[] second = getDoubles(right);
+        for (int i = 0; i < rowCount; i++) {
+          output[i] = ValueOrder.areDoublesEqual(first[i], second[i]) ^ isNegated;
+        }
+      }
       case BytesVector first -> {
         BytesVector second = (BytesVector) right;
         for (int i = 0; i < rowCount; i++) {

@@ -178,14 +178,15 @@ final class TextUtilityFunctions {
 
   private static String padText(String text, long length, String fill, boolean padsLeft) {
     TextBuffer.checkValueSize(length);
-    int[] characters = text.codePoints().limit(Math.max(length, 0)).toArray();
-    int[] fillCharacters = fill.codePoints().toArray();
-    StringBuilder padding = new StringBuilder();
-    for (int i = 0; fillCharacters.length > 0 && i + characters.length < length; i++) {
-      padding.appendCodePoint(fillCharacters[i % fillCharacters.length]);
+    int missingCount = (int) Math.max(length, 0) - text.codePointCount(0, text.length());
+    if (missingCount <= 0 || fill.isEmpty()) {
+      return text.substring(0, text.offsetByCodePoints(text.length(), Math.min(missingCount, 0)));
     }
-    String kept = new String(characters, 0, characters.length);
-    return padsLeft ? padding + kept : kept + padding;
+    int fillLength = fill.codePointCount(0, fill.length());
+    String padding =
+        fill.repeat(missingCount / fillLength)
+            + fill.substring(0, fill.offsetByCodePoints(0, missingCount % fillLength));
+    return padsLeft ? padding + text : text + padding;
   }
 
   private static String translateCharacters(Arguments row) {

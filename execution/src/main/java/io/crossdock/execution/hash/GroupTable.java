@@ -1,5 +1,6 @@
 package io.crossdock.execution.hash;
 
+import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
@@ -47,13 +48,8 @@ public final class GroupTable {
 
   private final List<DataType> types;
   private final ArrayLimits limits;
-  private RowBuffer keys;
-  private final @Nullable GroupTable[] valueTables;
-
-  /** For an interned column, the value id of each group. */
-  private final IntVector[] valueIds;
-
-  private final KeyLookup lookup;
+  private final GroupKeys keys;
+private final KeyLookup lookup;
   private boolean allowsPages;
   private Mode mode = Mode.UNDECIDED;
   private @Nullable KeyPacking packing;
@@ -75,11 +71,8 @@ public final class GroupTable {
     limits = new ArrayLimits(maxArrayBytes);
     this.types = types;
     allowsPages = types.size() == 1 && IntegerColumns.isSupported(types.getFirst());
-    keys = new RowBuffer(types);
-    valueTables = new GroupTable[types.size()];
-    valueIds = new IntVector[types.size()];
-    Arrays.setAll(valueIds, _ -> new IntVector(DataType.INTEGER));
-    lookup = createLookup();
+    keys = new GroupKeys(types);
+lookup = createLookup();
   }
 
   static GroupTable createUnpacked(List<DataType> types) {
@@ -138,14 +131,10 @@ public final class GroupTable {
       rebuildIndex(KeyPacking.create(ranges, false, null), groupCount);
     }
     // An index that covers all keys is never replaced, so nothing reads them.
-    List<DataType> storedTypes = packing == null && pagedIndex == null ? types : List.of();
-    keys = new RowBuffer(storedTypes);
-    for (int i = 0; i < storedTypes.size(); i++) {
-      keys.getColumn(i).ensureCapacity(groupCount);
-    }
-  }
+    keys.reserveKeys(groupCount, packing == null && pagedIndex == null);
+}
 
-  /**
+/**
    * Sets {@code groupIds[i]} to the id of the key in row {@code i}, and adds the keys that are
    * absent.
    */
@@ -171,15 +160,9 @@ public final class GroupTable {
             yield index.addHashes(lookup, rowCount, groupIds, getGroupCount());
           }
         };
-    if (newCount == rowCount && mode != Mode.WORDS) {
-      keys.appendBatch(new RowBatch(keyColumns, rowCount));
-    } else if (newCount > 0) {
-      keys.appendRows(new RowBatch(keyColumns, rowCount), lookup.rows, 0, newCount);
-    }
-    for (int i = 0; newCount > 0 && i < valueTables.length; i++) {
-      if (valueTables[i] != null) {
-        valueIds[i].appendRows(integerKeys.get(i), lookup.rows, 0, newCount);
-      }
+    if (newCount > 0) {
+      boolean isWholeBatch = newCount == rowCount && mode != Mode.WORDS;
+      keys.appendKeys(keyColumns, integerKeys, isWholeBatch ? null : lookup.rows, newCount);
     }
     if (mode == Mode.UNPACKED && newCount < rowCount) {
       resolveCollisions(lookup, keyColumns, rowCount, groupIds, true);
@@ -204,7 +187,7 @@ public final class GroupTable {
   }
 
   public int getGroupCount() {
-    return keys.getRowCount();
+    return keys.getGroupCount();
   }
 
   /** Returns the keys indexed by group id, valid until the table changes. */
@@ -214,6 +197,15 @@ public final class GroupTable {
 
   public FlatVector getKeyColumn(int column) {
     return keys.getColumn(column);
+  }
+
+  /**
+   * Returns one key column of {@code count} groups from {@code firstGroupId}, in one of the two
+   * scratch vectors. Only a string column can be dictionary-encoded.
+   */
+  public ColumnVector readKeys(
+      int column, int firstGroupId, int count, FlatVector flat, DictionaryVector encoded) {
+    return keys.readRange(column, firstGroupId, count, flat, encoded);
   }
 
   /** Removes all groups and keeps the arrays for reuse. */
@@ -234,15 +226,13 @@ public final class GroupTable {
             + array.getRetainedBytes()
             + lookup.getRetainedBytes()
             + (pagedIndex == null ? 0 : pagedIndex.getRetainedBytes());
-    for (IntVector ids : valueIds) {
-      byteCount += ids.getRetainedBytes();
-    }
+    
     return byteCount + (wordTable == null ? 0 : wordTable.getRetainedBytes());
   }
 
   /** Returns the distinct values of a column that is interned, or null for an integer column. */
   @Nullable GroupTable getValueTable(int column) {
-    return valueTables[column];
+    return keys.getValueTable(column);
   }
 
   void findRows(
@@ -278,11 +268,10 @@ public final class GroupTable {
    */
   private List<ColumnVector> packForInsertion(
       List<? extends ColumnVector> keyColumns, int rowCount) {
-    for (int i = 0; mode == Mode.UNDECIDED && i < types.size(); i++) {
-      valueTables[i] =
-          IntegerColumns.isSupported(types.get(i)) ? null : createUnpacked(List.of(types.get(i)));
-    }
-    List<ColumnVector> integerKeys = lookup.internKeys(keyColumns, rowCount, true);
+    if (mode == Mode.UNDECIDED) {
+keys.startInterning();
+}
+List<ColumnVector> integerKeys = lookup.internKeys(keyColumns, rowCount, true);
     int groupBound = getGroupCount() + rowCount;
     if (isInterningWasteful()) {
       rebuildIndex(null, groupBound);
@@ -388,12 +377,9 @@ public final class GroupTable {
   }
 
   private void discardInternedValues() {
-    Arrays.fill(valueTables, null);
-    Arrays.fill(lookup.interners, null);
-    for (IntVector ids : valueIds) {
-      ids.clear();
-    }
-  }
+keys.stopInterning();
+Arrays.fill(lookup.interners, null);
+}
 
   private void rebuildIndex(@Nullable KeyPacking candidate, int groupBound) {
     mode = chooseMode(candidate, groupBound);
@@ -435,7 +421,7 @@ public final class GroupTable {
       }
     } else if (wordTable != null) {
       RowBatch words = new RowBatch(lookup.words, rowCount);
-      wordTable.keys.appendBatch(words);
+      wordTable.keys.appendKeys(lookup.words, List.of(), null, rowCount);
       wordTable.indexDistinctKeys(words, firstGroupId);
     } else {
       computeHashes(lookup, batch.columns(), rowCount);
@@ -443,25 +429,9 @@ public final class GroupTable {
     }
   }
 
-  /**
-   * Passes the stored keys, with the ids of interned values, in batches with the id of their first
-   * group.
-   */
   private void visitStoredKeys(ObjIntConsumer<RowBatch> visitor) {
-    List<FlatVector> columns =
-        IntStream.range(0, types.size())
-            .mapToObj(i -> valueTables[i] == null ? keys.getColumn(i) : valueIds[i])
-            .toList();
-    RowBuffer slice = new RowBuffer(columns.stream().map(FlatVector::getType).toList());
-    for (int offset = 0; offset < getGroupCount(); offset += RowBatch.MAX_ROW_COUNT) {
-      slice.clear();
-      slice.appendRange(
-          new RowBatch(columns, getGroupCount()),
-          offset,
-          Math.min(RowBatch.MAX_ROW_COUNT, getGroupCount() - offset));
-      lookup.ensureCapacity(slice.getRowCount());
-      visitor.accept(slice.getBatch(), offset);
-    }
+    lookup.ensureCapacity(Math.min(getGroupCount(), RowBatch.MAX_ROW_COUNT));
+    keys.visitIntegerKeys(visitor);
   }
 
   private void computeHashes(
@@ -512,7 +482,7 @@ public final class GroupTable {
         groupId = getGroupCount();
         index.ensureCapacity(groupId + 1);
         index.insertEntry(state.hashes[row], groupId);
-        keys.appendRange(new RowBatch(keyColumns, rowCount), row, 1);
+        keys.appendKeys(keyColumns, List.of(), new int[] {row}, 1);
       }
       groupIds[row] = groupId;
     }

@@ -59,10 +59,8 @@ record SortTerm(int columnIndex, boolean isAscending, boolean nullsFirst, boolea
     } else if (vector instanceof BytesVector bytes) {
       word = computeBytesWord(bytes, row, level);
     } else if (vector instanceof DoubleVector doubles) {
-      double value = doubles.getValues()[row];
-      long bits = Double.doubleToLongBits(isBitwise ? value : value + 0.0);
-      word = bits ^ ((bits >> 63) >>> 1);
-    } else if (vector instanceof Int128Vector wide) {
+      word = computeDoubleWord(doubles.getValues()[row]);
+} else if (vector instanceof Int128Vector wide) {
       word = computeWideWord(wide, row, level);
     } else {
       word = vector instanceof BooleanVector && vector.getBoolean(row) ? 1 : 0;
@@ -88,6 +86,11 @@ record SortTerm(int columnIndex, boolean isAscending, boolean nullsFirst, boolea
       for (int i = from; i < to; i++) {
         output[i + shift] = values[rows[i]] ^ mask;
       }
+    } else if (vector instanceof DoubleVector doubles) {
+      double[] values = doubles.getValues();
+      for (int i = from; i < to; i++) {
+        output[i + shift] = computeDoubleWord(values[rows[i]]) ^ mask;
+      }
     } else if (vector instanceof BytesVector bytes) {
       for (int i = from; i < to; i++) {
         output[i + shift] = computeBytesWord(bytes, rows[i], level) ^ mask;
@@ -110,6 +113,13 @@ record SortTerm(int columnIndex, boolean isAscending, boolean nullsFirst, boolea
       return bytes.getLengths()[row] > (level + 1) * BYTES_PER_WORD;
     }
     return vector instanceof Int128Vector && !isBitwise && level < 2;
+  }
+
+  /** Negation makes the two zeros equal, and keeps the trailing zero bits that a sort can omit. */
+  private long computeDoubleWord(double value) {
+    long bits = Double.doubleToLongBits(value);
+    long sign = bits >> 63;
+    return (bits ^ (sign >>> 1)) - (isBitwise ? 0 : sign);
   }
 
   /** Seven bytes, then the remaining length, so that a prefix sorts before its extensions. */

@@ -157,6 +157,11 @@ final class FrameAggregator implements WindowEvaluator {
     int length = FrameFinder.FRAME_LENGTH;
     int groupCount = 0;
     for (int i = 0; i < count; i++) {
+      // The second entry of the previous frame is the end of its partition.
+      if (i > 0 && frames.isWholePartition() && rows[i] < ranges[(groupCount - 1) * length + 1]) {
+        groupOfRow[i] = groupCount - 1;
+        continue;
+      }
       int offset = groupCount * length;
       frames.findFrame(rows[i], ranges, offset);
       if (i == 0

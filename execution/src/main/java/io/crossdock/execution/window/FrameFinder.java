@@ -50,6 +50,11 @@ final class FrameFinder {
     endFinder = createFinder(frame.mode(), frame.end(), true, node, context);
   }
 
+  /** Returns true if every row's frame is its partition. */
+  boolean isWholePartition() {
+    return isStartUnbounded && isEndUnbounded && exclusion == WindowCall.Exclusion.NO_OTHERS;
+  }
+
   boolean isStartUnbounded() {
     return isStartUnbounded;
   }

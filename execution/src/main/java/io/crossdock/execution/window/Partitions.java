@@ -1,5 +1,6 @@
 package io.crossdock.execution.window;
 
+import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
@@ -54,6 +55,11 @@ final class Partitions {
         int[] values = ints.getValues();
         for (int i = Math.max(from, 1); i < to; i++) {
           changes[i] |= values[i] != values[i - 1];
+        }
+      } else if (column instanceof DoubleVector doubles && !column.mayHaveNulls()) {
+        double[] values = doubles.getValues();
+        for (int i = Math.max(from, 1); i < to; i++) {
+          changes[i] |= !ValueOrder.areDoublesEqual(values[i], values[i - 1]);
         }
       } else {
         for (int i = Math.max(from, 1); i < to; i++) {

@@ -1,5 +1,8 @@
 package io.crossdock.execution.hash;
 
+import io.crossdock.vector.DictionaryVector;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.ColumnVector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.execution.testing.RandomColumn;
@@ -137,7 +140,13 @@ class GroupTableTest {
           .as("seed %d", seed)
           .isEqualTo(rows.stream().mapToInt(expectedIds::get).toArray());
     }
+    List<ColumnVector> ranges = new ArrayList<>();
+    for (int i = 0; !batches.isEmpty() && i < batches.getFirst().getColumnCount(); i++) {
+      DataType type = batches.getFirst().getColumn(i).getType();
+      ranges.add(table.readKeys(i, 0, table.getGroupCount(), FlatVector.create(type), new DictionaryVector(type)));
+    }
     List<List<Object>> keys = TestRows.readRows(table.getKeys());
+    assertThat(TestRows.readRows(new RowBatch(ranges, keys.size()))).isEqualTo(keys);
     assertThat(keys).as("seed %d", seed).hasSize(expectedIds.size());
     assertThat(keys.stream().mapToInt(expectedIds::get).toArray())
         .isEqualTo(IntStream.range(0, keys.size()).toArray());
