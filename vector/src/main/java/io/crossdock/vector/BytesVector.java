@@ -147,7 +147,8 @@ public final class BytesVector extends VariableWidthVector {
 
   /**
    * Loads the values of {@code count} of {@code rows} into the CPU cache. Unlike a loop that copies
-   * or compares them, this one is short enough to overlap its cache misses. Negative rows are allowed.
+   * or compares them, this one is short enough to overlap its cache misses. Negative rows are
+   * allowed.
    */
   public void prefetchValues(int[] rows, int offset, int count) {
     byte[] bytes = data;

@@ -100,7 +100,7 @@ public final class ValueOrder {
     return 0;
   }
 
-/** NaN equals NaN, and -0.0 equals 0.0. */
+  /** NaN equals NaN, and -0.0 equals 0.0. */
   public static boolean areDoublesEqual(double left, double right) {
     return left == right || (Double.isNaN(left) && Double.isNaN(right));
   }

@@ -130,7 +130,11 @@ final class WarmUpPlans {
     List<PlanNode> roots = new ArrayList<>();
     for (List<Column> keys :
         List.of(
-            List.of(narrowKey), List.of(category, narrowKey), List.of(wideKey), List.of(label))) {
+            List.of(category),
+            List.of(narrowKey),
+            List.of(category, narrowKey),
+            List.of(wideKey),
+            List.of(label))) {
       roots.add(createTopAggregate(input, keys));
     }
     List<Column> buildColumns =

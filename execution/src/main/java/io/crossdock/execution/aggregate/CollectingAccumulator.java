@@ -1,18 +1,18 @@
 package io.crossdock.execution.aggregate;
 
-import io.crossdock.vector.DataType;
-import io.crossdock.vector.IntVector;
-import java.util.Arrays;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.sort.BatchSorter;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.ConstantVector;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +99,7 @@ final class CollectingAccumulator extends AbstractAccumulator {
       if (requiredArgument < 0 || !arguments.get(requiredArgument).isNull(row)) {
         keptRows[count++] = row;
         rowGroupIds.appendInt(groupIds[row]);
-maxGroupRowCount = Math.max(maxGroupRowCount, ++groupRowCounts[groupIds[row]]);
+        maxGroupRowCount = Math.max(maxGroupRowCount, ++groupRowCounts[groupIds[row]]);
       }
     }
     storedRows.appendRows(
@@ -127,16 +127,19 @@ maxGroupRowCount = Math.max(maxGroupRowCount, ++groupRowCounts[groupIds[row]]);
 
   private int[] listRows(int groupId) {
     int count = groupRowCounts[groupId];
-    return count == 0 ? new int[0] : Arrays.copyOfRange(groupedRows, groupEnds[groupId] - count, groupEnds[groupId]);
+    return count == 0
+        ? new int[0]
+        : Arrays.copyOfRange(groupedRows, groupEnds[groupId] - count, groupEnds[groupId]);
   }
 
   @Override
   public boolean prepareResults(int[] groupIds, int count) {
     if (placedCount < storedRows.getRowCount()) {
-placeRows();
-return false;
-}
-if (sorter != null && !sorter.isFinished()) { sorter.runStep();
+      placeRows();
+      return false;
+    }
+    if (sorter != null && !sorter.isFinished()) {
+      sorter.runStep();
       return false;
     }
     RowBatch batch = storedRows.getBatch();
@@ -175,9 +178,9 @@ if (sorter != null && !sorter.isFinished()) { sorter.runStep();
   public void clear() {
     super.clear();
     storedRows.clear();
-rowGroupIds.clear();
-maxGroupRowCount = 0;
-placedCount = 0;
+    rowGroupIds.clear();
+    maxGroupRowCount = 0;
+    placedCount = 0;
   }
 
   /** Includes the scratch memory for reading the largest group, beyond what growth needs. */

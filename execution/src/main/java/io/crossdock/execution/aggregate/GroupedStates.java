@@ -1,7 +1,5 @@
 package io.crossdock.execution.aggregate;
 
-import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.DictionaryVector;
 import com.google.common.primitives.Ints;
 import io.crossdock.execution.hash.GroupTable;
 import io.crossdock.execution.hash.IdSelection;
@@ -10,8 +8,9 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.DictionaryVector;
+import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.RowSelector;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,7 +33,7 @@ final class GroupedStates {
   private final Map<Integer, Accumulator> keyMinimums = new HashMap<>();
 
   private final List<FlatVector> flatKeys;
-private final List<DictionaryVector> encodedKeys;
+  private final List<DictionaryVector> encodedKeys;
   private final RowSelector selector;
   private int[] groupIds = new int[0];
   private int[] foundRows = new int[0];
@@ -55,7 +54,7 @@ private final List<DictionaryVector> encodedKeys;
     table = new GroupTable(ColumnLayout.getTypes(node.groupKeys()), maxBytes / 3);
     aggregates = new AggregateSet(node.calls(), readsStates ? List.of() : inputColumns);
     flatKeys = node.groupKeys().stream().map(key -> FlatVector.create(key.type())).toList();
-encodedKeys = node.groupKeys().stream().map(key -> new DictionaryVector(key.type())).toList();
+    encodedKeys = node.groupKeys().stream().map(key -> new DictionaryVector(key.type())).toList();
     for (int i = 0; i < keyIndexes.length; i++) {
       Column key = node.groupKeys().get(i);
       if (key.type().isFloatingPoint() || key.type().equals(DataType.INTERVAL)) {
@@ -161,7 +160,8 @@ encodedKeys = node.groupKeys().stream().map(key -> new DictionaryVector(key.type
     for (int i = 0; i < keyIndexes.length; i++) {
       columns.add(table.readKeys(i, outputOffset, count, flatKeys.get(i), encodedKeys.get(i)));
     }
-    keyMinimums.forEach((position, minimum) -> minimum.readResults(outputGroupIds, count, flatKeys.get(position)));
+    keyMinimums.forEach(
+        (position, minimum) -> minimum.readResults(outputGroupIds, count, flatKeys.get(position)));
     outputOffset += count;
     columns.addAll(
         node.step().outputsStates()

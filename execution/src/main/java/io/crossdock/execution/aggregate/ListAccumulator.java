@@ -9,7 +9,6 @@ abstract class ListAccumulator extends AbstractAccumulator {
   private final IntVector previousEntries = new IntVector(DataType.INTEGER);
   private int[] lastEntries = new int[0];
   private int[] entryCounts = new int[0];
-  
 
   /** Adds the entry with the next id to a group. */
   final void linkEntry(int groupId) {
@@ -17,8 +16,6 @@ abstract class ListAccumulator extends AbstractAccumulator {
     lastEntries[groupId] = previousEntries.getSize() - 1;
     entryCounts[groupId]++;
   }
-
-  
 
   /** Returns the entries of a group in the order of their addition. */
   final int[] listEntries(int groupId) {
@@ -35,7 +32,6 @@ abstract class ListAccumulator extends AbstractAccumulator {
   public void clear() {
     super.clear();
     previousEntries.clear();
-    
   }
 
   @Override

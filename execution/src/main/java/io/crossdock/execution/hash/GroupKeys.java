@@ -56,7 +56,8 @@ final class GroupKeys {
   void startInterning() {
     for (int i = 0; i < valueTables.length; i++) {
       DataType type = columns.get(i).getType();
-      valueTables[i] = IntegerColumns.isSupported(type) ? null : GroupTable.createUnpacked(List.of(type));
+      valueTables[i] =
+          IntegerColumns.isSupported(type) ? null : GroupTable.createUnpacked(List.of(type));
     }
   }
 
@@ -122,7 +123,8 @@ final class GroupKeys {
     FlatVector flat = columns.get(column);
     if (values != null && flat.getSize() < groupCount) {
       int offset = flat.getSize();
-      flat.appendRows(values.getKeyColumn(0), valueIds[column].getValues(), offset, groupCount - offset);
+      flat.appendRows(
+          values.getKeyColumn(0), valueIds[column].getValues(), offset, groupCount - offset);
     }
   }
 

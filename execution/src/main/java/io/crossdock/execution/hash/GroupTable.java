@@ -1,19 +1,16 @@
 package io.crossdock.execution.hash;
 
-import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.IntVector;
 import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.ValueOrder;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +46,7 @@ public final class GroupTable {
   private final List<DataType> types;
   private final ArrayLimits limits;
   private final GroupKeys keys;
-private final KeyLookup lookup;
+  private final KeyLookup lookup;
   private boolean allowsPages;
   private Mode mode = Mode.UNDECIDED;
   private @Nullable KeyPacking packing;
@@ -72,7 +69,7 @@ private final KeyLookup lookup;
     this.types = types;
     allowsPages = types.size() == 1 && IntegerColumns.isSupported(types.getFirst());
     keys = new GroupKeys(types);
-lookup = createLookup();
+    lookup = createLookup();
   }
 
   static GroupTable createUnpacked(List<DataType> types) {
@@ -132,9 +129,9 @@ lookup = createLookup();
     }
     // An index that covers all keys is never replaced, so nothing reads them.
     keys.reserveKeys(groupCount, packing == null && pagedIndex == null);
-}
+  }
 
-/**
+  /**
    * Sets {@code groupIds[i]} to the id of the key in row {@code i}, and adds the keys that are
    * absent.
    */
@@ -226,7 +223,7 @@ lookup = createLookup();
             + array.getRetainedBytes()
             + lookup.getRetainedBytes()
             + (pagedIndex == null ? 0 : pagedIndex.getRetainedBytes());
-    
+
     return byteCount + (wordTable == null ? 0 : wordTable.getRetainedBytes());
   }
 
@@ -269,9 +266,9 @@ lookup = createLookup();
   private List<ColumnVector> packForInsertion(
       List<? extends ColumnVector> keyColumns, int rowCount) {
     if (mode == Mode.UNDECIDED) {
-keys.startInterning();
-}
-List<ColumnVector> integerKeys = lookup.internKeys(keyColumns, rowCount, true);
+      keys.startInterning();
+    }
+    List<ColumnVector> integerKeys = lookup.internKeys(keyColumns, rowCount, true);
     int groupBound = getGroupCount() + rowCount;
     if (isInterningWasteful()) {
       rebuildIndex(null, groupBound);
@@ -377,9 +374,9 @@ List<ColumnVector> integerKeys = lookup.internKeys(keyColumns, rowCount, true);
   }
 
   private void discardInternedValues() {
-keys.stopInterning();
-Arrays.fill(lookup.interners, null);
-}
+    keys.stopInterning();
+    Arrays.fill(lookup.interners, null);
+  }
 
   private void rebuildIndex(@Nullable KeyPacking candidate, int groupBound) {
     mode = chooseMode(candidate, groupBound);

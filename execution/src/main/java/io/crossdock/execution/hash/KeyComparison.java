@@ -91,7 +91,7 @@ final class KeyComparison {
     int[] lengths = values.getLengths();
     int[] storedStarts = stored.getStarts();
     int[] storedLengths = stored.getLengths();
-stored.prefetchValues(groupIds, 0, rowCount);
+    stored.prefetchValues(groupIds, 0, rowCount);
     for (int row = 0; row < rowCount; row++) {
       int groupId = groupIds[row];
       if (groupId >= 0) {

@@ -60,7 +60,7 @@ record SortTerm(int columnIndex, boolean isAscending, boolean nullsFirst, boolea
       word = computeBytesWord(bytes, row, level);
     } else if (vector instanceof DoubleVector doubles) {
       word = computeDoubleWord(doubles.getValues()[row]);
-} else if (vector instanceof Int128Vector wide) {
+    } else if (vector instanceof Int128Vector wide) {
       word = computeWideWord(wide, row, level);
     } else {
       word = vector instanceof BooleanVector && vector.getBoolean(row) ? 1 : 0;

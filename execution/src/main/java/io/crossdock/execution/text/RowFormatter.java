@@ -3,17 +3,19 @@ package io.crossdock.execution.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.plan.TextFormat;
+import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.encoding.ByteSink;
+import io.crossdock.vector.text.TextBuffer;
 import io.crossdock.vector.text.ValueText;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** Formats the lines of COPY TO, as PostgreSQL does. */
+/** Formats the lines of COPY TO, as PostgreSQL does. Not thread-safe. */
 public final class RowFormatter {
   static final String ESCAPED_CHARACTERS = "\b\f\n\r\t\u000B";
   static final String ESCAPE_LETTERS = "bfnrtv";
@@ -21,6 +23,13 @@ public final class RowFormatter {
   private final TextFormat format;
   private final String delimiter;
   private final ZoneId zone;
+  private final byte[] delimiterBytes;
+  private final byte[] nullBytes;
+  private final TextBuffer field = new TextBuffer();
+  private final ByteSink line = new ByteSink();
+
+  /** True for each byte that can make {@link #escapeField} change a field. */
+  private final boolean[] isSpecialByte = new boolean[256];
 
   public RowFormatter(TextFormat format, ZoneId zone) {
     if (format.kind() == TextFormat.Kind.JSON
@@ -33,24 +42,49 @@ public final class RowFormatter {
     this.format = format;
     this.delimiter = Objects.requireNonNullElse(format.delimiter(), ",");
     this.zone = zone;
+    delimiterBytes = delimiter.getBytes(UTF_8);
+    nullBytes = format.nullText().getBytes(UTF_8);
+    for (byte special : (ESCAPED_CHARACTERS + '\\' + delimiter + format.quote()).getBytes(UTF_8)) {
+      isSpecialByte[Byte.toUnsignedInt(special)] = true;
+    }
   }
 
   public byte[] formatHeader(List<String> names) {
-    return joinFields(names.stream().map(this::escapeField));
+    return names.stream()
+        .map(this::escapeField)
+        .collect(Collectors.joining(delimiter, "", "\n"))
+        .getBytes(UTF_8);
   }
 
   public byte[] formatRow(RowBatch batch, int row, int columnCount) {
-    return joinFields(
-        IntStream.range(0, columnCount)
-            .mapToObj(batch::getColumn)
-            .map(column ->
-                column.isNull(row)
-                    ? format.nullText()
-                    : escapeField(ValueText.format(column, row, zone))));
+    line.clear();
+    for (int i = 0; i < columnCount; i++) {
+      if (i > 0) {
+        line.write(delimiterBytes);
+      }
+      ColumnVector column = batch.getColumn(i);
+      if (column.isNull(row)) {
+        line.write(nullBytes);
+        continue;
+      }
+      field.clear();
+      ValueText.appendText(column, row, zone, field);
+      if (mayNeedEscaping(field.getData(), field.getSize())) {
+        line.write(escapeField(field.toString()).getBytes(UTF_8));
+      } else {
+        line.write(field.getData(), 0, field.getSize());
+      }
+    }
+    line.write('\n');
+    return line.toByteArray();
   }
 
-  private byte[] joinFields(Stream<String> fields) {
-    return fields.collect(Collectors.joining(delimiter, "", "\n")).getBytes(UTF_8);
+  private boolean mayNeedEscaping(byte[] text, int length) {
+    boolean hasSpecialByte = false;
+    for (int i = 0; i < length; i++) {
+      hasSpecialByte |= isSpecialByte[Byte.toUnsignedInt(text[i])];
+    }
+    return hasSpecialByte || Arrays.equals(text, 0, length, nullBytes, 0, nullBytes.length);
   }
 
   private String escapeField(String text) {

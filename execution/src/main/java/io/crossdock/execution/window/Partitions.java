@@ -1,7 +1,7 @@
 package io.crossdock.execution.window;
 
-import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;

@@ -1,13 +1,13 @@
 package io.crossdock.execution.hash;
 
-import io.crossdock.vector.DictionaryVector;
-import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.ColumnVector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.execution.testing.RandomColumn;
 import io.crossdock.execution.testing.TestRows;
+import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.DictionaryVector;
+import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.VectorHasher;
@@ -143,7 +143,9 @@ class GroupTableTest {
     List<ColumnVector> ranges = new ArrayList<>();
     for (int i = 0; !batches.isEmpty() && i < batches.getFirst().getColumnCount(); i++) {
       DataType type = batches.getFirst().getColumn(i).getType();
-      ranges.add(table.readKeys(i, 0, table.getGroupCount(), FlatVector.create(type), new DictionaryVector(type)));
+      ranges.add(
+          table.readKeys(
+              i, 0, table.getGroupCount(), FlatVector.create(type), new DictionaryVector(type)));
     }
     List<List<Object>> keys = TestRows.readRows(table.getKeys());
     assertThat(TestRows.readRows(new RowBatch(ranges, keys.size()))).isEqualTo(keys);

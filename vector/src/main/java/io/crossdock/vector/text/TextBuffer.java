@@ -1,5 +1,7 @@
 package io.crossdock.vector.text;
 
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.nio.charset.StandardCharsets;
@@ -60,19 +62,33 @@ public final class TextBuffer {
 
   /** Appends the absolute value, padded with zeros to at least {@code minDigits} digits. */
   public TextBuffer appendMagnitude(long value, int minDigits) {
-    int digitCount = 0;
-    for (long rest = value; rest != 0; rest /= 10) {
-      digitCount++;
-    }
-    digitCount = Math.max(digitCount, minDigits);
+    // Every long has a negative counterpart, but not a positive one.
+    long rest = value > 0 ? -value : value;
+    int digitCount = Math.max(countDigits(rest), minDigits);
     reserveBytes(digitCount);
-    long rest = value;
-    for (int i = size + digitCount - 1; i >= size; i--) {
-      data[i] = (byte) ('0' + Math.abs(rest % 10));
-      rest /= 10;
+    byte[] digits = data;
+    int end = size + digitCount;
+    for (; end - size >= 2; end -= 2) {
+      long quotient = rest / 100;
+      int pair = (int) (quotient * 100 - rest);
+      digits[end - 1] = (byte) ('0' + pair % 10);
+      digits[end - 2] = (byte) ('0' + pair / 10);
+      rest = quotient;
+    }
+    if (end > size) {
+      digits[size] = (byte) ('0' - rest);
     }
     size += digitCount;
     return this;
+  }
+
+  private static int countDigits(long nonPositive) {
+    // 1233 / 4096 approximates log10(2), which gives the digit count or one less.
+    int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(-nonPositive)) * 1233) >>> 12;
+    return estimate <= DataType.MAX_LONG_PRECISION
+            && nonPositive <= -Decimals.getPowerOfTen(estimate)
+        ? estimate + 1
+        : estimate;
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,5 +112,17 @@ class ValueTextTest {
           .as("%s '%s'", type, input)
           .isEqualTo(value);
     }
+  }
+
+  @Test
+  void printsIntegersAroundEveryPowerOfTwoAndTen() {
+    LongStream powers =
+        LongStream.concat(
+            LongStream.range(0, Long.SIZE).map(exponent -> 1L << exponent),
+            LongStream.iterate(1, power -> power * 10).limit(19));
+    powers
+        .flatMap(power -> LongStream.of(power - 1, power, -power, 1 - power))
+        .forEach(value ->
+            assertThat(new TextBuffer().appendLong(value)).hasToString(Long.toString(value)));
   }
 }
