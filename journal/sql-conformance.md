@@ -38,13 +38,60 @@ The TPC queries at scale 1 on the smallest workers were expected to test spillin
 coordinator sizes tasks to fit in memory. Spilling needs work that partitioning cannot divide, so the spill test uses a hot
 key, few groups and windows without a partition.
 
-## Open
-
-- `string_agg(... ORDER BY ...)` keeps the values of its groups in memory. With 1,001 groups of 49 MB in total in one task,
-  a 256 MB worker fails with 53200.
-- Nested correlated subqueries that need a domain copy their outer plan at each level, so the plan can reach its size limit.
-
 ## TPC with the smallest pool
 
 With the workers' memory pool set to its minimum of 32 MB (a temporary patch, because the local cluster derives the pool from
 the heap), at scale 1, all 125 query files equal DuckDB's results, and 10 of them spill.
+
+## Spilling on demand
+
+A small pool does not make small queries spill, because each operator has a guaranteed 1 MB and the coordinator sizes tasks to
+fit. The setting `operator_memory_kb` makes a spillable reservation fail above a size. With 64 kB, 110 of the 125 TPC query files
+spill at scale 1, and all equal DuckDB's results.
+
+## The full runs
+
+They ran on 19 virtual machines of 8 cores, each with local clusters of its own, in 58 core-hours, and before the changes below.
+The random queries used a prototype of that setting, in bytes. The shares are those of a run's last 5,000 jobs.
+
+| Workers | Operator limit | Kills | Compared | Spilled | Retried a task | Differences |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 512 | No | 18,069 | 70% | 0 | PostgreSQL's `last_value` |
+| 2 | None | Yes | 18,091 | 0 | 0.2% | A timeout |
+| 3 | 16,384 | Yes | 18,064 | 8% | 0.2% | |
+| 2 | 512 | Yes | 18,065 | 72% | 0.2% | A timeout |
+| 4 | 4,096 | Yes | 18,129 | 19% | 0.2% | |
+| 5 | None | No | 18,077 | 0 | 0 | A sum beyond 38 digits |
+| 2 | 2,048 | Yes | 28,597 | 29% | 0.2% | |
+| 3 | 256 | No | 28,524 | 75% | 0 | |
+
+For `last_value(x) OVER (ORDER BY k ROWS BETWEEN UNBOUNDED PRECEDING AND 2 PRECEDING EXCLUDE TIES)`, PostgreSQL 15 returns NULL
+for rows whose frame its own `array_agg` shows as `{1}`. That was not copied.
+
+The whole corpus gave 5,456,189 queries that count, no wrong answer and 27 errors. All 25 that the test printed are a division
+by zero or an overflow, and the eight that were read have an operand beside a NULL constant. A strict call with a NULL constant
+is now folded to NULL, as in PostgreSQL. The corpus took 10 minutes on 11 machines.
+
+The views were the slow part: 81,520 on up to 16 machines, and 1,320 later on one. At first, most of the time went to the
+test's two new connections per view to wait for a commit. With one query for all views, a machine checked about 7 views a second.
+
+## Collecting aggregates
+
+Measured on TPC-H `lineitem` at scale 1, alternately, on a shared machine with a load average above 200, so only large
+differences mean anything.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Percentiles and `mode` select their rows with window functions, which spill. One median | 1.0, 1.8, 3.0 s | 2.0, 2.5, 3.3 s |
+| The same, 10,000 groups | 0.9, 1.2, 1.6 s | 1.2, 1.8, 2.9 s |
+| `string_agg` partitions its input before it collects. 1,500,000 groups | 0.6, 1.2, 2.7 s | 0.6, 0.7, 3.0 s |
+| A two-column `NOT IN` with 1% NULL keys finds candidates in hash chains | Over 10 s | 2.6, 3.7, 4.9 s |
+
+The percentile is slower in memory. It is always rewritten, because a choice by estimate would fail with 53200 when the estimate
+is wrong. For `NOT IN`, one hash join per pattern of NULLs was considered; it evaluates the subquery four times even without a NULL.
+
+## Open
+
+- Nested correlated subqueries that need a domain copy their outer plan at each level, so the plan can reach its size limit.
+  Both timeouts above have such subqueries over 5,000 outer rows.
+- One group of `string_agg` or `array_agg` must fit in memory, as its result must.

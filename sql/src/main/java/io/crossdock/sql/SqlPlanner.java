@@ -74,7 +74,10 @@ public final class SqlPlanner {
     try {
       return conversion.apply(
           new QueryConverter(resolver, context, ids, parameters),
-          new QueryAnalyzer(resolver).analyzeQuery(query.sql()));
+          new QueryAnalyzer(
+                  resolver,
+                  node -> new QueryConverter(resolver, context, ids, parameters).deriveType(node))
+              .analyzeQuery(query.sql()));
     } catch (StackOverflowError _) {
       // The parser bounds explicit nesting, but not chains of joins, set operations or views.
       throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");

@@ -40,6 +40,14 @@ public final class ConstantFolder {
     if (folded instanceof Expression.And || folded instanceof Expression.Or) {
       folded = simplifyTerms(folded);
     }
+    // As in PostgreSQL, the other arguments are then not evaluated, and cannot fail.
+    if (folded instanceof Expression.Call call
+        && call.arguments().stream()
+            .anyMatch(argument ->
+                argument instanceof Expression.Literal literal && literal.value().isNull())
+        && FunctionRegistry.isStrict(call.name())) {
+      return Expression.Literal.ofNull(call.type());
+    }
     if (folded instanceof Column
         || (folded instanceof Expression.Call call
             && !FunctionRegistry.isDeterministic(call.name()))

@@ -139,6 +139,6 @@ final class BacktrackingMatcher implements RegexMatcher {
   private static QueryException createLimitError() {
     return new QueryException(
         SqlState.STATEMENT_TOO_COMPLEX,
-        "a regular expression with lookaround or a back reference needs too much backtracking for this text");
+        "a regular expression with lookaround, a word boundary or a back reference needs too much backtracking for this text");
   }
 }

@@ -4,6 +4,7 @@ import static io.crossdock.execution.function.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.Kernels.mapToInteger;
 import static io.crossdock.execution.function.Trait.ACCEPTS_NULL;
 
+import com.google.common.primitives.Ints;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
@@ -27,6 +28,12 @@ final class JsonFunctions {
 
   static void defineFunctions(FunctionTable table) {
     defineExtraction(table);
+    table
+        .define("subscript", "`value[key]`: a member, or the element at an index from 0.")
+        .addRowFunction("json, text -> json", row -> readSubscript(readJson(row), row.getString(1)))
+        .addRowFunction(
+            "json, integer -> json",
+            row -> readSubscript(readJson(row), Long.toString(row.getLong(1))));
     defineConstruction(table);
     defineAggregates(table);
     table
@@ -121,6 +128,13 @@ final class JsonFunctions {
         "Removes the object members that are null.",
         "json -> json",
         row -> stripNulls(readJson(row)));
+  }
+
+  private static @Nullable String readSubscript(JsonValue value, String subscript) {
+    Integer index = Ints.tryParse(subscript);
+    JsonValue item =
+        value.isArray() && index != null ? value.findElement(index) : value.findMember(subscript);
+    return item == null ? null : item.normalize();
   }
 
   private static void defineExtraction(FunctionTable table) {

@@ -5,6 +5,7 @@ import static java.util.regex.Pattern.UNICODE_CASE;
 import static java.util.regex.Pattern.UNIX_LINES;
 
 import com.google.common.base.CaseFormat;
+import com.google.common.base.CharMatcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.crossdock.vector.QueryException;
@@ -23,6 +24,10 @@ final class RegexTranslator {
   private static final int MAX_EXPANDED_SIZE = 20_000;
   private static final int MAX_GROUP_DEPTH = 100;
   private static final String WORD_CLASS = "\\p{L}\\p{Nd}_";
+  private static final String SPACE_CLASS =
+      "\\t-\\r \\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200A}\\x{2028}\\x{2029}\\x{205F}\\x{3000}";
+  private static final String WORD_START = "(?<![" + WORD_CLASS + "])(?=[" + WORD_CLASS + "])";
+  private static final String WORD_END = "(?<=[" + WORD_CLASS + "])(?![" + WORD_CLASS + "])";
   private static final Map<String, String> UNICODE_CLASSES =
       Map.of(
           "alpha",
@@ -33,6 +38,8 @@ final class RegexTranslator {
           "\\p{Lu}",
           "lower",
           "\\p{Ll}",
+          "space",
+          SPACE_CLASS,
           "word",
           WORD_CLASS);
 
@@ -48,13 +55,14 @@ final class RegexTranslator {
   private boolean hasLazyQuantifier;
 
   private boolean needsBacktracking;
+  private boolean hasWordBoundary;
   // The depth of the outermost open lookaround or lookbehind group; 0 if there is none.
   private int lookaroundDepth;
   private int lookbehindDepth;
 
-  private RegexTranslator(String source, boolean isForJdk, boolean isMultiline) {
+  private RegexTranslator(String source, boolean isForJdk, int flags) {
     this.isForJdk = isForJdk;
-    this.isMultiline = isMultiline;
+    isMultiline = (flags & Pattern.MULTILINE) != 0;
     this.source = source;
   }
 
@@ -80,26 +88,35 @@ final class RegexTranslator {
                     "invalid regular expression option: \"" + option + "\"");
           };
     }
-    boolean isMultiline = (flags & Pattern.MULTILINE) != 0;
-    RegexTranslator translator = new RegexTranslator(pattern, false, isMultiline);
+    RegexTranslator translator = new RegexTranslator(pattern, false, flags);
     translator.translatePattern();
     try {
       if (translator.needsBacktracking) {
-        translator = new RegexTranslator(pattern, true, isMultiline);
-        translator.translatePattern();
-        return BacktrackingMatcher.compilePattern(
-            translator.output.toString(), convertFlags(flags), !translator.hasLazyQuantifier);
+        return compileForJdk(pattern, flags);
       }
       Pattern compiled =
           Pattern.compile(
               translator.output.toString(),
               translator.hasLazyQuantifier ? flags : flags | Pattern.LONGEST_MATCH);
-      return text -> new RegexMatcher.Linear(compiled.matcher(text));
+      // The word boundaries of RE2/J know only ASCII letters.
+      Function<String, RegexMatcher> unicodeMatcher =
+          translator.hasWordBoundary ? compileForJdk(pattern, flags) : null;
+      return text ->
+          unicodeMatcher == null || CharMatcher.ascii().matchesAllOf(text)
+              ? new RegexMatcher.Linear(compiled.matcher(text))
+              : unicodeMatcher.apply(text);
     } catch (PatternSyntaxException e) {
       throw createSyntaxError(e.getDescription(), e);
     } catch (java.util.regex.PatternSyntaxException e) {
       throw createSyntaxError(e.getDescription(), e);
     }
+  }
+
+  private static Function<String, RegexMatcher> compileForJdk(String pattern, int flags) {
+    RegexTranslator translator = new RegexTranslator(pattern, true, flags);
+    translator.translatePattern();
+    return BacktrackingMatcher.compilePattern(
+        translator.output.toString(), convertFlags(flags), !translator.hasLazyQuantifier);
   }
 
   private static int convertFlags(int flags) {
@@ -264,8 +281,16 @@ final class RegexTranslator {
     switch (escape) {
       case 'w' -> output.append(isInBrackets ? WORD_CLASS : "[" + WORD_CLASS + "]");
       case 'W' -> output.append(isInBrackets ? "\\W" : "[^" + WORD_CLASS + "]");
-      case 'y' -> output.append("\\b");
-      case 'Y' -> output.append("\\B");
+      case 's' -> output.append(isInBrackets ? SPACE_CLASS : "[" + SPACE_CLASS + "]");
+      case 'S' -> output.append(isInBrackets ? "\\S" : "[^" + SPACE_CLASS + "]");
+      case 'y' -> {
+        hasWordBoundary = true;
+        output.append(isForJdk ? "(?:" + WORD_START + "|" + WORD_END + ")" : "\\b");
+      }
+      case 'Y' -> {
+        hasWordBoundary = true;
+        output.append(isForJdk ? "(?!" + WORD_START + "|" + WORD_END + ")" : "\\B");
+      }
       case 'Z' -> output.append("\\z");
       case 'b' -> output.append("\\x08");
       case 'B' -> output.append("\\\\");
@@ -277,15 +302,8 @@ final class RegexTranslator {
         position = end;
       }
       case 'm', 'M' -> {
-        // Next to a letter or digit, the start or end of a word is any word boundary.
-        int neighbor = escape == 'm' ? position : position - 3;
-        if (neighbor < 0
-            || neighbor >= source.length()
-            || !Character.isLetterOrDigit(source.charAt(neighbor))) {
-          throw QueryException.createUnsupported(
-              "\\m or \\M that is not next to a letter or digit; use \\y");
-        }
-        output.append("\\b");
+        needsBacktracking = true;
+        output.append(escape == 'm' ? WORD_START : WORD_END);
       }
       case '1', '2', '3', '4', '5', '6', '7', '8', '9' -> {
         needsBacktracking = true;

@@ -108,15 +108,14 @@ final class PairCursor {
         nextChain = 0;
         nextEntry = PartialKeyIndex.NO_ENTRY;
       }
-      boolean matchesAllRows = index.matchesAllRows(keys, row);
       int end = count + Math.min(probeRows.length - count, FIRST_CANDIDATE_COUNT + pairOffset);
-      while (matchesAllRows ? pairOffset < table.rowCount : findCandidate(index, keys)) {
+      while (findCandidate(index, keys)) {
         if (count == end) {
           return count;
         }
         probeRows[count] = row;
-        buildRows[count++] = matchesAllRows ? pairOffset : index.getRow(nextEntry);
-        nextEntry = matchesAllRows ? nextEntry : index.getNextEntry(nextEntry);
+        buildRows[count++] = index.getRow(nextEntry);
+        nextEntry = index.getNextEntry(nextEntry);
         pairOffset++;
       }
     }

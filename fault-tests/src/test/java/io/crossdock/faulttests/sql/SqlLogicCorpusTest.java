@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import com.google.common.primitives.Doubles;
+import com.google.common.reflect.ClassPath;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.sql.Connection;
@@ -28,12 +29,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Runs a sample of SQLite's sqllogictest corpus. A query counts if PostgreSQL gives the corpus's
  * result. The properties {@code crossdock.corpusFiles} and {@code crossdock.corpusQueries} select
- * other files, and the number of queries per file.
+ * other files or {@code all}, and the number of queries per file.
  */
 class SqlLogicCorpusTest {
   private static final String DEFAULT_FILES =
       "select1,select2,select3,select4,select5,random/aggregates/slt_good_0,random/expr/slt_good_0,"
           + "random/groupby/slt_good_0,random/select/slt_good_0,index/between/10/slt_good_0,index/in/10/slt_good_0,index/random/10/slt_good_0,index/orderby/10/slt_good_0";
+  private static final String FILES = System.getProperty("crossdock.corpusFiles", DEFAULT_FILES);
   private static final int QUERIES_PER_FILE = Integer.getInteger("crossdock.corpusQueries", 100);
   private static final Pattern SINGLE_ROW_INSERT =
       Pattern.compile("(INSERT INTO [^ ]+ VALUES) ?(\\(.*\\))");
@@ -54,8 +56,16 @@ class SqlLogicCorpusTest {
     }
   }
 
-  static List<String> listFiles() {
-    return List.of(System.getProperty("crossdock.corpusFiles", DEFAULT_FILES).split(","));
+  static List<String> listFiles() throws IOException {
+    if (!FILES.equals("all")) {
+      return List.of(FILES.split(","));
+    }
+    return ClassPath.from(SqlLogicCorpusTest.class.getClassLoader()).getResources().stream()
+        .map(ClassPath.ResourceInfo::getResourceName)
+        .filter(name -> name.startsWith("test/") && name.endsWith(".test"))
+        .map(name -> name.substring("test/".length(), name.length() - ".test".length()))
+        .sorted()
+        .toList();
   }
 
   @ParameterizedTest
@@ -102,7 +112,8 @@ class SqlLogicCorpusTest {
         wrongAnswers.size(),
         errors.size(),
         errors.stream().limit(3).toList());
-    assertThat(countedQueryCount).isPositive();
+    // Nine files of the corpus have no query that counts.
+    assertThat(countedQueryCount > 0 || FILES.equals("all")).isTrue();
     assertThat(wrongAnswers).isEmpty();
     assertThat(errors).hasSizeLessThanOrEqualTo(countedQueryCount / 100);
   }

@@ -56,7 +56,9 @@ final class EvaluatedRows {
     if (!OuterColumns.findOuterColumns(plan).isEmpty()) {
       throw QueryException.createUnsupported("columns of an enclosing query in " + feature);
     }
-    context.resolver.evaluatePlan(plan, context.ids, feature, rowConsumer);
+    if (context.evaluatesRows) {
+      context.resolver.evaluatePlan(plan, context.ids, feature, rowConsumer);
+    }
   }
 
   void addRow(List<ScalarValue> row) {

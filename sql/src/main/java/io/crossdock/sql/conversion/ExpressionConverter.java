@@ -181,6 +181,8 @@ final class ExpressionConverter {
               .getTimeWindowColumn(convertExpressions(operands), form == Form.WINDOW_START);
       case OVERLAPS -> predicates.testOverlap(convertExpressions(operands));
       case WITH_TIES -> convertExpression(operands.getFirst());
+      case ALL_FIELDS ->
+          throw QueryException.createUnsupported("(row).* other than as a select item");
       case DEFAULT -> convertLeaf(form);
       case QUERY, EXISTS, SCALAR_SUBQUERY, ARRAY_SUBQUERY, OPERAND ->
           throw new IllegalStateException("unexpected construct in an expression: " + form);

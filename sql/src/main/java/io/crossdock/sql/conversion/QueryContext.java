@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one query's conversion. */
 final class QueryContext {
@@ -40,7 +41,12 @@ final class QueryContext {
   private final Map<WithQuery, EvaluatedRows> withQueryRows = new HashMap<>();
 
   private final Map<WithQuery, EvaluatedRows> recursionResults = new HashMap<>();
-  private final boolean isRecursiveTerm;
+
+  /** The construct that is converted apart from its enclosing query; null for a whole query. */
+  private final @Nullable String detachedFeature;
+
+  /** False if only the types of the plan are used. */
+  final boolean evaluatesRows;
 
   QueryContext(
       RelationResolver resolver,
@@ -52,24 +58,30 @@ final class QueryContext {
     this.ids = ids;
     coercions = new Coercions(evaluationContext, parameters);
     decorrelator = new Decorrelator(ids);
-    isRecursiveTerm = false;
+    detachedFeature = null;
+    evaluatesRows = true;
   }
 
-  private QueryContext(QueryContext parent) {
+  private QueryContext(QueryContext parent, String detachedFeature, boolean evaluatesRows) {
     resolver = parent.resolver;
     evaluationContext = parent.evaluationContext;
     ids = new IdAllocator();
     coercions = parent.coercions;
     decorrelator = new Decorrelator(ids);
     withQueryRows.putAll(parent.withQueryRows);
-    isRecursiveTerm = true;
+    this.detachedFeature = detachedFeature;
+    this.evaluatesRows = evaluatesRows;
   }
 
   /** Returns the state of one iteration of a recursive term, which is a plan of its own. */
   QueryContext startIteration(WithQuery workTable, EvaluatedRows rows) {
-    QueryContext iteration = new QueryContext(this);
+    QueryContext iteration = new QueryContext(this, RecursionEvaluator.FEATURE, evaluatesRows);
     iteration.withQueryRows.put(workTable, rows);
     return iteration;
+  }
+
+  QueryContext startTypeDerivation() {
+    return new QueryContext(this, "a query that has (row).*", false);
   }
 
   /** Returns the rows of a recursive query, which all its references share. */
@@ -83,15 +95,19 @@ final class QueryContext {
   }
 
   EvaluatedRows getWorkTableRows(WithQuery workTable) {
-    return Objects.requireNonNull(withQueryRows.get(workTable));
+    EvaluatedRows rows = withQueryRows.get(workTable);
+    if (rows == null) {
+      throw QueryException.createUnsupported("(row).* in a recursive term");
+    }
+    return rows;
   }
 
   /** Returns the rows of the first evaluation of a WITH query whose evaluations could differ. */
   EvaluatedRows evaluateOnce(WithQuery query, ConvertedPlan plan) {
     String feature =
         "several evaluations of a WITH query that has a volatile function or LIMIT without ORDER BY";
-    if (isRecursiveTerm) {
-      throw QueryException.createUnsupported(feature + " in a recursive term");
+    if (detachedFeature != null && evaluatesRows) {
+      throw QueryException.createUnsupported(feature + " in " + detachedFeature);
     }
     return withQueryRows.computeIfAbsent(
         query, _ -> EvaluatedRows.evaluatePlan(this, plan.node(), plan.fields(), feature));
@@ -115,8 +131,8 @@ final class QueryContext {
 
   Column getOuterColumn(Construct.OuterColumn reference) {
     List<Column> columns = fromItemColumns.get(reference.fromItem());
-    if (columns == null && isRecursiveTerm) {
-      throw QueryException.createUnsupported("columns of an enclosing query in a recursive query");
+    if (columns == null && detachedFeature != null) {
+      throw QueryException.createUnsupported("columns of an enclosing query in " + detachedFeature);
     }
     Column column = Objects.requireNonNull(columns).get(reference.index());
     return groupedColumns.getOrDefault(column, column);

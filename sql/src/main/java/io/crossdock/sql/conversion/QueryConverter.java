@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.logical.LogicalProject;
 
 /** Converts one analyzed query, and gives its plan the columns that the statement requires. */
@@ -35,6 +36,15 @@ public final class QueryConverter {
   public LogicalPlan convertQuery(AnalyzedQuery query) {
     ConvertedPlan plan = new RelationConverter(context).convertNode(query.root());
     return createPlan(plan.node(), query.columnNames(), plan.fields());
+  }
+
+  /** Returns the type of the only column of a query. */
+  public DataType deriveType(RelNode query) {
+    return new RelationConverter(context.startTypeDerivation())
+        .convertNode(query)
+        .fields()
+        .getFirst()
+        .type();
   }
 
   public LogicalPlan convertInsert(

@@ -22,7 +22,9 @@ import java.util.stream.IntStream;
  * rows of the previous one, and the rows of all become constants of the plan.
  */
 final class RecursionEvaluator {
-  private static final String FEATURE = "a recursive query";
+  static final String FEATURE = "a recursive query";
+
+  private static final int MAX_ITERATION_COUNT = 100_000;
 
   private final QueryContext context;
   private final RecursiveUnion union;
@@ -41,7 +43,12 @@ final class RecursionEvaluator {
 
   EvaluatedRows evaluateUnion() {
     EvaluatedRows workTable = evaluateTerm(context, firstTerm);
-    while (!workTable.getRows().isEmpty()) {
+    for (int count = 0; !workTable.getRows().isEmpty(); count++) {
+      if (count == MAX_ITERATION_COUNT) {
+        throw new QueryException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a recursive query exceeds " + MAX_ITERATION_COUNT + " iterations");
+      }
       QueryContext iteration = context.startIteration(union.getWorkTable(), workTable);
       workTable =
           evaluateTerm(iteration, new RelationConverter(iteration).convertNode(union.getRight()));

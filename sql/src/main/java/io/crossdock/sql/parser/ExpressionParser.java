@@ -291,8 +291,8 @@ final class ExpressionParser {
         operand = parseSubscript(operand);
         cursor.expectTokens("]");
       } else if (cursor.acceptTokens(".")) {
-        if (cursor.isAt("*")) {
-          throw QueryException.createUnsupported("expansion of a row value with .*");
+        if (cursor.acceptTokens("*")) {
+          return createCall(Form.ALL_FIELDS, operand);
         }
         operand = createCall(new Construct.Field(cursor.parseLabel()), operand);
       } else {

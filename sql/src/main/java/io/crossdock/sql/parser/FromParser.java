@@ -12,9 +12,11 @@ import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.syntax.TableReference;
+import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.sql.syntax.WorkTable;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -307,6 +309,9 @@ final class FromParser {
   }
 
   private SqlNode parseFunctionItem(ConstructCall call, String name) throws ParseException {
+    if (name.matches("jsonb?_to_record(set)?") && call.operandCount() == 1) {
+      return parseRecordItem(call.operand(0), name);
+    }
     boolean hasOrdinality = cursor.acceptTokens("with", "ordinality");
     Alias alias = parseAlias(name);
     List<SqlNode> items = new ArrayList<>();
@@ -348,6 +353,45 @@ final class FromParser {
       items.add(addAlias(createCall(Form.ORDINALITY), "ordinality"));
     }
     return applyAlias(Queries.createSelect(items, null), alias, true);
+  }
+
+  /** Parses the column definitions of {@code json_to_record} or {@code json_to_recordset}. */
+  private SqlNode parseRecordItem(SqlNode json, String functionName) throws ParseException {
+    cursor.acceptTokens("as");
+    String alias = cursor.isAt("(") ? functionName : cursor.parseIdentifier();
+    SqlNode value =
+        TextParser.parseMacro(
+            functionName.startsWith("jsonb") ? "$1::jsonb" : "$1::json", _ -> json);
+    SqlNode objects =
+        Queries.createSelect(
+            List.of(
+                addAlias(
+                    functionName.endsWith("set")
+                        ? SyntaxNodes.createFunction("json_array_elements", value)
+                        : value,
+                    "object")),
+            null);
+    List<SqlNode> columns = cursor.parseParenthesizedList(this::parseRecordColumn);
+    return applyAlias(
+        Queries.createSelect(columns, addAlias(objects, createAnonymousName())),
+        new Alias(alias, List.of()),
+        true);
+  }
+
+  private SqlNode parseRecordColumn() throws ParseException {
+    String name = cursor.parseIdentifier();
+    TypeName type = cursor.expressionParser.typeParser.parseType();
+    if (type.type().isNested()) {
+      throw QueryException.createUnsupported(
+          "a column of type " + type.type() + " in json_to_record");
+    }
+    // json_keys_array fails for a value that is not an object.
+    SqlNode member =
+        TextParser.parseMacro(
+            "CASE WHEN cardinality(json_keys_array(object)) > 0 AND object ->> $1 IS NOT NULL THEN object %s $1 END"
+                .formatted(type.type().kind() == TypeKind.JSON ? "->" : "->>"),
+            _ -> SyntaxNodes.createConstant(Construct.ConstantKind.STRING, name));
+    return addAlias(SyntaxNodes.createCast(member, type), name);
   }
 
   private boolean isAtAlias() {

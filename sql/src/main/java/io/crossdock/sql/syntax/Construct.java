@@ -47,6 +47,8 @@ public sealed interface Construct {
     WINDOW_END,
     /** Operands: the start and the end or length of each of two periods. */
     OVERLAPS,
+    /** {@code (row).*}, which is valid as a select item. */
+    ALL_FIELDS,
     /** Holds the row count of FETCH ... WITH TIES. */
     WITH_TIES,
     /** In a {@link ValueList}, the next operand. */

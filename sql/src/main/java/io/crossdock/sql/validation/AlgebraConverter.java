@@ -21,6 +21,7 @@ import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.logical.LogicalJoin;
+import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexSubQuery;
@@ -28,6 +29,7 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlSetOperator;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.SqlWith;
@@ -82,6 +84,19 @@ final class AlgebraConverter extends SqlToRelConverter {
 
   RelNode convertToAlgebra(SqlNode query) {
     return convertQueryRecursive(query, false, null).rel;
+  }
+
+  /** Returns the query of one expression over the FROM clause of {@code select}. */
+  RelNode convertValue(SqlSelect select, SqlNode expression) {
+    Blackboard blackboard = createBlackboard(queryValidator.getWhereScope(select), null, false);
+    convertFrom(blackboard, select.getFrom());
+    RexNode value = blackboard.convertExpression(expression);
+    return LogicalProject.create(
+        Objects.requireNonNull(blackboard.root),
+        List.of(),
+        List.of(value),
+        List.of("value"),
+        Set.of());
   }
 
   @Override

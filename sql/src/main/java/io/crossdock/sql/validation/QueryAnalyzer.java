@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.runtime.CalciteException;
 import org.apache.calcite.sql.SqlNode;
@@ -33,13 +34,17 @@ public final class QueryAnalyzer {
   private final RelationResolver resolver;
   private final Map<String, ResolvedRelation> relations = new HashMap<>();
 
+  private final Function<RelNode, DataType> typeDeriver;
   private final int viewDepth;
 
-  public QueryAnalyzer(RelationResolver resolver) {
-    this(resolver, 0);
+  /** {@code typeDeriver} returns the type of a query's only column, which {@code (row).*} needs. */
+  public QueryAnalyzer(RelationResolver resolver, Function<RelNode, DataType> typeDeriver) {
+    this(resolver, typeDeriver, 0);
   }
 
-  private QueryAnalyzer(RelationResolver resolver, int viewDepth) {
+  private QueryAnalyzer(
+      RelationResolver resolver, Function<RelNode, DataType> typeDeriver, int viewDepth) {
+    this.typeDeriver = typeDeriver;
     this.resolver = resolver;
     this.viewDepth = viewDepth;
   }
@@ -48,10 +53,9 @@ public final class QueryAnalyzer {
     try {
       CatalogReader catalog =
           new CatalogReader(identifier -> resolveRelation(identifier).columnNames());
-      QueryValidator validator = new QueryValidator(catalog);
+      QueryValidator validator = new QueryValidator(catalog, this::resolveRelation, typeDeriver);
       SqlNode query = validator.validate(TextParser.parseQuery(sql));
-      RelNode root =
-          new AlgebraConverter(validator, catalog, this::resolveRelation).convertToAlgebra(query);
+      RelNode root = validator.createConverter().convertToAlgebra(query);
       return new AnalyzedQuery(
           root, RowTypes.getColumnNames(validator.getValidatedNodeType(query)));
     } catch (CalciteException error) {
@@ -99,7 +103,8 @@ public final class QueryAnalyzer {
               .formatted(identifier.replace('\0', '.'), MAX_VIEW_DEPTH));
     }
     AnalyzedQuery query =
-        new QueryAnalyzer(view.resolver(), viewDepth + 1).analyzeQuery(view.query().sql());
+        new QueryAnalyzer(view.resolver(), typeDeriver, viewDepth + 1)
+            .analyzeQuery(view.query().sql());
     return new ResolvedRelation(view, query.columnNames(), query);
   }
 

@@ -3,12 +3,16 @@ package io.crossdock.sql.validation;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.sql.validation.QueryAnalyzer.ResolvedRelation;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.SqlCall;
@@ -45,8 +49,28 @@ final class QueryValidator extends SqlValidatorImpl {
   private final IdentityHashMap<SqlValidatorNamespace, String> aliases = new IdentityHashMap<>();
   private final FromColumns fromColumns = new FromColumns(this);
 
-  QueryValidator(CatalogReader catalog) {
+  private final CatalogReader catalog;
+  private final Function<String, ResolvedRelation> relationLoader;
+  private final Function<RelNode, DataType> typeDeriver;
+
+  /** {@code typeDeriver} returns the type of a query's only column. */
+  QueryValidator(
+      CatalogReader catalog,
+      Function<String, ResolvedRelation> relationLoader,
+      Function<RelNode, DataType> typeDeriver) {
     super(SqlStdOperatorTable.instance(), catalog, RowTypes.TYPE_FACTORY, CONFIG);
+    this.catalog = catalog;
+    this.relationLoader = relationLoader;
+    this.typeDeriver = typeDeriver;
+  }
+
+  AlgebraConverter createConverter() {
+    return new AlgebraConverter(this, catalog, relationLoader);
+  }
+
+  /** Returns the type of a resolved expression over the validated FROM clause of {@code select}. */
+  DataType deriveValueType(SqlSelect select, SqlNode expression) {
+    return typeDeriver.apply(createConverter().convertValue(select, expression));
   }
 
   /** Returns the namespace of a FROM item other than a join. */

@@ -6,8 +6,10 @@ import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.validation.FromColumns.VisibleColumn;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -130,6 +132,9 @@ final class SelectResolver {
         addOutput(
             i < names.size() ? names.get(i) : columns.get(i).name(), columns.get(i).expression());
       }
+    } else if (item instanceof ConstructCall call
+        && call.getConstruct() == Construct.Form.ALL_FIELDS) {
+      addFields(nameResolver.resolveExpression(call.operand(0)));
     } else {
       SqlNode expression = nameResolver.resolveExpression(SqlUtil.stripAs(item));
       if (SyntaxNodes.findConstruct(expression) instanceof Construct.ValueList) {
@@ -141,6 +146,19 @@ final class SelectResolver {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "select lists can have at most " + MAX_COLUMN_COUNT + " entries");
+    }
+  }
+
+  private void addFields(SqlNode row) {
+    if (SyntaxNodes.containsConstruct(row, Construct.Aggregate.class::isInstance)) {
+      throw QueryException.createUnsupported("(row).* of an aggregate");
+    }
+    DataType type = validator.deriveValueType(select, row);
+    if (type.kind() != TypeKind.ROW) {
+      throw new QueryException(SqlState.WRONG_OBJECT_TYPE, "type " + type + " is not composite");
+    }
+    for (DataType.Field field : type.fields()) {
+      addOutput(field.name(), SyntaxNodes.createCall(new Construct.Field(field.name()), row));
     }
   }
 
