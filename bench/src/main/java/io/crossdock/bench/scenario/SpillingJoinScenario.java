@@ -111,6 +111,7 @@ final class SpillingJoinScenario extends BenchmarkCommand {
       }
       Execution execution = Tasks.awaitTask(joinTask);
       streams.awaitCompletion();
+      sampleCheckpoints(client, clock);
       StreamReport views = streams.verifyViews(List.of(), joinSeconds, Double.POSITIVE_INFINITY);
 
       ScenarioReport report = new ScenarioReport();
@@ -156,18 +157,25 @@ final class SpillingJoinScenario extends BenchmarkCommand {
   }
 
   private void sampleCheckpoints(SqlClient client, RunClock clock) throws SQLException {
+    double seconds = clock.getSeconds();
     for (CheckpointSampler.Sample sample : sampler.readNewCheckpoints(client)) {
       checkpoints.add(
-          new CheckpointSample(clock.getSeconds(), sample.isCompleted(), sample.durationSeconds()));
+          new CheckpointSample(seconds, sample.isCompleted(), sample.durationSeconds()));
     }
   }
 
   private void addCheckpointFigures(ScenarioReport report, double joinSeconds, double endSeconds) {
     Distribution alone =
         summarizeDurations(seconds -> seconds >= interval.warmupSeconds && seconds < joinSeconds);
+    // The checkpoint in progress at endSeconds counts too: it may be the one that has stalled.
+    double lastSeenSeconds =
+        checkpoints.stream()
+            .mapToDouble(CheckpointSample::seenSeconds)
+            .filter(seconds -> seconds >= endSeconds + SAMPLE_INTERVAL_SECONDS)
+            .findFirst()
+            .orElse(Double.POSITIVE_INFINITY);
     Distribution withJoin =
-        summarizeDurations(
-            seconds -> seconds >= joinSeconds && seconds < endSeconds + SAMPLE_INTERVAL_SECONDS);
+        summarizeDurations(seconds -> seconds >= joinSeconds && seconds <= lastSeenSeconds);
     report.addDistribution("checkpoints, without join", alone);
     report.addDistribution("checkpoints, with join", withJoin);
     report.checkAtMost("checkpoint p99, with join / without", withJoin.p99() / alone.p99(), 2);
