@@ -50,6 +50,9 @@ public enum Defence {
   /** Of the jobs of one class, the one with the least CPU time runs, instead of each in turn. */
   LEAST_ATTAINED_SERVICE,
 
+  /** Batch tasks leave the cores idle between the quanta of a short query. */
+  BATCH_PAUSE,
+
   /** A lagging stream reduces the limits of batch jobs, and then of queries. */
   LAG_THROTTLING,
 

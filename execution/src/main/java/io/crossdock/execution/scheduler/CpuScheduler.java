@@ -1,18 +1,23 @@
 package io.crossdock.execution.scheduler;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crossdock.storage.Defence;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -23,18 +28,35 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class CpuScheduler implements AutoCloseable {
-  private static final long QUANTUM_NANOS = 2_000_000;
+  /** Each stage of a new query waits for the rest of one quantum. */
+  private static final long QUANTUM_NANOS = 400_000;
+
+  /**
+   * A task keeps its thread and CPU caches for this much CPU time, and then the job's next task
+   * gets its turn, so that the tasks of a stage end together on fewer threads than tasks.
+   */
+  private static final long TURN_NANOS = 20_000_000;
+
+  /** A query that has used less CPU time than this on the worker pauses batch tasks. */
+  private static final long SHORT_QUERY_NANOS = 100_000_000;
+
   private static final ThreadMXBean THREAD_CLOCK = ManagementFactory.getThreadMXBean();
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition hasWork = lock.newCondition();
-  private final RunQueue<TaskHandle> runQueue = new RunQueue<>();
+  private final RunQueue<TaskHandle> runQueue;
+  private final BatchPause batchPause = new BatchPause(System.nanoTime());
+
+  /** Failed and cancelled tasks, which free their memory first, whatever their job's rank. */
+  private final Queue<TaskHandle> failedTasks = new ArrayDeque<>();
+
   private final Map<Object, RunQueue.Job> jobs = new HashMap<>();
   private final Set<TaskHandle> liveTasks = new HashSet<>();
   private final List<Thread> threads = new ArrayList<>();
   private boolean isClosed;
 
   public CpuScheduler(int threadCount) {
+    runQueue = new RunQueue<>(threadCount);
     for (int i = 0; i < threadCount; i++) {
       threads.add(Thread.ofPlatform().name("cpu-" + i).daemon().unstarted(this::runTasks));
     }
@@ -56,6 +78,7 @@ public final class CpuScheduler implements AutoCloseable {
       TaskHandle handle = new TaskHandle(this, job, task);
       liveTasks.add(handle);
       runQueue.addTask(job, handle, false);
+      pauseBatchFor(job);
       hasWork.signal();
       return handle;
     } finally {
@@ -108,11 +131,15 @@ public final class CpuScheduler implements AutoCloseable {
     try {
       if (handle.failure == null) {
         handle.failure = failure;
+        if (failure != null && handle.state == TaskHandle.State.QUEUED) {
+          runQueue.removeTask(handle.job, handle);
+          enqueueTask(handle, true);
+          hasWork.signal();
+        }
       }
       if (handle.state == TaskHandle.State.BLOCKED) {
         handle.blockedNanos.addAndGet(System.nanoTime() - handle.blockedSinceNanos);
-        handle.state = TaskHandle.State.QUEUED;
-        runQueue.addTask(handle.job, handle, true);
+        enqueueTask(handle, true);
         hasWork.signal();
       }
     } finally {
@@ -131,17 +158,51 @@ public final class CpuScheduler implements AutoCloseable {
     lock.lock();
     try {
       TaskHandle handle;
-      while ((handle = runQueue.pollTask()) == null) {
+      while ((handle = pollTask()) == null) {
         if (isClosed && liveTasks.isEmpty()) {
           hasWork.signalAll();
           return null;
         }
-        hasWork.awaitUninterruptibly();
+        if (runQueue.isEmpty()) {
+          hasWork.awaitUninterruptibly();
+        } else {
+          // Only paused tasks are queued. Threads that found the queue empty wait without a
+          // timeout.
+          var _ =
+              Uninterruptibles.awaitUninterruptibly(
+                  hasWork, batchPause.getRemainingNanos(System.nanoTime()), TimeUnit.NANOSECONDS);
+          if (batchPause.getRemainingNanos(System.nanoTime()) == 0) {
+            hasWork.signalAll();
+          }
+        }
       }
       handle.state = TaskHandle.State.RUNNING;
       return handle;
     } finally {
       lock.unlock();
+    }
+  }
+
+  private @Nullable TaskHandle pollTask() {
+    return failedTasks.isEmpty()
+        ? runQueue.pollTask(batchPause.getRemainingNanos(System.nanoTime()) > 0)
+        : failedTasks.remove();
+  }
+
+  private void enqueueTask(TaskHandle handle, boolean precedesOthers) {
+    handle.state = TaskHandle.State.QUEUED;
+    if (handle.failure == null) {
+      runQueue.addTask(handle.job, handle, precedesOthers);
+    } else {
+      failedTasks.add(handle);
+    }
+  }
+
+  private void pauseBatchFor(RunQueue.Job job) {
+    if (job.workloadClass == WorkloadClass.INTERACTIVE
+        && job.cpuNanos < SHORT_QUERY_NANOS
+        && Defence.BATCH_PAUSE.isEnabled()) {
+      batchPause.extendPause(System.nanoTime());
     }
   }
 
@@ -185,10 +246,10 @@ public final class CpuScheduler implements AutoCloseable {
         handle.state = TaskHandle.State.BLOCKED;
         handle.blockedSinceNanos = System.nanoTime();
       } else {
-        handle.state = TaskHandle.State.QUEUED;
-        runQueue.addTask(handle.job, handle, true);
+        enqueueTask(handle, handle.getCpuNanos() % TURN_NANOS >= cpuNanos);
       }
       runQueue.chargeQuantum(handle.job, cpuNanos);
+      pauseBatchFor(handle.job);
     } finally {
       lock.unlock();
     }

@@ -13,15 +13,27 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The scheduling policy. Classes run in priority order, except that a waiting class earns credit at
- * its minimum share and spends it to run ahead of the others. Within a class, the job with the
- * least attained CPU time runs. Not thread-safe.
+ * The scheduling policy. Classes run in priority order, except that a class earns credit at its
+ * minimum share and spends it to run ahead of the others. Within a class, the job with the least
+ * attained CPU time runs. Not thread-safe.
+ *
+ * <p>Two rules favor queries for a bounded time. They save credit while none runs, so that a query
+ * need not wait for a checkpoint's burst. Batch jobs incur debt while they run alone, so that they
+ * claim their share only from a query load that lasts.
  */
 final class RunQueue<T> {
+  private static final int STREAM = WorkloadClass.STREAM.ordinal();
+  private static final int INTERACTIVE = WorkloadClass.INTERACTIVE.ordinal();
+  private static final int BATCH = WorkloadClass.BATCH.ordinal();
   private static final double[] MINIMUM_SHARES = {0.25, 0.25, 0.2};
 
-  /** Bounds the burst that accumulated credit can cause. */
-  private static final long MAX_CREDIT_NANOS = 20_000_000;
+  /** Queries nearly always have credit, so theirs counts last. */
+  private static final int[] CREDIT_ORDER = {BATCH, STREAM, INTERACTIVE};
+
+  /** Per thread and class. They bound how long a class can run ahead, and be passed over. */
+  private static final long[] MAX_CREDIT_NANOS = {5_000_000, 25_000_000, 5_000_000};
+
+  private static final long[] MAX_DEBT_NANOS = {5_000_000, 5_000_000, 100_000_000};
 
   /** The tasks of one job on this worker. */
   static final class Job {
@@ -40,39 +52,55 @@ final class RunQueue<T> {
   private final long[] creditNanos = new long[MINIMUM_SHARES.length];
   private final long[] classCpuNanos = new long[MINIMUM_SHARES.length];
 
-  RunQueue() {
+  private final int threadCount;
+
+  RunQueue(int threadCount) {
+    this.threadCount = threadCount;
     for (int i = 0; i < MINIMUM_SHARES.length; i++) {
       jobsByClass.add(new PriorityQueue<>(Comparator.comparingLong(job -> job.rankNanos)));
     }
   }
 
   /**
-   * Adds a runnable task. A started task of a query or batch job precedes that job's other tasks,
-   * so that few tasks hold memory at a time. Stream tasks never finish, so they take turns.
+   * Adds a runnable task. Stream tasks never finish, so they always take turns.
+   *
+   * @param precedesOthers whether the task runs before its job's other tasks
    */
-  void addTask(Job job, T task, boolean isStarted) {
+  void addTask(Job job, T task, boolean precedesOthers) {
     ArrayDeque<T> tasks = tasksByJob.get(job);
     if (tasks == null) {
       tasks = new ArrayDeque<>();
       tasksByJob.put(job, tasks);
       enqueueJob(job);
     }
-    if (isStarted && job.workloadClass != WorkloadClass.STREAM) {
+    if (precedesOthers && job.workloadClass != WorkloadClass.STREAM) {
       tasks.addFirst(task);
     } else {
       tasks.addLast(task);
     }
   }
 
-  /** Removes and returns the next task to run, or returns null if there is none. */
-  @Nullable T pollTask() {
-    int selectedClass = -1;
-    for (int i = 0; i < creditNanos.length; i++) {
-      if (!jobsByClass.get(i).isEmpty()
-          && (selectedClass < 0 || (creditNanos[i] > 0 && creditNanos[selectedClass] <= 0))) {
-        selectedClass = i;
-      }
+  /** Removes a task that was added and not yet polled. */
+  void removeTask(Job job, T task) {
+    ArrayDeque<T> tasks = Objects.requireNonNull(tasksByJob.get(job));
+    tasks.remove(task);
+    if (tasks.isEmpty()) {
+      tasksByJob.remove(job);
+      jobsByClass.get(job.workloadClass.ordinal()).remove(job);
     }
+  }
+
+  boolean isEmpty() {
+    return tasksByJob.isEmpty();
+  }
+
+  /**
+   * Removes and returns the next task to run, or returns null if there is none.
+   *
+   * @param isBatchPaused whether batch tasks run only on credit
+   */
+  @Nullable T pollTask(boolean isBatchPaused) {
+    int selectedClass = selectClass(isBatchPaused);
     if (selectedClass < 0) {
       return null;
     }
@@ -97,16 +125,39 @@ final class RunQueue<T> {
       enqueueJob(job);
     }
     for (int i = 0; i < creditNanos.length; i++) {
-      long change = i == chargedClass ? -cpuNanos : 0;
-      if (i == chargedClass || !jobsByClass.get(i).isEmpty()) {
-        change += (long) (cpuNanos * MINIMUM_SHARES[i]);
-      }
-      creditNanos[i] = Math.clamp(creditNanos[i] + change, -MAX_CREDIT_NANOS, MAX_CREDIT_NANOS);
+      boolean earnsCredit = i == chargedClass || i == INTERACTIVE || isWaiting(i);
+      boolean spendsCredit = i == chargedClass && (i != INTERACTIVE || isWaiting(STREAM));
+      long change =
+          (earnsCredit ? (long) (cpuNanos * MINIMUM_SHARES[i]) : 0) - (spendsCredit ? cpuNanos : 0);
+      creditNanos[i] =
+          Math.clamp(
+              creditNanos[i] + change,
+              -MAX_DEBT_NANOS[i] * threadCount,
+              MAX_CREDIT_NANOS[i] * threadCount);
     }
   }
 
   long getCpuNanos(WorkloadClass workloadClass) {
     return classCpuNanos[workloadClass.ordinal()];
+  }
+
+  /** Returns the index of the class to run, or -1. */
+  private int selectClass(boolean isBatchPaused) {
+    for (int classIndex : CREDIT_ORDER) {
+      if (isWaiting(classIndex) && creditNanos[classIndex] > 0) {
+        return classIndex;
+      }
+    }
+    for (int classIndex = 0; classIndex < creditNanos.length; classIndex++) {
+      if (isWaiting(classIndex) && !(classIndex == BATCH && isBatchPaused)) {
+        return classIndex;
+      }
+    }
+    return -1;
+  }
+
+  private boolean isWaiting(int classIndex) {
+    return !jobsByClass.get(classIndex).isEmpty();
   }
 
   private void enqueueJob(Job job) {

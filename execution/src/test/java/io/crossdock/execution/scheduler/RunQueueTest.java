@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class RunQueueTest {
   private static final long QUANTUM_NANOS = 2_000_000;
 
-  private final RunQueue<RunQueue.Job> queue = new RunQueue<>();
+  private final RunQueue<RunQueue.Job> queue = new RunQueue<>(4);
 
   @Test
   void saturatedClassesGetTheirMinimumShares() {
@@ -32,6 +32,48 @@ class RunQueueTest {
   }
 
   @Test
+  void batchJobThatRanAloneClaimsItsShareOnlyFromALastingLoad() {
+    RunQueue.Job batch = addJob(WorkloadClass.BATCH);
+    runQuanta(1000);
+    addJob(WorkloadClass.INTERACTIVE);
+    runQuanta(1000);
+    assertThat(batch.cpuNanos / QUANTUM_NANOS).isEqualTo(1000);
+    runQuanta(1000);
+    assertThat(batch.cpuNanos / QUANTUM_NANOS).isBetween(1195L, 1205L);
+  }
+
+  @Test
+  void newQueryPrecedesABusyStream() {
+    addJob(WorkloadClass.STREAM);
+    runQuanta(1000);
+    RunQueue.Job query = addJob(WorkloadClass.INTERACTIVE);
+    runQuanta(40);
+    assertThat(query.cpuNanos / QUANTUM_NANOS).isEqualTo(40);
+  }
+
+  @Test
+  void pausedBatchJobRunsOnlyOnCredit() {
+    RunQueue.Job batch = addJob(WorkloadClass.BATCH);
+    assertThat(queue.pollTask(true)).isNull();
+    RunQueue.Job query = addJob(WorkloadClass.INTERACTIVE);
+    runQuanta(1);
+    queue.removeTask(query, query);
+    assertThat(queue.pollTask(true)).isSameAs(batch);
+  }
+
+  @Test
+  void pausesTakeABoundedFractionOfTheTime() {
+    BatchPause pause = new BatchPause(0);
+    long stepNanos = BatchPause.LINGER_NANOS / 6;
+    int pausedStepCount = 0;
+    for (int step = 0; step < 100_000; step++) {
+      pause.extendPause(step * stepNanos);
+      pausedStepCount += pause.getRemainingNanos(step * stepNanos) > 0 ? 1 : 0;
+    }
+    assertThat(pausedStepCount / 100_000.0).isBetween(0.24, 0.26);
+  }
+
+  @Test
   void newStreamTakesTurnsWithAnOldOne() {
     addJob(WorkloadClass.STREAM);
     runQuanta(50);
@@ -42,11 +84,11 @@ class RunQueueTest {
 
   @Test
   void startedQueryTaskPrecedesQueuedOnes() {
-    RunQueue<String> tasks = new RunQueue<>();
+    RunQueue<String> tasks = new RunQueue<>(4);
     RunQueue.Job job = new RunQueue.Job(WorkloadClass.BATCH);
     tasks.addTask(job, "queued", false);
     tasks.addTask(job, "started", true);
-    assertThat(Arrays.asList(tasks.pollTask(), tasks.pollTask(), tasks.pollTask()))
+    assertThat(Arrays.asList(tasks.pollTask(false), tasks.pollTask(false), tasks.pollTask(false)))
         .containsExactly("started", "queued", null);
   }
 
@@ -58,7 +100,7 @@ class RunQueueTest {
 
   private void runQuanta(int count) {
     for (int i = 0; i < count; i++) {
-      RunQueue.Job job = queue.pollTask();
+      RunQueue.Job job = queue.pollTask(false);
       queue.addTask(job, job, true);
       queue.chargeQuantum(job, QUANTUM_NANOS);
     }

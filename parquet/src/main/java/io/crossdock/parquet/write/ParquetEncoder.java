@@ -51,6 +51,7 @@ public final class ParquetEncoder {
   private final PageBuffers buffers = new PageBuffers();
   private final List<LeafWriter> leafWriters = new ArrayList<>();
   private final Queue<LeafWriter> leavesWithFullPage = new ArrayDeque<>();
+  private final List<EncodedChunk> finishedChunks = new ArrayList<>();
   private final List<FieldWriter> fieldWriters;
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final List<ChunkIndexes> indexes = new ArrayList<>();
@@ -121,16 +122,19 @@ public final class ParquetEncoder {
   /** Returns whether a page or a row group is full, and not encoded yet. */
   public boolean hasPendingPart() {
     return !leavesWithFullPage.isEmpty()
+        || !finishedChunks.isEmpty()
         || rowGroupRowCount == ROW_GROUP_ROW_COUNT
         || getRowGroupBytes() >= MAX_ROW_GROUP_BYTES;
   }
 
-  /** Encodes one column's page, or ends the row group. Requires {@link #hasPendingPart}. */
+  /** Encodes one column's page, or ends its chunk. Requires {@link #hasPendingPart}. */
   public void encodeNextPart() {
-    if (leavesWithFullPage.isEmpty()) {
-      flushRowGroup();
-    } else {
+    if (!leavesWithFullPage.isEmpty()) {
       leavesWithFullPage.remove().flushPage();
+    } else if (finishedChunks.size() < leafWriters.size() - 1) {
+      finishNextChunk();
+    } else {
+      flushRowGroup();
     }
   }
 
@@ -148,21 +152,39 @@ public final class ParquetEncoder {
     return byteCount;
   }
 
-  private void flushRowGroup() {
+  private void startFile() {
     if (outputBytes == 0) {
       ByteSink magic = new ByteSink();
       magic.write(ParquetFooter.MAGIC.getBytes(StandardCharsets.US_ASCII));
       addOutput(magic);
     }
+  }
+
+  /** The chunks become output together, so that a row group is one write. */
+  private void finishNextChunk() {
+    startFile();
+    long offset =
+        outputBytes
+            + finishedChunks.stream()
+                .flatMap(chunk -> chunk.parts().stream())
+                .mapToLong(ByteSink::getSize)
+                .sum();
+    finishedChunks.add(leafWriters.get(finishedChunks.size()).finishChunk(offset));
+  }
+
+  private void flushRowGroup() {
+    startFile();
     if (rowGroupRowCount == 0) {
       return;
     }
+    while (finishedChunks.size() < leafWriters.size()) {
+      finishNextChunk();
+    }
     long startOffset = outputBytes;
-    List<EncodedChunk> chunks = new ArrayList<>();
-    for (LeafWriter leaf : leafWriters) {
-      EncodedChunk chunk = leaf.finishChunk(outputBytes);
+    List<EncodedChunk> chunks = List.copyOf(finishedChunks);
+    finishedChunks.clear();
+    for (EncodedChunk chunk : chunks) {
       chunk.parts().forEach(this::addOutput);
-      chunks.add(chunk);
       indexes.add(new ChunkIndexes(chunk.metadata(), chunk.columnIndex(), chunk.offsetIndex()));
     }
     long uncompressedBytes =
@@ -249,7 +271,7 @@ public final class ParquetEncoder {
 
   /** Returns the next bytes of the file, possibly none. The caller owns the buffers. */
   public List<ByteSink> takeOutput() {
-    if (output.isEmpty()) {
+    if (output.isEmpty() || !finishedChunks.isEmpty()) {
       return List.of();
     }
     List<ByteSink> parts = output;
