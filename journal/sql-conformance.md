@@ -66,7 +66,8 @@ The random queries used a prototype of that setting, in bytes. The shares are th
 | 3 | 256 | No | 28,524 | 75% | 0 | |
 
 For `last_value(x) OVER (ORDER BY k ROWS BETWEEN UNBOUNDED PRECEDING AND 2 PRECEDING EXCLUDE TIES)`, PostgreSQL 15 returns NULL
-for rows whose frame its own `array_agg` shows as `{1}`. That was not copied.
+for rows whose frame its own `array_agg` shows as `{1}`. That was not copied. A later run met it again, and agreed once
+PostgreSQL was given `EXCLUDE GROUP`, which is equivalent for such a frame; the test now does that.
 
 The whole corpus gave 5,456,189 queries that count, no wrong answer and 27 errors. All 25 that the test printed are a division
 by zero or an overflow, and the eight that were read have an operand beside a NULL constant. A strict call with a NULL constant

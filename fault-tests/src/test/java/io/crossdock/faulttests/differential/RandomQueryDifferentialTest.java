@@ -49,6 +49,14 @@ class RandomQueryDifferentialTest {
   private static final List<Integer> MEMORY_LIMITS_KB = List.of(0, 1, 0, 16);
   private static final int MAX_RESULT_ROWS = 50_000;
 
+  /**
+   * In a frame without the current row, EXCLUDE TIES equals EXCLUDE GROUP. With the first,
+   * PostgreSQL 15 can return NULL for last_value of a frame that is not empty.
+   */
+  private static final Pattern TIES_OUTSIDE_FRAME =
+      Pattern.compile(
+          "(ROWS BETWEEN (?:\\w+ PRECEDING AND [1-9]\\d* PRECEDING|[1-9]\\d* FOLLOWING AND \\w+ FOLLOWING)) EXCLUDE TIES");
+
   private final AtomicLong nextSeed = new AtomicLong(FIRST_SEED);
   private final AtomicInteger comparedCount = new AtomicInteger();
   private final Multiset<Pattern> rewriteCounts = ConcurrentHashMultiset.create();
@@ -115,7 +123,9 @@ class RandomQueryDifferentialTest {
                     : new QueryGenerator(seed).createQuery())
                 + " LIMIT "
                 + MAX_RESULT_ROWS;
-        Outcome expected = Outcome.runQuery(pair.postgres(), sql);
+        Outcome expected =
+            Outcome.runQuery(
+                pair.postgres(), TIES_OUTSIDE_FRAME.matcher(sql).replaceAll("$1 EXCLUDE GROUP"));
         // PostgreSQL refuses some FULL JOIN conditions, and times out on a few queries.
         if (!expected.isError()) {
           comparedCount.incrementAndGet();
