@@ -25,4 +25,12 @@ public record WorkerInfo(
   public static int countMemorySlots(long memoryBytes) {
     return (int) Math.max(2, memoryBytes / MEMORY_BYTES_PER_TASK);
   }
+
+  /**
+   * Returns the batch tasks that may run: half as many, but two if they fit, so that I/O overlaps.
+   */
+  public static int countBatchMemorySlots(long memoryBytes) {
+    int minSlotCount = memoryBytes < 2 * MEMORY_BYTES_PER_TASK ? 1 : 2;
+    return Math.max(minSlotCount, countMemorySlots(memoryBytes) / 2);
+  }
 }

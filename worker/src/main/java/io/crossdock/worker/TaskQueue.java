@@ -41,7 +41,8 @@ final class TaskQueue<T> {
     // The extra task keeps the cores busy while another waits for I/O.
     slotsPerJob = coreCount + 1;
     Arrays.fill(slotsByClass, Math.min(memorySlots, 8 * coreCount));
-    slotsByClass[WorkloadClass.BATCH.ordinal()] = Math.min(memorySlots / 2, slotsPerJob);
+    slotsByClass[WorkloadClass.BATCH.ordinal()] =
+        Math.min(WorkerInfo.countBatchMemorySlots(memoryBytes), slotsPerJob);
   }
 
   void addTask(String jobId, WorkloadClass workloadClass, T task) {

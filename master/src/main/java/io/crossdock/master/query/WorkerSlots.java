@@ -93,7 +93,7 @@ final class WorkerSlots {
     long memorySlots = WorkerInfo.countMemorySlots(worker.memoryBytes());
     long classLimit =
         job.workloadClass() == WorkloadClass.BATCH
-            ? Math.min(worker.coreCount(), memorySlots / 2)
+            ? Math.min(worker.coreCount(), WorkerInfo.countBatchMemorySlots(worker.memoryBytes()))
             : Math.min((long) worker.coreCount() * INTERACTIVE_TASKS_PER_CORE, memorySlots);
     return isAvailable()
         && jobCount < worker.coreCount()

@@ -57,13 +57,22 @@ final class BytesEncoder implements ValueEncoder {
       if (isDictionary && rows != null && values.getSize() <= MAX_TRANSLATED_DICTIONARY_SIZE) {
         translateIndexes((BytesVector) values, rows, offset, count);
       } else {
+        // The values may be scattered over a join's build side. The cache misses of a copy overlap,
+        // and those of the dictionary's branching probes do not.
+        copyValues(values, rows, offset, count);
         for (int i = 0; i < count; i++) {
-          pendingIndexes[pendingIndexCount + i] =
-              addToDictionary((BytesVector) values, rows == null ? offset + i : rows[offset + i]);
+          pendingIndexes[pendingIndexCount + i] = addToDictionary(pendingValues, i);
         }
+        pendingValues.clear();
       }
       pendingIndexCount += count;
-    } else if (rows == null) {
+    } else {
+      copyValues(values, rows, offset, count);
+    }
+  }
+
+  private void copyValues(FlatVector values, int @Nullable [] rows, int offset, int count) {
+    if (rows == null) {
       pendingValues.appendRange(values, offset, count);
     } else {
       pendingValues.appendRows(values, rows, offset, count);
