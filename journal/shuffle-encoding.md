@@ -28,7 +28,11 @@ shared AMD EPYC virtual machine. *Mixed* is two 64-bit columns, an integer, a do
 
 Decoding takes about 4 ns and 7 ns per row.
 
-## Not done
+## Dictionaries
 
-A dictionary column is flattened in the buffer and its dictionary is rebuilt for each block. Buffering the indexes
-would avoid that, but needs a mapping between the dictionaries of successive batches.
+A dictionary column used to be flattened in the buffer, and its dictionary rebuilt for each block. For q14's
+`service_level`, copying and hashing took 7% of the query's CPU samples. The buffer now holds ids from one table of values
+per column, until that has 4,096 values, and a block renumbers the entries that it uses. The buffer also stores each row's
+partition, instead of hashing the keys again.
+
+Integers are now narrowed with a SIMD byte permutation. That loop had 2.7% of q14's samples, and the gain is within the noise.

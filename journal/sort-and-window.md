@@ -30,6 +30,26 @@ for 2 million rows, against 63 ns for one run. Runs are now copied in order whil
 One core of a 32-core AMD EPYC with AVX-512, JDK 25, median of 7 runs. The load average was 74 for the first version and 76 for
 the table, so the comparison between them is rough.
 
+### Merging in rounds
+
+A profile of large sorts and windows showed the merge's heap on top: every tie of the first word went through virtual calls
+for each column. The merge now takes from each run the rows up to a common bound, about 16,000 in all, and sorts them like a
+run. A pass packs further keys into the word while they fit, and a window whose calls ignore the order of peers no longer
+breaks ties. The three changes were measured together, with a vectorized bound test in top-N.
+
+| Freight scale 5, seconds, median of 3 | Before | After | DuckDB, best of 3 |
+| --- | ---: | ---: | ---: |
+| Sort 11 million rows by two numbers | 2.67 | 0.85 | 0.68 |
+| Sort 6.5 million strings | 5.48 | 1.67 | 4.12 |
+| `sum` over 2,000 partitions without an order | 1.06 | 0.29 | 0.19 |
+| `row_number` over partitions of 8 rows | 0.54 | 0.24 | 0.43 |
+| Running `sum` | 1.21 | 0.63 | 1.35 |
+| `sum` over 21 rows | 0.85 | 0.52 | 0.55 |
+| Top 10 of 50 million rows | 0.15 | 0.06 | 0.08 |
+
+Eight pinned cores of a shared 32-vCPU AMD EPYC virtual machine. The columns were not alternated, and the load average was about
+270 for the second.
+
 ## Window frames
 
 Sliding a frame by subtracting the rows that leave it does not work for `min`, and changes the bits of a floating-point sum. Frames
