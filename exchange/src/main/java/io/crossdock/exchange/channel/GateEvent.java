@@ -8,7 +8,7 @@ public sealed interface GateEvent {
    * Rows of one sender, valid until the next poll. They may follow a barrier that is not aligned
    * yet.
    */
-  record Rows(int senderIndex, RowBatch batch, boolean isAfterBarrier) implements GateEvent {}
+  record Rows(int senderIndex, RowBatch batch) implements GateEvent {}
 
   /**
    * Every sender's barrier has arrived, and all rows before it have been delivered and none after

@@ -44,12 +44,7 @@ public final class InputGate implements AutoCloseable {
   /** The gates of a worker share this limit on their credits, but each gets at least one. */
   private static final long MAX_WORKER_CREDIT_BYTES = 12 << 20;
 
-  /**
-   * Experimental: the task consumes the rows that follow a channel's barrier during the alignment.
-   * See journal/stream-alignment.md.
-   */
-  private static final boolean READS_PAST_BARRIER =
-      Boolean.getBoolean("crossdock.readsPastBarrier");
+  
 
   private static final boolean USES_CREDITS = Defence.CHANNEL_CREDITS.isEnabled();
 
@@ -75,7 +70,6 @@ public final class InputGate implements AutoCloseable {
   private record Entry(
       int senderIndex,
       byte[] block,
-      boolean isAfterBarrier,
       GateEvent.@Nullable AlignedBarrier barrier) {}
 
   private final IntSupplier workerGateCount;
@@ -132,8 +126,7 @@ public final class InputGate implements AutoCloseable {
         ? entry.barrier()
         : new GateEvent.Rows(
             entry.senderIndex(),
-            Objects.requireNonNull(decoder).decode(entry.block(), 0),
-            entry.isAfterBarrier());
+            Objects.requireNonNull(decoder).decode(entry.block(), 0));
   }
 
   private synchronized @Nullable Entry takeEntry() {
@@ -182,14 +175,7 @@ public final class InputGate implements AutoCloseable {
           enqueueIfWaiting(channel);
         }
         case ChannelData _ -> {
-          boolean isAfterBarrier = !channel.barriers.isEmpty();
-          (isAfterBarrier && !READS_PAST_BARRIER ? channel.heldBlocks : entries)
-              .add(
-                  new Entry(
-                      senderIndex,
-                      context.getPayload(),
-                      isAfterBarrier && READS_PAST_BARRIER,
-                      null));
+          (channel.barriers.isEmpty() ? entries : channel.heldBlocks).add(new Entry(senderIndex, context.getPayload(), null));
           maxBlockBytes = Math.max(maxBlockBytes, context.getPayload().length);
           bufferedBytes += context.getPayload().length;
           maxBufferedBytes = Math.max(maxBufferedBytes, bufferedBytes);
@@ -211,7 +197,7 @@ public final class InputGate implements AutoCloseable {
 
   private void enqueueIfWaiting(InputChannel channel) {
     if (channel.requestedCreditCount > 0
-        && (channel.barriers.isEmpty() || READS_PAST_BARRIER || !USES_CREDITS)) {
+        && (channel.barriers.isEmpty() || !USES_CREDITS)) {
       waitingChannels.add(channel);
     }
   }
@@ -243,7 +229,6 @@ public final class InputGate implements AutoCloseable {
           new Entry(
               -1,
               new byte[0],
-              false,
               new GateEvent.AlignedBarrier(
                   checkpointIds.first(), nowNanos - alignmentStartNanos, maxBufferedBytes)));
       for (InputChannel channel : channels.values()) {

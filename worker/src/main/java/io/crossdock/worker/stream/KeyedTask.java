@@ -124,8 +124,7 @@ final class KeyedTask extends StreamTask {
       }
       case GateEvent.AlignedBarrier aligned -> barrier = aligned;
       case GateEvent.Rows rows -> {
-        // The frozen table is empty from one acknowledgement to the next aligned barrier.
-        requireNonNull(rows.isAfterBarrier() ? frozenDelta : activeDelta).mergeStates(rows.batch());
+        requireNonNull(activeDelta).mergeStates(rows.batch());
         open.deltaMemory()
             .forceResize(
                 requireNonNull(activeDelta).getRetainedBytes()
