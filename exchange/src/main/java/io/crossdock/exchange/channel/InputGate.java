@@ -44,8 +44,6 @@ public final class InputGate implements AutoCloseable {
   /** The gates of a worker share this limit on their credits, but each gets at least one. */
   private static final long MAX_WORKER_CREDIT_BYTES = 12 << 20;
 
-  
-
   private static final boolean USES_CREDITS = Defence.CHANNEL_CREDITS.isEnabled();
 
   private static final class InputChannel {
@@ -67,10 +65,7 @@ public final class InputGate implements AutoCloseable {
   }
 
   /** A block or an aligned barrier that awaits delivery. */
-  private record Entry(
-      int senderIndex,
-      byte[] block,
-      GateEvent.@Nullable AlignedBarrier barrier) {}
+  private record Entry(int senderIndex, byte[] block, GateEvent.@Nullable AlignedBarrier barrier) {}
 
   private final IntSupplier workerGateCount;
   private final Runnable closeListener;
@@ -125,8 +120,7 @@ public final class InputGate implements AutoCloseable {
     return entry.barrier() != null
         ? entry.barrier()
         : new GateEvent.Rows(
-            entry.senderIndex(),
-            Objects.requireNonNull(decoder).decode(entry.block(), 0));
+            entry.senderIndex(), Objects.requireNonNull(decoder).decode(entry.block(), 0));
   }
 
   private synchronized @Nullable Entry takeEntry() {
@@ -175,7 +169,8 @@ public final class InputGate implements AutoCloseable {
           enqueueIfWaiting(channel);
         }
         case ChannelData _ -> {
-          (channel.barriers.isEmpty() ? entries : channel.heldBlocks).add(new Entry(senderIndex, context.getPayload(), null));
+          (channel.barriers.isEmpty() ? entries : channel.heldBlocks)
+              .add(new Entry(senderIndex, context.getPayload(), null));
           maxBlockBytes = Math.max(maxBlockBytes, context.getPayload().length);
           bufferedBytes += context.getPayload().length;
           maxBufferedBytes = Math.max(maxBufferedBytes, bufferedBytes);
@@ -196,8 +191,7 @@ public final class InputGate implements AutoCloseable {
   }
 
   private void enqueueIfWaiting(InputChannel channel) {
-    if (channel.requestedCreditCount > 0
-        && (channel.barriers.isEmpty() || !USES_CREDITS)) {
+    if (channel.requestedCreditCount > 0 && (channel.barriers.isEmpty() || !USES_CREDITS)) {
       waitingChannels.add(channel);
     }
   }

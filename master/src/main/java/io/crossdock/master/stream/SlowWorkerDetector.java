@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -18,7 +19,11 @@ import java.util.stream.Collectors;
  */
 final class SlowWorkerDetector {
   private static final double MIN_SLOWDOWN = 4;
-  private static final int MIN_CONSECUTIVE_COUNT = 3;
+
+  // A worker is reported after this many consecutive slow checkpoints, or after fewer that took
+  // this long together.
+  private static final int MAX_STREAK_COUNT = 3;
+  private static final long MAX_STREAK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** A shorter delay costs less freshness than the restart that would remove it. */
   private static final long MIN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -34,13 +39,21 @@ final class SlowWorkerDetector {
     }
   }
 
-  private final Map<Integer, Integer> consecutiveCounts = new HashMap<>();
+  /** The time of the slowest task in each of a worker's consecutive slow checkpoints. */
+  private final Map<Integer, LongSummaryStatistics> streaks = new HashMap<>();
+
+  private boolean isFirstCheckpoint = true;
 
   /**
-   * Returns the indexes of the workers that have been slow in several checkpoints up to this one. A
+   * Returns the indexes of the workers that have been slow for too long, up to this checkpoint. A
    * worker is judged by its keyed tasks or, if it has none, by its source task.
    */
   Set<Integer> findSlowWorkers(List<TaskTime> keyedTimes, List<TaskTime> sourceTimes) {
+    if (isFirstCheckpoint) {
+      // Only the key groups that have moved restore from the blob store.
+      isFirstCheckpoint = false;
+      return Set.of();
+    }
     Map<Integer, List<TaskTime>> timesByWorker =
         keyedTimes.stream().collect(Collectors.groupingBy(TaskTime::workerIndex));
     sourceTimes.forEach(time -> timesByWorker.putIfAbsent(time.workerIndex(), List.of(time)));
@@ -52,8 +65,13 @@ final class SlowWorkerDetector {
     Set<Integer> slowWorkers = new TreeSet<>();
     timesByWorker.forEach((workerIndex, times) -> {
       if (!isSlow(times, peerGroups)) {
-        consecutiveCounts.remove(workerIndex);
-      } else if (consecutiveCounts.merge(workerIndex, 1, Integer::sum) >= MIN_CONSECUTIVE_COUNT) {
+        streaks.remove(workerIndex);
+        return;
+      }
+      LongSummaryStatistics streak =
+          streaks.computeIfAbsent(workerIndex, _ -> new LongSummaryStatistics());
+      streak.accept(times.stream().mapToLong(TaskTime::nanos).max().orElseThrow());
+      if (streak.getCount() >= MAX_STREAK_COUNT || streak.getSum() >= MAX_STREAK_NANOS) {
         slowWorkers.add(workerIndex);
       }
     });

@@ -17,28 +17,37 @@ class WorkerSelectionTest {
   private static final List<NodeAddress> WORKERS =
       IntStream.range(0, 5).mapToObj(port -> new NodeAddress("worker", port)).toList();
 
-  private final SlowWorkerDetector detector = new SlowWorkerDetector();
+  /** Returns the first checkpoint, counted from 1, that reports a worker; or 0 if none does. */
+  private static int findFirstReport(List<TaskTime> keyedTimes, List<TaskTime> sourceTimes) {
+    SlowWorkerDetector detector = new SlowWorkerDetector();
+    for (int checkpoint = 1; checkpoint <= 10; checkpoint++) {
+      Set<Integer> workers = detector.findSlowWorkers(keyedTimes, sourceTimes);
+      if (!workers.isEmpty()) {
+        assertThat(workers).containsExactly(2);
+        return checkpoint;
+      }
+    }
+    return 0;
+  }
 
   /** Each of {@code views} has the milliseconds of one key group on each worker. */
-  private Set<Integer> detectThreeTimes(long[]... views) {
+  private static int findFirstReport(long[]... views) {
     List<TaskTime> times = new ArrayList<>();
     for (int view = 0; view < views.length; view++) {
       for (int worker = 0; worker < views[view].length; worker++) {
         times.add(new TaskTime("view" + view, worker, views[view][worker] * 1_000_000, 1));
       }
     }
-    detector.findSlowWorkers(times, List.of());
-    assertThat(detector.findSlowWorkers(times, List.of())).isEmpty();
-    return detector.findSlowWorkers(times, List.of());
+    return findFirstReport(times, List.of());
   }
 
   @Test
   void findsOnlyAWorkerWhoseTasksDelayConsecutiveCheckpoints() {
-    assertThat(detectThreeTimes(new long[] {10, 10, 200})).isEmpty();
-    assertThat(detectThreeTimes(new long[] {5000, 6000, 9000})).isEmpty();
-    assertThat(detectThreeTimes(new long[] {100, 100, 5000}, new long[] {10, 10, 10})).isEmpty();
-    assertThat(detectThreeTimes(new long[] {100, 2000, 100}, new long[] {10, 200, 10}))
-        .containsExactly(1);
+    assertThat(findFirstReport(new long[] {10, 10, 200})).isZero();
+    assertThat(findFirstReport(new long[] {5000, 6000, 9000})).isZero();
+    assertThat(findFirstReport(new long[] {100, 100, 5000}, new long[] {10, 10, 10})).isZero();
+    assertThat(findFirstReport(new long[] {100, 100, 2000}, new long[] {10, 10, 200})).isEqualTo(4);
+    assertThat(findFirstReport(new long[] {100, 100, 6000})).isEqualTo(2);
   }
 
   @Test
@@ -48,9 +57,7 @@ class WorkerSelectionTest {
             new TaskTime("", 0, 100_000_000, 1000),
             new TaskTime("", 1, 1_500_000_000, 15_000),
             new TaskTime("", 2, 1_500_000_000, 1000));
-    detector.findSlowWorkers(List.of(), times);
-    detector.findSlowWorkers(List.of(), times);
-    assertThat(detector.findSlowWorkers(List.of(), times)).containsExactly(2);
+    assertThat(findFirstReport(List.of(), times)).isEqualTo(4);
   }
 
   @Test
