@@ -99,10 +99,30 @@ class ForegroundNodesTest {
       assertThat(client.executeSql("SELECT * FROM numbers").rows()).hasSize(50_000);
     }
     assertThat(directory.resolve("tables")).isNotEmptyDirectory();
+    CommandResult verified = runShell(basePort + 1, directory.resolve("certificate.pem"));
+    assertThat(verified.exitCode()).as(verified.errorOutput()).isZero();
+    assertThat(runShell(basePort + 1, directory.resolve("missing.pem")).errorOutput())
+        .contains("missing.pem");
 
     worker.destroy();
     worker.waitFor();
     assertThat(directory.resolve("worker.log")).content().contains("draining");
+  }
+
+  private static CommandResult runShell(int port, Path rootCertificateFile) {
+    ProcessBuilder builder = new ProcessBuilder(LocalCluster.getLauncher(), "sql");
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "PGHOST", "localhost",
+                "PGPORT", Integer.toString(port),
+                "PGDATABASE", "crossdock",
+                "PGUSER", "admin",
+                "PGPASSWORD", SECRET,
+                "PGSSLMODE", "verify-full",
+                "PGSSLROOTCERT", rootCertificateFile.toString()));
+    return CommandResult.runCommand(builder, "SELECT 1");
   }
 
   /** The two nodes have different working directories, and share settings through variables. */

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * @param schema null if the statement gave none, so that the search path applies
  */
 public record QualifiedName(@Nullable String schema, String name) {
+  /** The name of the cluster's only database. */
+  public static final String DATABASE_NAME = "crossdock";
+
   /** Returns {@code name} as a quoted identifier, for generated SQL. */
   public static String quoteIdentifier(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';

@@ -93,6 +93,9 @@ class SqlParserTest {
           CREATE TABLE t (a int, a int) | 42701
           CREATE TABLE t (a int PRIMARY KEY) | 0A000
           CREATE INDEX i ON t (a) | 0A000
+          DROP TABLE hive.public.t | 0A000
+          SELECT * FROM hive.public.t | 0A000
+          SELECT * FROM TABLE(SESSION(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) | 0A000
           WITH RECURSIVE r AS (SELECT * FROM r) TABLE r | 42P19
           """)
   void reportsSqlState(String sql, String expectedCode) {

@@ -17,7 +17,14 @@ import java.util.stream.IntStream;
 /**
  * Where and as whom the shell connects, from the variables that libpq and {@code cluster env} use.
  */
-record ConnectionSettings(String jdbcUrl, Map<String, String> credentials) {
+record ConnectionSettings(String jdbcUrl, Map<String, String> driverProperties) {
+  private static final Map<String, String> PROPERTY_NAMES_BY_VARIABLE =
+      Map.of(
+          "PGUSER", "user",
+          "PGPASSWORD", "password",
+          "PGSSLMODE", "sslmode",
+          "PGSSLROOTCERT", "sslrootcert");
+
   static ConnectionSettings fromVariables(Map<String, String> variables) {
     String hostList = variables.get("PGHOST");
     if (hostList == null) {
@@ -38,19 +45,22 @@ record ConnectionSettings(String jdbcUrl, Map<String, String> credentials) {
         IntStream.range(0, hosts.length)
             .mapToObj(index -> hosts[index] + ":" + ports[ports.length == 1 ? 0 : index])
             .collect(Collectors.joining(","));
-    Map<String, String> credentials = new HashMap<>();
-    credentials.put("user", variables.getOrDefault("PGUSER", System.getProperty("user.name")));
-    if (variables.containsKey("PGPASSWORD")) {
-      credentials.put("password", variables.get("PGPASSWORD"));
-    }
+    Map<String, String> driverProperties = new HashMap<>();
+    driverProperties.put("user", System.getProperty("user.name"));
+    PROPERTY_NAMES_BY_VARIABLE.forEach((variable, propertyName) -> {
+      if (variables.containsKey(variable)) {
+        driverProperties.put(propertyName, variables.get(variable));
+      }
+    });
     String database = variables.getOrDefault("PGDATABASE", SessionFactory.DATABASE_NAME);
     return new ConnectionSettings(
-        "jdbc:postgresql://" + addresses + "/" + URLEncoder.encode(database, UTF_8), credentials);
+        "jdbc:postgresql://" + addresses + "/" + URLEncoder.encode(database, UTF_8),
+        driverProperties);
   }
 
   Connection openConnection() throws SQLException {
     Properties properties = new Properties();
-    properties.putAll(credentials);
+    properties.putAll(driverProperties);
     properties.setProperty("ApplicationName", "crossdock sql");
     properties.setProperty("preferQueryMode", "extendedForPrepared");
     return DriverManager.getConnection(jdbcUrl, properties);

@@ -88,13 +88,11 @@ class StreamRecoveryTest {
     waitForProgress();
     cluster.startNodes("worker-1");
     waitForProgress();
+    pauseAndResumeWorker("worker-2");
     fixture.executeSql(
         "ALTER MATERIALIZED VIEW totals SET (parallelism = 5)",
         "ALTER SOURCE events SET (parallelism = 2)");
-    cluster.signalNode("worker-2", "STOP");
-    waitForProgress();
-    cluster.signalNode("worker-2", "CONT");
-    waitForProgress();
+    pauseAndResumeWorker("worker-2");
     // The second loss falls in the recovery from the first.
     cluster.destroyNode("worker-3");
     cluster.killNode("worker-1");
@@ -103,6 +101,13 @@ class StreamRecoveryTest {
     cluster.signalNode("worker-2", "TERM");
     waitForProgress();
     verifyFinalState();
+  }
+
+  private void pauseAndResumeWorker(String name) throws Exception {
+    cluster.signalNode(name, "STOP");
+    waitForProgress();
+    cluster.signalNode(name, "CONT");
+    waitForProgress();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.crossdock.master.session;
 
 import io.crossdock.master.catalog.ExternalCatalog;
+import io.crossdock.sql.QualifiedName;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -8,7 +9,7 @@ import java.util.Optional;
 /** The entry point of a client protocol. Thread-safe. Methods block and throw QueryException. */
 public interface SessionFactory {
   /** The name of the cluster's only database. */
-  String DATABASE_NAME = "crossdock";
+  String DATABASE_NAME = QualifiedName.DATABASE_NAME;
 
   /** Returns the verifier of a role that exists, may log in and has a password. */
   Optional<ScramVerifier> findScramVerifier(String userName);

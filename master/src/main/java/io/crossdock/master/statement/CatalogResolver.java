@@ -47,6 +47,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
   private final StatementScope scope;
   private final String sessionUserName;
   private final Map<QualifiedName, Scan> internalScans = new HashMap<>();
+  private final Map<QualifiedName, QualifiedName> tableNamesByScanName = new HashMap<>();
   private final Map<String, Rows> systemTables = new HashMap<>();
   private boolean hasUnversionedInput;
 
@@ -63,11 +64,28 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
   /**
    * Returns the SQL name by which generated queries read {@code scan}, without a privilege check.
    */
-  String addInternalScan(Scan scan) {
+  QualifiedName addInternalScan(Scan scan) {
     QualifiedName name =
         new QualifiedName(SystemCatalog.SCHEMA_NAME, "scan_" + internalScans.size());
     internalScans.put(name, scan);
-    return name.toString();
+    return name;
+  }
+
+  /** Like {@link #addInternalScan}, for a scan that column references qualify as {@code table}. */
+  QualifiedName addTableScan(Scan scan, Relation table) {
+    QualifiedName name = addInternalScan(scan);
+    tableNamesByScanName.put(name, new QualifiedName(table.schemaName(), table.name()));
+    return name;
+  }
+
+  @Override
+  public QualifiedName qualifyName(QualifiedName name) {
+    if (name.schema() != null) {
+      return tableNamesByScanName.getOrDefault(name, name);
+    }
+    return new QualifiedName(
+        PostgresCatalog.isCatalogName(name) ? "pg_catalog" : scope.resolveSchema(name),
+        name.name());
   }
 
   /** Returns whether a resolved relation may change without a change of the metadata. */

@@ -13,6 +13,7 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Relation.Scan;
 import io.crossdock.sql.SqlPlanner;
 import io.crossdock.sql.Statement;
@@ -74,7 +75,7 @@ final class CopyStatements {
   static PlannedQuery planRows(Statement.CopyFrom copy, StatementScope scope) {
     List<TableColumn> columns = findColumns(copy, scope);
     CatalogResolver resolver = new CatalogResolver(scope);
-    String scanName =
+    QualifiedName scanName =
         resolver.addInternalScan(
             new Scan(
                 new ScanSource.TextFiles(

@@ -74,7 +74,8 @@ final class RowChangePlanner {
     List<TableColumn> scanColumns = new ArrayList<>(columns);
     scanColumns.add(renameColumn(TableColumn.FILE_PATH, FILE_COLUMN));
     scanColumns.add(renameColumn(TableColumn.ROW_POSITION, POSITION_COLUMN));
-    affectedItem = resolver.addInternalScan(new Scan(affectedSource, scanColumns)) + " AS " + alias;
+    affectedItem =
+        resolver.addTableScan(new Scan(affectedSource, scanColumns), table) + " AS " + alias;
     tableItem =
         "%s.%s AS %s"
             .formatted(quoteIdentifier(table.schemaName()), quoteIdentifier(table.name()), alias);

@@ -24,7 +24,7 @@ class CheckpointSimulationTest {
   @Test
   void commitsEachEventExactlyOnceUnderFaults() {
     long firstSeed = Long.getLong("firstSeed", 0);
-    for (long seed = firstSeed; seed < firstSeed + Long.getLong("seedCount", 2000); seed++) {
+    for (long seed = firstSeed; seed < firstSeed + Long.getLong("seedCount", 2250); seed++) {
       try {
         new CheckpointSimulation(seed).run();
       } catch (RuntimeException | AssertionError e) {

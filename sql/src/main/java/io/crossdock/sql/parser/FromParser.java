@@ -241,6 +241,8 @@ final class FromParser {
   private SqlNode parseFunction(String name) throws ParseException {
     if (name.equals("tumble") || name.equals("hop")) {
       return parseTimeWindow(name.equals("hop"));
+    } else if (name.equals("session") || name.equals("cumulate")) {
+      throw QueryException.createUnsupported("the time window function " + name);
     } else if (name.equals("pg_get_keywords") && cursor.acceptTokens("(", ")")) {
       List<SqlNode> words =
           Keywords.listReservedWords().stream()

@@ -125,10 +125,14 @@ abstract class TokenCursor {
     return peekToken().category == Category.RESERVED_WORD ? readToken().image : parseIdentifier();
   }
 
-  /** Parses {@code [[database.]schema.]name}. There is one database, so its name is ignored. */
+  /** Parses {@code [[database.]schema.]name}. */
   QualifiedName parseQualifiedName() throws ParseException {
     QualifiedName name = new QualifiedName(null, parseIdentifier());
     for (int i = 0; i < 2 && acceptTokens("."); i++) {
+      if (name.schema() != null && !name.schema().equals(QualifiedName.DATABASE_NAME)) {
+        throw QueryException.createUnsupported(
+            "a reference to the database \"%s\"".formatted(name.schema()));
+      }
       name = new QualifiedName(name.name(), parseLabel());
     }
     return name;

@@ -1,5 +1,6 @@
 package io.crossdock.sql.validation;
 
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Construct.WindowSpecification;
 import io.crossdock.sql.syntax.ConstructCall;
@@ -74,8 +75,7 @@ final class NameResolver {
       if (construct instanceof Construct.Row
           && operand instanceof SqlIdentifier star
           && star.isStar()) {
-        getColumns(star.names.get(star.names.size() - 2))
-            .forEach(column -> operands.add(column.expression()));
+        expandStar(star).forEach(column -> operands.add(column.expression()));
       } else {
         operands.add(resolveExpression(operand));
       }
@@ -91,17 +91,27 @@ final class NameResolver {
         : SyntaxNodes.createCall(construct, operands);
   }
 
-  /** Returns the columns of the FROM item {@code alias}. */
-  List<VisibleColumn> getColumns(String alias) {
-    Resolve item = findItem(scope, alias);
+  /** Returns the columns of the FROM item that qualifies {@code star}. */
+  List<VisibleColumn> expandStar(SqlIdentifier star) {
+    return getColumns(getQualifier(star.names, star.names.size() - 1));
+  }
+
+  /** Returns the one or two names that precede {@code columnIndex}. */
+  private static QualifiedName getQualifier(List<String> names, int columnIndex) {
+    return new QualifiedName(
+        columnIndex > 1 ? names.get(columnIndex - 2) : null, names.get(columnIndex - 1));
+  }
+
+  private List<VisibleColumn> getColumns(QualifiedName qualifier) {
+    Resolve item = findItem(scope, qualifier);
     if (item == null) {
-      throw createMissingItemError(alias);
+      throw createMissingItemError(qualifier);
     }
     List<String> names = RowTypes.getColumnNames(item.namespace.getRowType());
     return IntStream.range(0, names.size())
         .mapToObj(i ->
             new VisibleColumn(
-                names.get(i), createReference(item, alias, i), Set.of(item.namespace)))
+                names.get(i), createReference(item, qualifier.name(), i), Set.of(item.namespace)))
         .toList();
   }
 
@@ -114,11 +124,11 @@ final class NameResolver {
   private SqlNode resolveIdentifier(SqlIdentifier identifier) {
     List<String> names = identifier.names;
     if (identifier.isStar()) {
-      return createWholeRow(names.get(names.size() - 2));
+      return createWholeRow(getQualifier(names, names.size() - 1));
     }
     // The qualifier is a FROM item, a schema and a FROM item, or absent. Field names can follow.
     for (int columnIndex = 1; columnIndex < Math.min(names.size(), 3); columnIndex++) {
-      SqlNode column = findColumn(names.get(columnIndex - 1), names.get(columnIndex));
+      SqlNode column = findColumn(getQualifier(names, columnIndex), names.get(columnIndex));
       if (column != null) {
         return accessFields(column, names.subList(columnIndex + 1, names.size()));
       }
@@ -128,9 +138,10 @@ final class NameResolver {
     if (column != null) {
       return accessFields(column, names.subList(1, names.size()));
     }
-    boolean isItemName = findItem(scope, name) != null;
+    QualifiedName itemName = new QualifiedName(null, name);
+    boolean isItemName = findItem(scope, itemName) != null;
     if (isItemName && identifier.isSimple()) {
-      return createWholeRow(name);
+      return createWholeRow(itemName);
     }
     SqlNode output = identifier.isSimple() ? outputFinder.apply(name) : null;
     if (output != null) {
@@ -139,11 +150,11 @@ final class NameResolver {
     throw isItemName || identifier.isSimple()
         ? new QueryException(
             SqlState.UNDEFINED_COLUMN, "column \"" + String.join(".", names) + "\" does not exist")
-        : createMissingItemError(names.get(names.size() - 2));
+        : createMissingItemError(getQualifier(names, names.size() - 1));
   }
 
   private @Nullable SqlNode findUnqualifiedColumn(String name) {
-    Set<String> aliases = findAliases(name);
+    Set<QualifiedName> aliases = findAliases(name);
     if (aliases.size() <= 1) {
       return aliases.isEmpty() ? null : findColumn(aliases.iterator().next(), name);
     }
@@ -160,38 +171,48 @@ final class NameResolver {
   }
 
   /** Returns the FROM items that have the column, in the innermost scope that has any. */
-  private Set<String> findAliases(String columnName) {
-    Set<String> aliases = new HashSet<>();
+  private Set<QualifiedName> findAliases(String columnName) {
+    Set<QualifiedName> aliases = new HashSet<>();
     for (SqlValidatorScope level = scope;
         aliases.isEmpty() && level instanceof DelegatingScope inner;
         level = inner.getParent()) {
       for (SqlValidatorNamespace item :
           level instanceof ListScope list ? list.getChildren() : List.<SqlValidatorNamespace>of()) {
         if (RowTypes.findColumn(item.getRowType(), columnName) >= 0) {
-          aliases.add(validator.getAlias(item));
+          aliases.add(new QualifiedName(null, validator.getAlias(item)));
         }
       }
     }
     return aliases;
   }
 
-  private @Nullable SqlNode findColumn(String alias, String name) {
-    for (Resolve item = findItem(scope, alias);
+  private @Nullable SqlNode findColumn(QualifiedName qualifier, String name) {
+    for (Resolve item = findItem(scope, qualifier);
         item != null;
-        item =
-            findItem(((DelegatingScope) Objects.requireNonNull(item.scope)).getParent(), alias)) {
+        item = findOuterItem(item, qualifier)) {
       int index = RowTypes.findColumn(item.namespace.getRowType(), name);
       if (index >= 0) {
-        return createReference(item, alias, index);
+        return createReference(item, qualifier.name(), index);
       }
     }
     return null;
   }
 
-  private static @Nullable Resolve findItem(SqlValidatorScope startScope, String alias) {
+  /** A qualifier with a schema skips the items that only have the same alias. */
+  private @Nullable Resolve findItem(SqlValidatorScope startScope, QualifiedName qualifier) {
     SqlValidatorScope.ResolvedImpl resolved = new SqlValidatorScope.ResolvedImpl();
-    startScope.resolve(List.of(alias), NAME_MATCHER, false, resolved);
-    return resolved.count() == 0 ? null : resolved.only();
+    startScope.resolve(List.of(qualifier.name()), NAME_MATCHER, false, resolved);
+    if (resolved.count() == 0) {
+      return null;
+    }
+    Resolve item = resolved.only();
+    return qualifier.schema() == null || validator.isRelation(item.namespace, qualifier)
+        ? item
+        : findOuterItem(item, qualifier);
+  }
+
+  private @Nullable Resolve findOuterItem(Resolve item, QualifiedName qualifier) {
+    return findItem(((DelegatingScope) Objects.requireNonNull(item.scope)).getParent(), qualifier);
   }
 
   private SqlNode createReference(Resolve item, String alias, int index) {
@@ -201,10 +222,10 @@ final class NameResolver {
         : SyntaxNodes.createCall(new Construct.OuterColumn(item.namespace, index));
   }
 
-  private SqlNode createWholeRow(String alias) {
-    List<VisibleColumn> columns = getColumns(alias);
+  private SqlNode createWholeRow(QualifiedName qualifier) {
+    List<VisibleColumn> columns = getColumns(qualifier);
     // The columns do not show whether an outer join supplied a missing row or a row of NULLs.
-    if (Objects.requireNonNull(findItem(scope, alias)).rowType().isNullable()) {
+    if (Objects.requireNonNull(findItem(scope, qualifier)).rowType().isNullable()) {
       throw QueryException.createUnsupported(
           "a whole-row reference to the nullable side of an outer join");
     }
@@ -267,8 +288,8 @@ final class NameResolver {
             && call.getOperandList().stream().anyMatch(NameResolver::containsLocalColumn));
   }
 
-  private static QueryException createMissingItemError(String alias) {
+  private static QueryException createMissingItemError(QualifiedName qualifier) {
     return new QueryException(
-        SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + alias + "\"");
+        SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + qualifier + "\"");
   }
 }

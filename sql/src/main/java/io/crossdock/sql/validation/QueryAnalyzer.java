@@ -53,7 +53,8 @@ public final class QueryAnalyzer {
     try {
       CatalogReader catalog =
           new CatalogReader(identifier -> resolveRelation(identifier).columnNames());
-      QueryValidator validator = new QueryValidator(catalog, this::resolveRelation, typeDeriver);
+      QueryValidator validator =
+          new QueryValidator(catalog, this::resolveRelation, resolver::qualifyName, typeDeriver);
       SqlNode query = validator.validate(TextParser.parseQuery(sql));
       RelNode root = validator.createConverter().convertToAlgebra(query);
       return new AnalyzedQuery(

@@ -1,8 +1,10 @@
 package io.crossdock.sql.validation;
 
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.sql.syntax.TableReference;
 import io.crossdock.sql.validation.QueryAnalyzer.ResolvedRelation;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.JoinConditionType;
@@ -32,6 +35,7 @@ import org.apache.calcite.sql.validate.SelectScope;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.apache.calcite.sql.validate.SqlValidatorTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,16 +55,19 @@ final class QueryValidator extends SqlValidatorImpl {
 
   private final CatalogReader catalog;
   private final Function<String, ResolvedRelation> relationLoader;
+  private final UnaryOperator<QualifiedName> nameQualifier;
   private final Function<RelNode, DataType> typeDeriver;
 
   /** {@code typeDeriver} returns the type of a query's only column. */
   QueryValidator(
       CatalogReader catalog,
       Function<String, ResolvedRelation> relationLoader,
+      UnaryOperator<QualifiedName> nameQualifier,
       Function<RelNode, DataType> typeDeriver) {
     super(SqlStdOperatorTable.instance(), catalog, RowTypes.TYPE_FACTORY, CONFIG);
     this.catalog = catalog;
     this.relationLoader = relationLoader;
+    this.nameQualifier = nameQualifier;
     this.typeDeriver = typeDeriver;
   }
 
@@ -83,6 +90,15 @@ final class QueryValidator extends SqlValidatorImpl {
   /** Returns the alias of a validated FROM item. */
   String getAlias(SqlValidatorNamespace item) {
     return Objects.requireNonNull(aliases.get(item));
+  }
+
+  /** Returns whether a FROM item is the relation {@code name} of the catalog. */
+  boolean isRelation(SqlValidatorNamespace item, QualifiedName name) {
+    SqlValidatorTable table = item.getTable();
+    return table != null
+        && TableReference.parseIdentifier(table.getQualifiedName().getLast())
+            instanceof TableReference.Named(QualifiedName writtenName)
+        && nameQualifier.apply(writtenName).equals(name);
   }
 
   @Override

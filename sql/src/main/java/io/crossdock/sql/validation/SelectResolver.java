@@ -115,10 +115,7 @@ final class SelectResolver {
 
   private void addOutputs(SqlNode item) {
     if (item instanceof SqlIdentifier star && star.isStar()) {
-      outputs.addAll(
-          star.names.size() > 1
-              ? nameResolver.getColumns(star.names.get(star.names.size() - 2))
-              : getAllColumns());
+      outputs.addAll(star.names.size() > 1 ? nameResolver.expandStar(star) : getAllColumns());
     } else if (SyntaxNodes.findConstruct(item)
         instanceof Construct.RenamedStar(String relationName, List<String> names)) {
       List<VisibleColumn> columns = getAllColumns();
