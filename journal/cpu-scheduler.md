@@ -20,4 +20,5 @@ queues per thread with work stealing would save little, and could not keep one o
 
 Jobs are charged thread CPU time, so time lost to other processes or to a collection pause does not change their rank.
 
-The quantum and the shares were chosen by reasoning, and have not been compared with other values in the mixed run.
+The shares were chosen by reasoning. The quantum has since become 0.4 ms, and the caps on credit differ by class; see
+[the latency of queries under load](query-tail.md).

@@ -33,3 +33,13 @@ The skewed join takes 0.67 times as long as the uniform one, but not because of 
 dominate. Its rows are much cheaper than the others, probably because their probes stay in the CPU cache, so at 8 cores the
 query time did not change. The unsplit task keeps its 25 million rows as cores are added and the pieces shrink, so the
 gain should appear on larger clusters; that has not been measured.
+
+## The scenario
+
+`bench scenario skewed-join` writes the join's rows, as the nightly job does, so a hot row costs as much as any other.
+On 16 cores of an idle machine, at scale 5, with 3 alternating runs of each join:
+
+| Splitting | Uniform, s: median (maximum) | Half on one key | Ratio |
+| --- | --- | --- | --- |
+| Disabled | 2.01 (2.19) | 3.37 (3.60) | 1.67, which fails the target of 1.5 |
+| Enabled | 2.05 (2.05) | 1.74 (1.75) | 0.85 |

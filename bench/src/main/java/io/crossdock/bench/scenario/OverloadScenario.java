@@ -46,6 +46,7 @@ final class OverloadScenario extends FreightScenario {
   private static final int DISTINCT_QUERY_COUNT = 100;
   private static final double QUERY_OVERLOAD_FACTOR = 5;
   private static final double LIGHT_RATE_FRACTION = 0.03;
+  private static final double WARM_UP_SECONDS = 60;
   private static final double CALIBRATION_SECONDS = 10;
 
   /** The statements of the overload, and what was observed meanwhile. */
@@ -101,12 +102,12 @@ final class OverloadScenario extends FreightScenario {
     List<Query> mix = workload.renderQueries(DISTINCT_QUERY_COUNT);
     List<Long> processIds = listProcessIds(cluster);
     Progress.printStep("Measuring the sustainable query rate");
-    List<Execution> warmUp = saturateCluster(cluster, mix);
-    List<Execution> before = saturateCluster(cluster, mix);
+    List<Execution> warmUp = saturateCluster(cluster, mix, WARM_UP_SECONDS);
+    List<Execution> before = saturateCluster(cluster, mix, CALIBRATION_SECONDS);
     double sustainableRate = computeThroughput(before, 0, CALIBRATION_SECONDS);
     OverloadRun run = runOverload(cluster, mix, sustainableRate);
     Progress.printStep("Measuring the query rate after the overload");
-    List<Execution> after = saturateCluster(cluster, mix);
+    List<Execution> after = saturateCluster(cluster, mix, CALIBRATION_SECONDS);
 
     report.addFigure("sustainable queries/s", sustainableRate);
     List<Execution> admitted = selectMatching(run.flood(), execution -> !execution.isRefused());
@@ -132,15 +133,15 @@ final class OverloadScenario extends FreightScenario {
         after);
   }
 
-  private List<Execution> saturateCluster(TargetCluster cluster, List<Query> mix)
-      throws InterruptedException {
+  private List<Execution> saturateCluster(
+      TargetCluster cluster, List<Query> mix, double durationSeconds) throws InterruptedException {
     RunClock clock = new RunClock();
     return ClosedLoopDriver.runQueries(
         cluster::createClient,
         maxRunningQueries,
         mix,
         clock,
-        () -> clock.getSeconds() >= CALIBRATION_SECONDS);
+        () -> clock.getSeconds() >= durationSeconds);
   }
 
   private OverloadRun runOverload(TargetCluster cluster, List<Query> mix, double sustainableRate)
