@@ -34,10 +34,15 @@ public final class Quotients {
   }
 
   public static int selectScale(BigDecimal dividend, BigDecimal divisor) {
-    return selectScale(
-        getWeight(dividend) - getWeight(divisor),
-        getFirstGroup(dividend) <= getFirstGroup(divisor),
-        Math.max(getOperandScale(dividend), getOperandScale(divisor)));
+    int scale =
+        selectScale(
+            getWeight(dividend) - getWeight(divisor),
+            getFirstGroup(dividend) <= getFirstGroup(divisor),
+            0);
+    // Finding an operand's scale takes a division for each trailing zero.
+    return scale >= Math.max(dividend.scale(), divisor.scale())
+        ? scale
+        : Math.max(scale, Math.max(getOperandScale(dividend), getOperandScale(divisor)));
   }
 
   /** Returns PostgreSQL's quotient. {@code divisor} is not zero. */
@@ -59,6 +64,21 @@ public final class Quotients {
               BigDecimal.valueOf(dividend, dividendScale),
               BigDecimal.valueOf(divisor, divisorScale)));
     }
+  }
+
+  /** Returns false if an operand does not fit in 64 bits, or the divisor is zero. */
+  public static boolean tryAppendQuotient(
+      FlatVector vector, QuotientOperand dividend, QuotientOperand divisor) {
+    if (!dividend.fitsLong() || !divisor.fitsLong() || divisor.getUnscaled() == 0) {
+      return false;
+    }
+    appendQuotient(
+        vector,
+        dividend.getUnscaled(),
+        dividend.getScale(),
+        divisor.getUnscaled(),
+        divisor.getScale());
+    return true;
   }
 
   /** Returns false if the division needs more than 128 bits, or the vector's scale is too small. */

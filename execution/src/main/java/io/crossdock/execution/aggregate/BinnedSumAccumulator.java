@@ -218,7 +218,7 @@ final class BinnedSumAccumulator extends AbstractAccumulator implements SumAccum
     } else {
       ExactValues.appendFinite(
           output,
-          Math.scalb(getUnscaledTotal(groupId).doubleValue(), getExponent(groupId))
+          Math.scalb(getUnscaledTotal(groupId, binCount).doubleValue(), getExponent(groupId))
               / (double) rowCount);
     }
   }
@@ -229,20 +229,26 @@ final class BinnedSumAccumulator extends AbstractAccumulator implements SumAccum
 
   /** Returns the exact total of a finite group. */
   BigDecimal getTotal(int groupId) {
-    BigInteger unscaled = getUnscaledTotal(groupId);
+    // The low bins of a sum of integers are zero.
+    int lastBin = binCount;
+    while (lastBin > 1 && carries == null && words[groupId * stride + lastBin] == 0) {
+      lastBin--;
+    }
+    BigInteger unscaled = getUnscaledTotal(groupId, lastBin);
     if (unscaled.signum() == 0) {
       return BigDecimal.ZERO;
     }
-    int exponent = getExponent(groupId) + unscaled.getLowestSetBit();
+    int exponent =
+        getExponent(groupId) + (binCount - lastBin) * BIN_BITS + unscaled.getLowestSetBit();
     BigInteger odd = unscaled.shiftRight(unscaled.getLowestSetBit());
     return exponent >= 0
         ? new BigDecimal(odd.shiftLeft(exponent))
         : new BigDecimal(odd.multiply(BigInteger.valueOf(5).pow(-exponent)), -exponent);
   }
 
-  private BigInteger getUnscaledTotal(int groupId) {
+  private BigInteger getUnscaledTotal(int groupId, int lastBin) {
     BigInteger total = BigInteger.ZERO;
-    for (int bin = 1; bin <= binCount; bin++) {
+    for (int bin = 1; bin <= lastBin; bin++) {
       total = total.shiftLeft(BIN_BITS).add(getBinTotal(groupId * stride + bin));
     }
     return total;

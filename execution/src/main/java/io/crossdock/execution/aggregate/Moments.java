@@ -2,8 +2,8 @@ package io.crossdock.execution.aggregate;
 
 import io.crossdock.vector.Quotients;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
-import java.math.RoundingMode;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +103,12 @@ record Moments(
     if (value == null) {
       return null;
     }
-    BigDecimal root = value.sqrt(PRECISION);
-    return isNumeric ? root.setScale(value.scale(), RoundingMode.HALF_UP) : root;
+    if (!isNumeric) {
+      return value.sqrt(PRECISION);
+    }
+    // Twice the root, truncated at the value's scale, decides the rounding.
+    BigInteger doubledRoot =
+        value.unscaledValue().multiply(BigInteger.TEN.pow(value.scale())).shiftLeft(2).sqrt();
+    return new BigDecimal(doubledRoot.add(BigInteger.ONE).shiftRight(1), value.scale());
   }
 }

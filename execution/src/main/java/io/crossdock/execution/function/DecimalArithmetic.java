@@ -19,6 +19,7 @@ import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.QuotientOperand;
 import io.crossdock.vector.Quotients;
 import io.crossdock.vector.TypeKind;
 import java.math.BigDecimal;
@@ -203,16 +204,13 @@ final class DecimalArithmetic {
   }
 
   private static void divide(FlatVector[] arguments, int rowCount, FlatVector result) {
-    int dividendScale = arguments[0].getType().scale();
-    int divisorScale = arguments[1].getType().scale();
+    QuotientOperand dividend = new QuotientOperand(arguments[0].getType().scale());
+    QuotientOperand divisor = new QuotientOperand(arguments[1].getType().scale());
     for (int i = 0; i < rowCount; i++) {
-      long dividend = getLow(arguments[0], i);
-      long divisor = getLow(arguments[1], i);
-      if (divisor != 0
-          && Decimals.fitsLong(getHigh(arguments[0], i), dividend)
-          && Decimals.fitsLong(getHigh(arguments[1], i), divisor)) {
-        Quotients.appendQuotient(result, dividend, dividendScale, divisor, divisorScale);
-      } else {
+      if (!Quotients.tryAppendQuotient(
+          result,
+          dividend.load(getHigh(arguments[0], i), getLow(arguments[0], i)),
+          divisor.load(getHigh(arguments[1], i), getLow(arguments[1], i)))) {
         Decimals.appendComputed(
             result,
             Quotients.divide(
