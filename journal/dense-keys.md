@@ -79,6 +79,23 @@ are adjacent.
 - Interned string keys are no longer copied per group, and leave the aggregation as a dictionary. We measured no gain
   outside the noise on q10 and q13 from this change alone.
 
+## All changes together
+
+`bench sql` with seed 2 and data seed 2, which development did not use. "Before" is commit `913ddd6`, so the difference includes
+the optimizer's key ranges and the other changes since. Milliseconds: the median and range of three alternating rounds, on the
+same 8 cores at a load average of 45 to 95. Every answer equals DuckDB's.
+
+| | Before | After | DuckDB |
+| --- | --- | --- | --- |
+| q14 | 348 (341-413) | 391 (369-393) | 893 (867-994) |
+| q15 | 1,347 (1,204-1,399) | 767 (648-863) | 1,779 (1,611-1,887) |
+| q16 | 905 (772-995) | 447 (351-504) | 1,872 (1,593-1,889) |
+| 16 freight templates, scale 5 | 3,538 (3,221-3,700) | 2,420 (2,109-2,910) | 5,753 (5,702-5,758) |
+| TPC-H, scale factor 5 | 2,976 (2,867-3,124) | 2,205 (2,006-2,428) | 7,059 (6,862-7,282) |
+
+q14 did not gain. An earlier run, in which DuckDB had a higher scheduler priority than the clusters by mistake, gave totals of
+1.09 and 0.49 times DuckDB's, and 1.88 and 0.56 for the old commit.
+
 ## Not done
 
 One task still builds a broadcast table while the others wait. High-cardinality string keys miss the cache up to five times
