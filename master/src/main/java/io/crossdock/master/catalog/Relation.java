@@ -2,6 +2,7 @@ package io.crossdock.master.catalog;
 
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param definitionSql the statement that defines a view or a source
  * @param jobId the stream job that maintains the relation; while set, statements cannot write it
  * @param searchPath the setting under which a view was created, which resolves its names
+ * @param viewColumnNames the columns that a view had when it was created; otherwise null
  */
 public record Relation(
     String id,
@@ -25,7 +27,8 @@ public record Relation(
     @Nullable String metadataLocation,
     @Nullable String definitionSql,
     @Nullable String jobId,
-    @Nullable String searchPath) {
+    @Nullable String searchPath,
+    @Nullable List<String> viewColumnNames) {
 
   /** Creates a relation that has no names of its own to resolve. */
   public Relation(
@@ -48,6 +51,7 @@ public record Relation(
         metadataLocation,
         definitionSql,
         jobId,
+        null,
         null);
   }
 
@@ -70,7 +74,8 @@ public record Relation(
         location,
         definitionSql,
         jobId,
-        searchPath);
+        searchPath,
+        viewColumnNames);
   }
 
   /** Throws 42809 unless the relation is of {@code expectedKind}. */

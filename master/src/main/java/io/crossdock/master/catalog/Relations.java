@@ -99,7 +99,8 @@ public final class Relations {
             relation.metadataLocation(),
             relation.definitionSql(),
             relation.jobId(),
-            relation.searchPath()));
+            relation.searchPath(),
+            relation.viewColumnNames()));
     transaction.remove(KEYSPACE, buildKey(relation.schemaName(), relation.name()));
   }
 

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Resolves the planner's names against a statement's view of the metadata. */
@@ -154,7 +155,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
       case VIEW -> {
         hasUnversionedInput = true;
         yield new View(
-            SqlParser.parseQuery(requireNonNull(relation.definitionSql())),
+            SqlParser.parseQuery(formatViewQuery(relation)),
             new CatalogResolver(scope.enterView(relation), sessionUserName));
       }
       case SOURCE -> {
@@ -163,6 +164,16 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
         yield new Scan(new ScanSource.Kafka(source), convertFields(source.columns()));
       }
     };
+  }
+
+  /** A {@code *} must not expose a column that was added to a table after the view was granted. */
+  private static String formatViewQuery(Relation view) {
+    return "SELECT %s FROM (\n%s\n) AS definition"
+        .formatted(
+            requireNonNull(view.viewColumnNames()).stream()
+                .map(QualifiedName::quoteIdentifier)
+                .collect(Collectors.joining(", ")),
+            view.definitionSql());
   }
 
   @Override

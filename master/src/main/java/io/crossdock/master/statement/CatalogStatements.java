@@ -152,13 +152,14 @@ final class CatalogStatements {
   }
 
   static void createView(Statement.CreateView create, StatementScope scope) {
-    checkDistinctNames(
+    List<String> columnNames =
         PlannedQuery.planQuery(
                 create.query(), List.of(), scope.withPlanEvaluator(PlanEvaluator.DESCRIBING))
             .getColumns()
             .stream()
             .map(ResultColumn::name)
-            .toList());
+            .toList();
+    checkDistinctNames(columnNames);
     String schemaName = scope.resolveCreationSchema(create.name());
     Relation view =
         new Relation(
@@ -171,7 +172,8 @@ final class CatalogStatements {
             null,
             create.query().sql(),
             null,
-            scope.settings().getValue("search_path"));
+            scope.settings().getValue("search_path"),
+            columnNames);
     Relations.findRelation(scope.transaction(), schemaName, view.name())
         .filter(_ -> create.orReplace())
         .ifPresent(existing -> {
