@@ -61,6 +61,17 @@ filter, which would evaluate it for rows that they drop. That keeps it from frei
 Copies are compared after predicate pushdown, so a copy with its own filter keeps it. The random queries found one bug
 before it landed: the rewrite of `DISTINCT` reorders an aggregation's outputs, and readers took them by position.
 
+## What remained in TPC-DS
+
+After the rewrites, query 39 was the only one above 3 times DuckDB's time, at 4.8 and 5.0. Its plan was fine: each group's
+exact standard deviation took 4 microseconds in `BigDecimal`, and its quotient 2. An integer square root, and operands that drop
+their padding to fit in 64 bits, cut the task CPU from 540 to 290 ms and the ratios to 3.0 and 1.9.
+
+## Tried without a gain
+
+Assuming that a single integer key is skewed, and crediting the runtime filters above, moved the partial step below the join in
+freight q13 and in six more queries. The CPU time of q13 stayed at 197 ms, and TPC-H q18 went from 129 to 166 ms. Not kept.
+
 ## Not built
 
 - **Group keys reduced by functional dependency.** Tables have no unique constraints, and sketches prove nothing. The
