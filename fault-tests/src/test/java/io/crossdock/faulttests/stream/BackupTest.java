@@ -62,7 +62,11 @@ class BackupTest {
       for (String directory : directories) {
         LocalCluster.deleteDirectory(clusterDirectory.resolve(directory));
       }
-      runTar("--extract", archive, clusterDirectory, directories);
+      runTar(
+          "--extract",
+          archive,
+          clusterDirectory,
+          directories.stream().filter(directory -> !directory.contains("worker")).toList());
       cluster.startNodes(NODE_NAMES);
 
       fixture.waitUntilCommitted("totals");

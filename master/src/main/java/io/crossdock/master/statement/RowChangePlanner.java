@@ -77,8 +77,8 @@ final class RowChangePlanner {
     affectedItem =
         resolver.addTableScan(new Scan(affectedSource, scanColumns), table) + " AS " + alias;
     tableItem =
-        "%s.%s AS %s"
-            .formatted(quoteIdentifier(table.schemaName()), quoteIdentifier(table.name()), alias);
+        "%s.%s".formatted(quoteIdentifier(table.schemaName()), quoteIdentifier(table.name()))
+            + (change.alias().equals(table.name()) ? "" : " AS " + alias);
   }
 
   private static TableColumn renameColumn(TableColumn column, String name) {

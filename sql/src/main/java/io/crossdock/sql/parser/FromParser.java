@@ -217,7 +217,12 @@ final class FromParser {
     if (item instanceof ConstructCall call) {
       return parseFunctionItem(call, name.name());
     }
+    boolean hasAlias = isAtAlias();
     Alias alias = parseAlias(name.name());
+    if (hasAlias && alias.name().equals(name.name()) && item instanceof SqlIdentifier) {
+      // Any alias hides a table from schema.table.column, which never matches a subquery.
+      item = Queries.selectAll(addAlias(item, alias.name()));
+    }
     return applyAlias(cursor.acceptTokens("tablesample") ? parseSample(item) : item, alias, false);
   }
 
