@@ -73,7 +73,7 @@ The whole corpus gave 5,456,189 queries that count, no wrong answer and 27 error
 by zero or an overflow, and the eight that were read have an operand beside a NULL constant. A strict call with a NULL constant
 is now folded to NULL, as in PostgreSQL. The corpus took 10 minutes on 11 machines.
 
-The views were the slow part: 81,520 on up to 16 machines, and 1,320 later on one. At first, most of the time went to the
+The views were the slow part: 81,520 on up to 16 machines, and 2,160 later on one. At first, most of the time went to the
 test's two new connections per view to wait for a commit. With one query for all views, a machine checked about 7 views a second.
 
 ## Collecting aggregates
