@@ -50,7 +50,22 @@ A scan of our own file from the page cache approximates a cache of compressed pa
 scans 3 to 4 times as fast for numbers (0.4-0.8 against 1.4-2.1 ns per row) and 15 times for distinct strings (0.7
 against 10.9), and gathers single rows without decoding their page. It takes 50 bytes for a `shipment_events` row against
 27, so it holds about half as many rows in equal memory. We chose it because the hot columns are mostly dense numbers,
-whose sizes are close. We did not build the other cache, so hit rates at equal memory are not measured.
+whose sizes are close.
+
+We later built the other cache ("Add a switch that caches the stored bytes of column chunks"), and removed it again. The
+table has 94 short and medium freight queries at scale 5 on one worker of 8 cores, after a warm-up; three alternating runs on a busy
+shared machine, with equal answers.
+
+| Heap | Cache | Task CPU, s | Read from files, MB |
+| --- | --- | --- | --- |
+| 4 GB: everything fits | Exchange encoding | 8.8, 9.9, 9.9 | 0 |
+| | Stored bytes | 8.8, 11.5, 10.9 | 0 |
+| 700 MB: most reads miss | Exchange encoding | 9.8, 13.6, 12.7 | 1,845-1,953 |
+| | Stored bytes | 13.1, 13.1, 12.6 | 1,687-1,739 |
+
+The difference is smaller than we expected: up to 16% of CPU when everything fits, and 9% fewer bytes read when it does
+not. The disk cache and the kernel's page cache already hold stored bytes, outside the heap, so the heap keeps the
+exchange encoding.
 
 Sparse columns are its weak case: `temperature_c` takes 7.2 bytes per row against 0.2, and a full scan of `note` is no
 faster than from the file.

@@ -59,7 +59,7 @@ In the next run checkpoints took 3-5 s before the kill. After it they took 16-22
 had passed 180, so we stopped the run. Its heap dumps showed 24-27 MB of segment indexes outside the pool: small shuffle
 buffers and hundreds of partitions make many small blocks. Indexes are now accounted for, and limited to an eighth of the pool.
 
-## An unresolved result
+## A regression
 
 | Commit | Load average | Statements finished | p50, s | Slowest visibility, s | Batch time against alone | Spilled, GB | Tasks rerun |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -71,3 +71,56 @@ the machine with several test suites and included other changes, so the cause is
 contention; garbage collection (about 100 s of pauses per worker); indexes that now take pool memory from operators or
 are read from disk again; and more reruns after the kill, because replication backs off. The two commits need
 alternating runs on an idle machine.
+
+We never ran that comparison. The code did have a matching flaw: an index beyond its share of the pool was read whole for
+every request (`spilling-join.md`). It is fixed, and p95 is 3.6 s, but other changes landed in between.
+
+## The profile on an idle machine
+
+Shortened runs (70 s measured, no kill) on an idle 32-vCPU machine, one of each. Rates are sums over the machine.
+
+| Configuration | p95: all; short, s | Freshness p99, s | Nightly: loaded; alone, s | Worker CPU, s | I/O threads, cores | Full collections | Spilled, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A: no disk cache, caches refill at once | 7.1; 0.88 | 8.8 | 47; 31 | 500 | 1.4 | 68 | 1,073 |
+| B: disk cache, caches refill slowly | 6.5; 1.21 | 8.2 | 43; 29 | 481 | 1.0 | 31 | 563 |
+| C: B, parallel collector, batch I/O yields to checkpoints | 5.5; 0.63 | 7.6 | 44; 24 | 411 | 0.4 | 162 | 693 |
+| D: B, 1 GB of unsynced batch segments, no code cache flushing | 5.6; 0.89 | 8.1 | 44; 23 | 463 | 1.1 | 19 | 912 |
+
+**The disk is the bottleneck in all four**: 98% busy at 370-390 MB/s written, of which Garage wrote 230-295, the workers
+86-154 and the brokers 37. The workers used about 7 of their 16 cores. A nightly run writes about 1.7 GB, Garage syncs it three
+times to the same disk, and runs follow each other, so the join takes whatever bandwidth is left. A checkpoint's PUTs and
+the brokers' fsyncs wait in that queue. Lower latencies and a faster join therefore exclude each other on one disk.
+
+We kept C. To save machine time each variant had two changes, so their gains are not separate.
+
+- **The disk cache** was our first guess, and gained little here: Garage's CPU time stayed at 140 s, mostly for writes, and
+  a short run is largely the two passes that fill the cache. Pages are 1 MiB because Garage reads and hashes that much
+  for any range. Admission at the first request would have copied every nightly output, which is read once.
+- **Slow refill.** The column cache transcoded chunks into memory that tasks took back at once, and every shuffle chunk
+  passed through the segment cache and so into the old generation.
+- **The collector.** G1 marked without interruption (329 cycles in two minutes). Its concurrent threads took 0.4 cores, and
+  profiles showed 4% in the entry barriers of compiled methods, which each cycle arms. The parallel collector pauses 10% of the time against 7%,
+  but uses less CPU. The local cluster chooses it up to 768 MB.
+- **Wrong guess:** that those cycles made the JVM discard compiled code. Compiler threads took 0.75 cores with and without flushing.
+- **Rejected:** D keeps batch shuffles in the page cache, which is memory beyond the worker's limit and is what stalls
+  checkpoints on a slow disk.
+
+The full run then had a p95 of 3.6 s, and its nightly join took 2.5 times its time alone, so it still fails. It also used 68 GB of disk:
+Garage deletes a block about 10 minutes after its object, so all eight nightly outputs stay. Only smaller output, or a
+disk of its own for the blob store, would change either. General-purpose compression of the shuffle was not tried again.
+
+## The nightly join with a tenth of the memory
+
+Scale 10, two workers of 4 cores, local tables, on a shared machine. Pools of 60 MB are about a tenth of the build side.
+The ranges are of 6 warm runs, from 3 alternating cluster starts.
+
+| | Pools of 3,400 MB: s; task CPU s | Pools of 60 MB: the same |
+| --- | --- | --- |
+| Before | 8.4-11.0; 34-40 | 20.3-24.9; 47-52 |
+| Two batch tasks a worker, and the writer's copy | 8.7-10.5; 34-41 | 18.3-25.8; 42-47 |
+
+The ratio of the medians is 2.1 both times, so the target of 2 is just missed. Nothing spills: the join runs as 560 small tasks,
+which use about 2 of the 8 cores and otherwise wait for the disk.
+
+A quarter of the samples were in the Parquet writer's string dictionary, whose probes read values scattered over the build
+side. Copying a batch's strings first saves about 10% of the CPU in small pools, and nothing measurable in large ones.

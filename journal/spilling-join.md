@@ -1,0 +1,48 @@
+# A join of ten times the memory beside the views
+
+`bench scenario spilling-join` on 22 virtual machines; the setup is in `docs/performance.md`. Each row is a single run,
+and a p99 is the slowest of 3 to 45 checkpoints.
+
+## The defences
+
+The first row had 55 s beside the join. The others had 34 s, all while the join wrote its shuffle, and then cancelled it.
+
+| Disabled | Checkpoint p99 without; with the join, s | Slowest visibility, s | Join; replicas, MiB/s a worker |
+| --- | --- | --- | --- |
+| None | 4.2; 5.7 | 10.6 | 32.2; 5.1 |
+| All four | A checkpoint timed out after 20 s and the stream job restarted. We stopped the run without a report | | |
+| `direct_io` | 3.7; not valid, see below | 39.5 | 53.5; 11.1, into the page cache |
+| `disk_gate` | 3.2; 7.3 | 13.5 | 37.2; 2.4 |
+| `replica_pacing` | 3.5; 4.0 | 8.1 | 31.0; 7.7 |
+| `io_priority` | 3.4; 3.7 | 7.3 | 36.9; 2.3 |
+
+- Direct I/O matters most. Without it an fsync waits for the writeback of the join's dirty pages.
+- The gate is new. Direct writes alone still fill the device queue, and each serial request of an fsync waits behind them.
+- Replica pacing gives checkpoints nothing here. It moves a little bandwidth from replicas to the join.
+- I/O priority shows no gain, and the join wrote faster without it: 32 threads were never all busy. It stays for the
+  large run, where checkpoints and batch jobs also share the blob store (`small-workers.md`).
+
+The run without direct I/O first passed the p99 check: the stalled checkpoint had not ended when sampling stopped. The
+scenario now counts it.
+
+## The join itself did not finish
+
+With all defences on, the join was unfinished after 120 s, of which its writes need about 40. We found two causes by
+calculation, not by a profile:
+
+- The planner chose partitions that fit in memory, about 5,400, and a producer has a buffer of 2 MB: 6 rows a block.
+- The indexes of so many blocks exceeded their share of the pool, and each read then loaded a whole index of several MB.
+
+The partition count is now bounded by the memory per core (1,024 here), the buffer may double, and a read loads only the
+index pages that it needs. The join then took 141 s. The gains of these changes were not separated.
+
+## Still missed
+
+Averaged over all 2 s intervals in which it wrote anything, the finished join used 45% of the write bandwidth, against 93% to
+98% while it wrote its shuffle. The other 100 s are its read phase, whose reads the scenario does not count, and which moved
+about 12 MiB/s a worker. We suspect blocks of 4 KB under the IOPS cap, and that a pool of 64 MB ran one batch task at a
+time. It now runs two; that was not measured here. Merging a task's blocks by partition before they are written is the
+next thing to try.
+
+The views held 3.3 million groups at the end, about 0.9 GB at 280 bytes each, against 0.5 GB of pool before streams must evict. We did not
+record how many ranges were evicted and loaded again.
