@@ -4,10 +4,7 @@ import io.crossdock.vector.RowBatch;
 
 /** What an {@link InputGate} delivers. */
 public sealed interface GateEvent {
-  /**
-   * Rows of one sender, valid until the next poll. They may follow a barrier that is not aligned
-   * yet.
-   */
+  /** Rows of one sender, valid until the next poll. */
   record Rows(int senderIndex, RowBatch batch) implements GateEvent {}
 
   /**

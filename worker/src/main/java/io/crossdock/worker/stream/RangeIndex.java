@@ -21,6 +21,8 @@ final class RangeIndex {
   /** The number of parts among which the groups of a predecessor are assumed to spread evenly. */
   private static final int PREDECESSOR_PART_COUNT = 16;
 
+  private static final int MAX_MERGED_RANGE_COUNT = 6;
+
   private final NavigableMap<Long, WindowRange> ranges = new TreeMap<>();
   private final WindowLayout layout;
   private final long targetGroupCount;
@@ -109,9 +111,9 @@ final class RangeIndex {
   }
 
   /**
-   * Returns the first run of at least two adjacent candidates that cannot grow within {@code
-   * maxBytes}, or no ranges. A range of more than half that size is complete, so a group is merged
-   * about once.
+   * Returns the first run of adjacent candidates that has {@link #MAX_MERGED_RANGE_COUNT} ranges,
+   * or at least two and cannot grow within {@code maxBytes}; otherwise no ranges. A range of more
+   * than half that size is complete, so a group is merged only a few times.
    */
   List<WindowRange> findMergeableRanges(Predicate<WindowRange> isCandidate, long maxBytes) {
     List<WindowRange> run = new ArrayList<>();
@@ -129,6 +131,9 @@ final class RangeIndex {
       if (!isComplete && isCandidate.test(range)) {
         run.add(range);
         runBytes += range.memoryBytes;
+      }
+      if (run.size() == MAX_MERGED_RANGE_COUNT) {
+        return run;
       }
     }
     return List.of();

@@ -59,5 +59,6 @@ class RangeIndexTest {
     assertThat(formatRanges(index.findMergeableRanges(range -> range.firstWindow != 3, 100)))
         .containsExactly("4..4", "5..5", "6..6", "7..7");
     assertThat(index.findMergeableRanges(range -> range.firstWindow > 6, 100)).isEmpty();
+    assertThat(index.findMergeableRanges(_ -> true, 1000)).hasSize(6);
   }
 }
