@@ -41,6 +41,9 @@ public enum Defence {
   /** A stream job leaves a worker that is far slower than the others. */
   SLOW_WORKER_AVOIDANCE,
 
+  /** In a large cluster, queries and batch jobs avoid the few workers that run streams. */
+  STREAM_WORKER_RESERVATION,
+
   /** Each user has an admission queue, instead of one queue for all. */
   FAIR_QUEUES,
 

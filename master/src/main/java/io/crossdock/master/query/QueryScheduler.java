@@ -16,6 +16,7 @@ import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.Defence;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
@@ -48,6 +49,9 @@ public final class QueryScheduler implements Membership.Listener {
 
   /** While streams lag, the batch jobs together run one task per this many cores. */
   private static final int CORES_PER_THROTTLED_TASK = 4;
+
+  /** Queries and batch jobs lose at most a tenth of the workers to streams. */
+  private static final int WORKERS_PER_RESERVED_WORKER = 10;
 
   private final Map<NodeAddress, WorkerSlots> workers = new LinkedHashMap<>();
   private final Map<String, JobCoordinator> jobs = new LinkedHashMap<>();
@@ -110,7 +114,25 @@ public final class QueryScheduler implements Membership.Listener {
 
   /** Advances the time for which tasks have waited for their preferred workers. */
   public synchronized void handleTick() {
+    reserveStreamWorkers();
     List.copyOf(jobs.values()).forEach(job -> handleJobEvent(job, null, job::handleTick));
+  }
+
+  /**
+   * Keeps tasks off the workers that run streams, if those are few. A wide stage is as slow as its
+   * slowest worker, and streams take precedence on theirs. See journal/scaling.md.
+   */
+  private void reserveStreamWorkers() {
+    List<WorkerSlots> active = workers.values().stream().filter(WorkerSlots::isActive).toList();
+    long busyCount = active.stream().filter(worker -> worker.getStreamLoad().isBusy()).count();
+    boolean reserves =
+        Defence.STREAM_WORKER_RESERVATION.isEnabled()
+            && busyCount * WORKERS_PER_RESERVED_WORKER <= active.size();
+    for (WorkerSlots worker : active) {
+      if (worker.setReservedForStreams(reserves && worker.getStreamLoad().isBusy())) {
+        fillWorker(worker);
+      }
+    }
   }
 
   /** Returns the stages of the jobs that have not been released. */
@@ -183,6 +205,7 @@ public final class QueryScheduler implements Membership.Listener {
   }
 
   private void handleHeartbeat(Heartbeat heartbeat, WorkerSlots worker) {
+    worker.getStreamLoad().recordHeartbeat(heartbeat);
     boolean acceptsMoreTasks = worker.recordHeartbeat(heartbeat.stalledAttempts());
     for (StalledAttempt stalled : heartbeat.stalledAttempts()) {
       handleAttemptEvent(stalled.attempt(), null, job -> job.handleAttemptStalled(stalled, worker));

@@ -24,6 +24,7 @@ final class WorkerSlots {
   private static final int EXCLUSION_HEARTBEAT_COUNT = 60;
 
   private final LiveWorker worker;
+  private final StreamLoad streamLoad;
   private final int[] countsByClass = new int[WorkloadClass.values().length];
   private final Map<String, Integer> countsByJob = new HashMap<>();
   private final List<TaskAssignment> unsentTasks = new ArrayList<>();
@@ -31,10 +32,27 @@ final class WorkerSlots {
   private int remainingExclusionHeartbeats;
   private boolean isDraining;
   private boolean isWarmingUp;
+  private boolean isReservedForStreams;
   private long startedTaskCount;
 
   WorkerSlots(LiveWorker worker) {
     this.worker = worker;
+    streamLoad = new StreamLoad(worker.coreCount());
+  }
+
+  StreamLoad getStreamLoad() {
+    return streamLoad;
+  }
+
+  /** Returns whether the call ended a reservation. */
+  boolean setReservedForStreams(boolean isReserved) {
+    boolean isReleased = isReservedForStreams && !isReserved;
+    isReservedForStreams = isReserved;
+    return isReleased;
+  }
+
+  boolean isActive() {
+    return !isDraining && !isWarmingUp;
   }
 
   LiveWorker getWorker() {
@@ -51,7 +69,7 @@ final class WorkerSlots {
 
   /** Returns whether layouts count on the worker, which may still be excluded for a period. */
   boolean isInService() {
-    return !isDraining && !isWarmingUp;
+    return isActive() && !isReservedForStreams;
   }
 
   /** Returns whether the worker gets new tasks. */
