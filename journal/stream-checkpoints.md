@@ -31,7 +31,7 @@ as their only remote copy. The local copy is a cache. Peer replicas were not bui
 Sources aggregate a whole interval and send it at the barrier, so channels are idle in between and a hot key is one row per sender.
 Alignment withholds credits only until the last barrier. The keyed task then swaps delta tables, and takes the next interval's
 input while it writes. In one run at 100,000 events/s, on a machine with a load average near 70, alignment took 7 to 126 ms in 31
-sampled checkpoints. A variant without alignment was not built, because at most that time could be gained.
+sampled checkpoints. A variant that does not block was [built later](stream-alignment.md), and gained nothing.
 
 ## Timeouts
 

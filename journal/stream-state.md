@@ -23,8 +23,8 @@ merge of cold files. Instead a new window joins the previous range until that ha
 stretches a range over all later windows, so a range of more than 400,000 groups splits. A view without windows first had a single
 range, and failed when that outgrew memory. It now has 256 hash buckets, which split in the same way.
 
-Manifests are log entries with one key per range, so a checkpoint writes only what changed. Their number is not bounded without
-`retention`. Merging cold ranges into larger ones would reduce it, at the price of larger reloads; that was not built.
+Manifests are log entries with one key per range, so a checkpoint writes only what changed. Without `retention` their number follows the
+data; [old ranges merge](always-on.md) to reduce it.
 
 ## Row positions are not state
 
@@ -43,8 +43,22 @@ three alternating runs each on an otherwise idle 32-core AMD EPYC:
 
 The guess was that rewriting would cost much more. It does not at this size: most open groups change in every interval, so the merge
 policy rewrites them anyway, and Kafka and JSON take over half of the samples in a profile of the workers. Deletion vectors are
-the default because their cost follows the changes, while that of rewriting follows the size of the open windows. The effect on
-queries that read the views was not measured.
+the default because their cost follows the changes, while that of rewriting follows the size of the open windows.
+
+A second comparison adds a low rate, at which a small share of the open groups changes in an interval, and scans of each view. It
+used `bench stream --seed 2 --workers 4 --worker-cores 1 --fault none --warmup-seconds 25 --measured-seconds 35
+--view-sample-seconds 0.5`, with `--view-option update_mode=copy-on-write` for rewriting, on 8 vCPUs beside three other such
+clusters. There are two runs at the low rate and one at the high rate.
+
+| Events/s | Mode | CPU of stream tasks (s) | Checkpoint p50 (s) | Scan p50 (ms): hub; route; customer |
+| --- | --- | --- | --- | --- |
+| 20,000 | Deletion vectors | 3.0, 3.2 | 0.24, 0.25 | 50, 38; 75, 63; 46, 49 |
+| 20,000 | Rewriting | 4.6, 4.4 | 0.25, 0.25 | 43, 46; 70, 68; 50, 47 |
+| 200,000 | Deletion vectors | 11.0 | 0.35 | 44; 87; 69 |
+| 200,000 | Rewriting | 14.1 | 0.42 | 45; 95; 70 |
+
+The guess was that scans would pay for the vectors and the additional files. No difference shows, and rewriting costs the stream
+tasks 28% to 45% more CPU. Deletion vectors stay the default, and rewriting stays for readers that lack them.
 
 ## Errors
 
