@@ -50,8 +50,8 @@ Each range of 100,000 groups kept one file, one segment and one manifest.
 
 The limit is in bytes, because 700,000 groups with long keys would exceed the pool. Only ranges that are a day behind the
 watermark and idle for 10 minutes merge, and the key groups of a view take turns. On 1 GB workers, merged segments had 10.8 MB
-against 2.1 MB, so old state takes a fifth of the files. The hour was not repeated with the defence disabled: the files that
-await expiry, about 900, would hide the difference of about 150 ranges.
+against 2.1 MB, so old state takes a fifth of the files. The hour was not repeated with the defence disabled. By estimate it
+would end with about 400 more files, beside the 900 that await expiry at any time.
 
 The first test of merging passed and later timed out. The memory pool of its workers, or the size of its groups, had changed, so
 that each range was over half of the limit and counted as complete. The test now has narrow groups, and six ranges merge even
