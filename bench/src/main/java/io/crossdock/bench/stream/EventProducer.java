@@ -32,6 +32,10 @@ final class EventProducer implements AutoCloseable {
   private static final long EVENTS_PER_SECOND_PER_SENDER = 200_000;
 
   private static final int MAX_QUEUED_STEP_COUNT = 32;
+  private static final int BATCH_BYTES = 256 << 10;
+
+  /** A producer without a free buffer sends every batch at once, however few events it has. */
+  private static final int BATCHES_PER_PARTITION = 24;
 
   /** Events at or beyond {@code nextOffsets} were sent, and so appended, after {@code seconds}. */
   record Marker(double seconds, long[] nextOffsets) {}
@@ -48,7 +52,7 @@ final class EventProducer implements AutoCloseable {
   private final String topic;
   private final AtomicReference<@Nullable Exception> sendFailure = new AtomicReference<>();
 
-  EventProducer(String bootstrapServers, String topic) {
+  EventProducer(String bootstrapServers, String topic, int partitionCount) {
     Map<String, Object> config =
         Map.of(
             "bootstrap.servers",
@@ -60,11 +64,11 @@ final class EventProducer implements AutoCloseable {
             "compression.type",
             "lz4",
             "batch.size",
-            256 << 10,
+            BATCH_BYTES,
             "linger.ms",
             20,
             "buffer.memory",
-            128L << 20,
+            Math.max(128L << 20, (long) partitionCount * BATCHES_PER_PARTITION * BATCH_BYTES),
             "enable.metrics.push",
             false);
     this.producer =

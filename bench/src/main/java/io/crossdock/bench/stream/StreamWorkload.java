@@ -82,7 +82,8 @@ public final class StreamWorkload implements AutoCloseable {
                     "bootstrap_servers", cluster.getBootstrapServers(), "topic", topic.getName())));
       }
     }
-    this.producer = new EventProducer(cluster.getBootstrapServers(), topic.getName());
+    this.producer =
+        new EventProducer(cluster.getBootstrapServers(), topic.getName(), options.partitionCount);
     this.monitor = new CheckpointMonitor(views, topic.getName(), options.partitionCount);
   }
 
