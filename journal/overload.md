@@ -35,7 +35,39 @@ From psql's cancel request to its exit, three runs each on 4 workers of 2 cores 
 percentile of 24 million rows, cancelled once its input was read, and 8 to 29 ms for a cross join. The workers' CPU
 counters, which arrive every 500 ms, rose by at most 0.41 s in total over the next 2 s.
 
-## Not measured
+## Scenarios
 
-The tests check order, refusal, release and answers. The effect of the throttle on a stream's recovery time, and a run at
-five times the sustainable query rate, have not been measured.
+The figures are in `docs/performance.md`. Each is a single run.
+
+**Fair queues** decide the result of `overload`. With one queue, all 35 queries of the light user were refused, as were
+the benchmark's own checks. With a queue per user, none was.
+
+**The lag throttle gained the streams nothing:** 30,300 events/s with it and 31,300 without, and 127 s against 124 s to
+catch up. We expected a gain. The likely cause is that it limits jobs and tasks, while the minimum CPU shares of queries
+and batch jobs stay 25% and 20%, and on two cores one task of each uses those. It should matter on more cores, or when
+memory or disks are the limit; that is not measured. It cost a quarter of the query throughput, and halved the light
+user's p95.
+
+**One producer could not overload the three views.** It fell behind at 390,000 events/s while they kept up, even with the
+history sink. The scenario therefore adds a view with a costly expression.
+
+**Least attained service** lowered the p95 beside a cross join from 1.83 to 1.28 times on 4 cores. On 8 cores the
+scenario passed without it too (1.33 against 1.23), so it reproduces the failure only on the smaller cluster. The result
+window, which holds back a client that stops reading, has no switch.
+
+**Partial recovery** reran 102 finished tasks after a worker loss, and rerunning every stage of the affected jobs reran
+2,453. Throughput then fell to 45% of normal instead of 80%.
+
+**Shuffle replication** reduced the lost outputs from 104 to 6, and the batch job's delay from 1.34 to 1.03 times. Without
+replicas, we attribute the delay to the few lost tasks, which rerun at the batch class's 20% share while the rest of the
+job waits. A higher share for reruns would shorten that at the expense of queries; it was not built. The run with
+replication had 21 queries/s before the kill and the two without had 33 and 37. That difference is not explained by a
+profile, and needs alternating runs.
+
+On a shared machine with 10 workers, the throughput and batch targets passed in one run without replication and failed
+in another, as the other load changed. The scenario needs an idle machine. Its baseline also needs 90 s of warm-up: after
+25 s, queries were twice as fast after the kill as before it.
+
+## Known limit
+
+Permits are fair between users, but CPU time is ordered by job. In the overload, a light user's slowest query took 16 s.
