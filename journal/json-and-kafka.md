@@ -64,3 +64,13 @@ as much as the stream, and a comparison needs Flink's checkpoint interval of 5 s
   to 1.34 times the decoder's, in one run each. That is within the noise. Not kept.
 - **Fetching through the client library's `NetworkClient`** and parsing record batches in place could remove at most the 14%. Not built:
   the classes are internal and several moved in Kafka 4.4, and we would own aborted transactions, truncation checks and reads from followers.
+
+## A reader that stayed with an unreachable broker
+
+In one run of `BROKER_FAULTS`, with all packets of a broker dropped, one reader took about 50 s to move to its partition's new leader and
+another had not moved after 180 s. Each had that one partition. There was no thread dump, so the cause is from reading the client: without an
+open connection it prefers, for any request, the broker that it is already connecting to, and its connection timeout doubles up to 30 s.
+That can hold up both the consumer's metadata and the admin client, for which the id check above waits.
+
+The connection timeout now stays at 3 s, a client without metadata for 8 s returns to the bootstrap servers, and an admin client is replaced
+after a timeout. With seeds 2 to 5 the scenario then waited 10 to 22 s for that fault's recovery. The three changes were not measured separately.

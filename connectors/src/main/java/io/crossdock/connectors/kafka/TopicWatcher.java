@@ -15,6 +15,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,9 @@ final class TopicWatcher implements AutoCloseable {
   // A broker that has just started may not know the topic yet.
   private static final int MAX_UNKNOWN_TOPIC_REPLIES = 10;
 
-  private final Admin admin;
+  private final Map<String, Object> properties;
   private final String topic;
+  private Admin admin;
   private @Nullable String topicId;
   private @Nullable KafkaFuture<TopicDescription> request;
   private long nextRequestNanos = System.nanoTime();
@@ -34,7 +36,7 @@ final class TopicWatcher implements AutoCloseable {
   private int partitionCount;
 
   TopicWatcher(SourceDefinition source, @Nullable String expectedTopicId) {
-    Map<String, Object> properties = KafkaSettings.createClientProperties(source);
+    properties = KafkaSettings.createClientProperties(source);
     properties.put("default.api.timeout.ms", 5_000);
     admin = Admin.create(properties);
     topic = KafkaSettings.getTopic(source);
@@ -103,6 +105,12 @@ final class TopicWatcher implements AutoCloseable {
             SqlState.IO_ERROR,
             "cannot describe topic \"%s\": %s".formatted(topic, e.getMessage()),
             e);
+      }
+      if (e.getCause() instanceof TimeoutException) {
+        // The client may keep choosing an unreachable broker. A new one starts with a random one.
+        admin.close(Duration.ZERO);
+        admin = Admin.create(properties);
+        request = null;
       }
       return false;
     }

@@ -45,6 +45,10 @@ public final class KafkaSettings {
     // A frozen broker must not hold up its partitions for the default 30 s.
     properties.put("request.timeout.ms", 5_000);
     properties.put("socket.connection.setup.timeout.ms", 3_000);
+    properties.put("socket.connection.setup.timeout.max.ms", 3_000);
+    // A client without an open connection asks the broker that it is connecting to for metadata. If
+    // that is a partition's unreachable leader, only the bootstrap servers name the new one.
+    properties.put("metadata.recovery.rebootstrap.trigger.ms", 8_000);
     options.forEach((name, value) -> {
       if (name.startsWith(PROPERTY_PREFIX)) {
         String property = name.substring(PROPERTY_PREFIX.length());
