@@ -110,17 +110,19 @@ class ClusterCommandsTest {
   @Test
   void finishesAQueryWhenAWorkerIsKilled() throws Exception {
     String sql =
-        "SELECT count(*), sum(total) FROM (SELECT x % 3000000 AS k, sum(x) AS total FROM generate_series(1, 200000000) g(x) GROUP BY 1) t";
+        "SELECT count(*), sum(total) FROM (SELECT x % 3000000 AS k, sum(x) AS total FROM generate_series(1, 1000000000) g(x) GROUP BY 1) t";
     try (TestCluster cluster = TestCluster.start("worker-kill", "--workers=3", "--masters=1")) {
-      Future<List<String>> rows = Tasks.startTask("query", () -> cluster.queryRows(sql));
       ClusterNode worker = cluster.getCommands().getNode("worker-2");
       String jobCondition = " FROM system.jobs WHERE sql = " + SqlResources.quoteLiteral(sql);
+      String progressQuery = "SELECT finished_task_count > 0" + jobCondition;
+      // A master's first statement is slow, and the query must not end during it.
+      assertThat(cluster.queryRows(progressQuery)).isEmpty();
+      Future<List<String>> rows = Tasks.startTask("query", () -> cluster.queryRows(sql));
       TestCluster.waitUntil(
-          "a task has finished",
-          () -> cluster.queryRows("SELECT finished_task_count > 0" + jobCondition).contains("t"));
+          "a task has finished", () -> cluster.queryRows(progressQuery).contains("t"));
       LocalCluster.killNode(worker);
       LocalCluster.deleteNodeData(worker);
-      assertThat(rows.get()).containsExactly("3000000|20000000100000000");
+      assertThat(rows.get()).containsExactly("3000000|500000000500000000");
       assertThat(cluster.queryRows("SELECT retried_task_count > 0" + jobCondition))
           .containsExactly("t");
     }
