@@ -59,3 +59,13 @@ The last two are open gaps. The likely reasons are untested. A stale checkpoint 
 last acknowledgement and its commit, but the stall of the blob store holds most checkpoints before their acknowledgements.
 Segments of this small workload are read from memory, so a corrupt file seldom reaches a reader; that needs a query whose
 shuffle exceeds the cache. No defect was seeded in the guard of a master's disk.
+
+## Later changes and margins
+
+- A closed connection was excused by any fault during the connection's lifetime, so an early fault could hide a later failure. The
+  interval now starts at the connection's last successful statement.
+- One write in four is no longer padded, so shuffle output that travels inline is covered again.
+- `ClusterCommandsTest` once saw a right answer but no retried task after its worker kill. The query had become faster, and had probably
+  ended during the master's first status poll. It now has five times the rows, and the poll runs once beforehand.
+- `BLOB_STORE_FAULTS` has the least margin. Garage takes about 70 s to exclude a silent node, the slowest statement took 72 s, and the
+  clients wait 90 s. At a load average of 300 on 32 cores, where statements took 30 s without any fault, one exceeded that.
