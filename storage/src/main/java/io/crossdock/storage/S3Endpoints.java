@@ -29,7 +29,8 @@ import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 /**
  * Sends each idempotent S3 request to the least busy of several equivalent servers, so a stalled
  * server receives few. After a connection error, a timeout or a 5xx reply, the request moves to
- * another server, and the failed one is avoided for a while.
+ * another server, and the failed one is avoided for a while. A server that was slow or failed
+ * recently counts as busier, because it may be waiting for a silent member of its cluster.
  */
 final class S3Endpoints implements AutoCloseable {
   /** One request, including the reading of its response body. */
@@ -43,6 +44,10 @@ final class S3Endpoints implements AutoCloseable {
 
   private static final Duration RETRY_PERIOD = Duration.ofSeconds(30);
   private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(30);
+  private static final Duration SLOW_REQUEST_DURATION = Duration.ofSeconds(2);
+  private static final Duration PENALTY_DURATION = Duration.ofSeconds(60);
+  private static final int SLOW_PENALTY_REQUEST_COUNT = 8;
+  private static final int FAILURE_PENALTY_REQUEST_COUNT = 16;
 
   /** One server. The mutable fields are guarded by the enclosing object. */
   private static final class Endpoint {
@@ -50,10 +55,16 @@ final class S3Endpoints implements AutoCloseable {
     final PresignedReader reader;
     int requestCount;
     long avoidedUntilNanos = System.nanoTime();
+    int penaltyRequestCount;
+    long penaltyEndNanos = System.nanoTime();
 
     Endpoint(S3Client client, PresignedReader reader) {
       this.client = client;
       this.reader = reader;
+    }
+
+    int getLoad(long nowNanos) {
+      return requestCount + (penaltyEndNanos - nowNanos > 0 ? penaltyRequestCount : 0);
     }
   }
 
@@ -82,14 +93,19 @@ final class S3Endpoints implements AutoCloseable {
             endpoints,
             Comparator.comparingLong(
                     (Endpoint candidate) -> Math.max(0, candidate.avoidedUntilNanos - nowNanos))
-                .thenComparingInt(candidate -> candidate.requestCount));
+                .thenComparingInt(candidate -> candidate.getLoad(nowNanos)));
     endpoint.requestCount++;
     return endpoint;
   }
 
-  private synchronized void releaseEndpoint(Endpoint endpoint, boolean hasFailed) {
+  private synchronized void releaseEndpoint(Endpoint endpoint, long startNanos, boolean hasFailed) {
+    long nowNanos = System.nanoTime();
     endpoint.requestCount--;
-    endpoint.avoidedUntilNanos = System.nanoTime() + (hasFailed ? FAILURE_BACKOFF.toNanos() : 0);
+    endpoint.avoidedUntilNanos = nowNanos + (hasFailed ? FAILURE_BACKOFF.toNanos() : 0);
+    boolean isSlow = nowNanos - startNanos > SLOW_REQUEST_DURATION.toNanos();
+    endpoint.penaltyRequestCount =
+        hasFailed ? FAILURE_PENALTY_REQUEST_COUNT : isSlow ? SLOW_PENALTY_REQUEST_COUNT : 0;
+    endpoint.penaltyEndNanos = nowNanos + PENALTY_DURATION.toNanos();
   }
 
   private Endpoint createEndpoint(S3Config config, @Nullable URI url) {
@@ -139,6 +155,7 @@ final class S3Endpoints implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + RETRY_PERIOD.toNanos();
     for (int attempt = 1; ; attempt++) {
       Endpoint endpoint = acquireEndpoint();
+      long startNanos = System.nanoTime();
       boolean hasFailed = false;
       try {
         return request.send(endpoint);
@@ -154,7 +171,7 @@ final class S3Endpoints implements AutoCloseable {
               failure);
         }
       } finally {
-        releaseEndpoint(endpoint, hasFailed);
+        releaseEndpoint(endpoint, startNanos, hasFailed);
       }
       if (attempt % endpoints.size() == 0) {
         sleepMillis(Math.min(1_000, 50L * attempt));
