@@ -25,3 +25,31 @@ On one machine and seed 1, p95 was 18.1 s on `ff4cd95` beside other work, unboun
 beside other work, and 70.2 s on `e45cf5e`'s code with the machine otherwise idle. `bd35ea6` gave 19.8 s on another machine.
 Spilled bytes rose from about 2.5 GB to 6.1 GB, and the CPUs were half idle with 25% I/O wait. The first suspect is
 `bd2fcd2`, which charges segment indexes to the memory pool. It has not been tested by itself, so it was not reverted.
+
+## Full-length reference runs of the first version
+
+240 measured seconds, seed 2, one run each: Reference 1 on `baseline`, Reference 2 on `bd35ea6`. The large run is on `37d4488`.
+Times are in seconds. Three later pairs of 120 s runs with seed 3 gave p95 0.834, 0.770 and 0.729 on `baseline`, against 0.306,
+0.308 and 0.319 on `c350568`.
+
+| | Reference 1 | Reference 2 | DuckDB alone | Large |
+| --- | ---: | ---: | ---: | ---: |
+| Measured queries; none failed | 507 | 507 | 507 | 264 |
+| p50 | 0.040 | 0.037 | 0.077 | 0.258 |
+| **p95** | **0.879** | **0.789** | **0.866** | **3.61** |
+| p99 | 1.44 | 1.41 | 1.09 | 6.73 |
+| Maximum | 2.84 | 2.07 | 1.74 | 9.98 |
+| Short: p95; idle p95; ratio | 0.079; 0.018; 6.6 | 0.083; 0.021; 5.7 | | 1.22; 0.112; 15 |
+| Medium: the same | 0.309; 0.158; 2.0 | 0.291; 0.197; 1.9 | | 2.13; 0.410; 6.8 |
+| Heavy: the same | 1.73; 0.907; 2.1 | 1.63; 0.872; 2.2 | | 8.55; 1.14; 7.5 |
+| Queries on live views: p95 | | | | 3.77 |
+| 60 s after the kill: p95; maximum | 0.98; 1.91 | 0.94; 1.92 | | 2.81; 8.55 |
+| Nightly join: runs; median; alone | 82; 2.50; 2.45 | 88; 2.33; 2.12 | | 5; 54.8; 21.9 |
+| Append to visible: p50; p99; maximum | 1.5; 2.8; 3.4 | 1.5; 2.8; 3.6 | | 4.5; 14.6; 17.0 |
+| Kill to the next checkpoint | 1.9 | 1.7 | | 4.6 |
+| Tasks rerun | 20 | 16 | | 33 |
+| Spilled | 0 | 0 | | 2,607 MB |
+| Task CPU: stream; interactive; batch | 125; 509; 1,653 | 119; 501; 1,670 | | 73; 214; 156 |
+| Process CPU: workers; masters; brokers | 2,933; 89; 91 | 2,889; 92; 89 | | 1,086; 76; 239 |
+| Events, each counted once | 120 million | 120 million | | 30 million |
+| Answers; batch outputs; intermediate view states checked | 920; 104; 101 | 800; 113; 101 | | 366; 8; 139 |

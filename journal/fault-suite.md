@@ -69,3 +69,6 @@ shuffle exceeds the cache. No defect was seeded in the guard of a master's disk.
   ended during the master's first status poll. It now has five times the rows, and the poll runs once beforehand.
 - `BLOB_STORE_FAULTS` has the least margin. Garage takes about 70 s to exclude a silent node, the slowest statement took 72 s, and the
   clients wait 90 s. At a load average of 300 on 32 cores, where statements took 30 s without any fault, one exceeded that.
+  A later run of the whole suite had 84 s. Our guess was that a surviving Garage node asks the silent one first and waits 3 s for each read.
+  The S3 client now counts a server that took over 2 s as eight requests busier. With seeds 1 to 4, on a less loaded machine, no statement then
+  took over 12 s, and the scenario waited 4 to 8 s for each of the two silent faults instead of 80 to 102 s.
