@@ -48,3 +48,33 @@ suite (`RemoteCheck`). A power loss kills the processes without closing their co
 
 The only errors were lost or refused connections, 57P03 from a master without a quorum, and three 40001; the first of
 those came from a master that had been cut off.
+
+## Each fault in turn, with times
+
+The same 13 nodes, of 1 or 2 cores. `RemoteCheck` accepts every explicit error and measures no time, so a separate script matched its
+history with the times of the faults. A second client added what the workload lacks: transactions that create a role, a table and a
+grant; a lookup of that table in the REST catalog; and a spilling aggregation with a known result.
+
+| Run | Faults | Outcome |
+| --- | --- | --- |
+| 450 s, commit `4b70c6b` | Power loss, pause and partition of one worker, one broker and one Garage node. For a worker also a one-way partition, a lost disk and SIGTERM | No violation and no failed statement. 1,346 queries, 270 jobs, 518 table writes, 310,100 events |
+| 330 s, `4b70c6b` | Power loss, pause and partition of the leader and of another master; then power loss on all 13 nodes | No violation. 647 queries, 69 jobs, 206 table writes, 256,300 events |
+| 300 s, `4b70c6b` | 43 random faults, about 3 s apart | No violation. 618 queries, 99 jobs, 165 table writes, 208,600 events |
+| 235 s, `99eca4a` | Power loss, pause and partition of one broker and one Garage node; a worker's lost disk | No violation and no failed statement. 934 queries, 118 jobs, 254 table writes. Its history was not kept, so it has no times |
+
+All 548 acknowledged catalog transactions of the four runs remained, on every master. In the first three runs, all 386 spilling queries
+that returned were right. The five that lost a single worker ran 0 to 3 finished tasks again, and had 19 to 25 tasks.
+
+| Fault, in the first run | Until a later event was visible | Age of the oldest event that a read missed |
+| --- | --- | --- |
+| None | | 3.2 s |
+| Worker: SIGTERM, which took 1.4 s; power loss; pause or partition | 4 s; 5 s; 8 to 9 s | Up to 13 s |
+| Broker: power loss; pause; partition | 13 s; 19 s; 23 s, which was after its return at 20 s | Up to 16 s |
+| Garage: power loss; pause; partition | 14 s; 15 s; 23 s | Up to 29 s. One rewrite took 44 s |
+
+The broker times include the producer's own failover. Commit `99eca4a` is after the changes that leave an unreachable broker or S3
+server sooner.
+
+The master runs first seemed to delay streams by over 100 s. That was the clients: a statement that is in progress on a master that loses
+power waits for the socket timeout of 90 s. No read missed an event older than 10 s in the second run, or 17 s in the third. But those
+waits thin the load, and after the power loss of all nodes no stream reader was back for 90 s, so that recovery is not timed.
