@@ -72,3 +72,5 @@ shuffle exceeds the cache. No defect was seeded in the guard of a master's disk.
   A later run of the whole suite had 84 s. Our guess was that a surviving Garage node asks the silent one first and waits 3 s for each read.
   The S3 client now counts a server that took over 2 s as eight requests busier. With seeds 1 to 4, on a less loaded machine, no statement then
   took over 12 s, and the scenario waited 4 to 8 s for each of the two silent faults instead of 80 to 102 s.
+  In the whole suite, however, the slowest statement still took 78 s and those waits 86 and 95 s. So the lower load explains much or all of
+  that difference, the change has no gain shown by itself, and the margin is unchanged. Tracing the S3 requests of one slow write is the next step.
