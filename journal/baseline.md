@@ -53,3 +53,38 @@ Times are in seconds. Three later pairs of 120 s runs with seed 3 gave p95 0.834
 | Process CPU: workers; masters; brokers | 2,933; 89; 91 | 2,889; 92; 89 | | 1,086; 76; 239 |
 | Events, each counted once | 120 million | 120 million | | 30 million |
 | Answers; batch outputs; intermediate view states checked | 920; 104; 101 | 800; 113; 101 | | 366; 8; 139 |
+
+## Serial SQL on `baseline`
+
+Seed 2, medians of 3 rounds, in seconds.
+
+| Workload | Crossdock | Sum of its slowest rounds | DuckDB | Sum of its slowest rounds | Ratio |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 16 freight templates, 200 million rows | 7.88 | 8.68 | 9.86 | 11.2 | 0.80 |
+| Nightly join, the same data | 7.66 | 7.96 | 10.4 | 10.7 | 0.73 |
+| TPC-H SF10, 22 queries | 4.07 | 4.62 | 7.33 | 7.97 | 0.56 |
+
+| Query | Freight: Crossdock | Freight: DuckDB | TPC-H: Crossdock | TPC-H: DuckDB |
+| --- | ---: | ---: | ---: | ---: |
+| q01 | 0.046 | 0.161 | 0.242 | 0.336 |
+| q02 | 0.043 | 0.048 | 0.061 | 0.119 |
+| q03 | 0.027 | 0.033 | 0.177 | 0.437 |
+| q04 | 0.049 | 0.053 | 0.133 | 0.177 |
+| q05 | 0.035 | 0.031 | 0.165 | 0.376 |
+| q06 | 0.057 | 0.034 | 0.046 | 0.146 |
+| q07 | 0.037 | 0.096 | 0.228 | 0.316 |
+| q08 | 0.026 | 0.053 | 0.179 | 0.406 |
+| q09 | 0.186 | 0.303 | 0.339 | 0.935 |
+| q10 | 0.288 | 0.177 | 0.340 | 0.536 |
+| q11 | 0.114 | 0.143 | 0.053 | 0.070 |
+| q12 | 0.080 | 0.190 | 0.124 | 0.180 |
+| q13 | 0.198 | 0.268 | 0.302 | 0.518 |
+| q14 | 0.981 | 1.428 | 0.089 | 0.235 |
+| q15 | 2.841 | 3.219 | 0.109 | 0.219 |
+| q16 | 2.867 | 3.625 | 0.173 | 0.137 |
+| q17 |  |  | 0.087 | 0.275 |
+| q18 |  |  | 0.480 | 0.402 |
+| q19 |  |  | 0.058 | 0.278 |
+| q20 |  |  | 0.080 | 0.293 |
+| q21 |  |  | 0.503 | 0.812 |
+| q22 |  |  | 0.105 | 0.127 |
