@@ -54,10 +54,15 @@ public final class TestCluster implements AutoCloseable {
     Stream.concat(DEFAULT_OPTIONS.stream(), Stream.of(options))
         .forEach(option -> optionsByName.put(option.split("=")[0], option));
     Path parent = Files.createDirectories(Path.of("target", "clusters"));
-    TestCluster testCluster =
-        new TestCluster(new LocalCluster(Files.createTempDirectory(parent, name + "-")));
+    return startIn(
+        Files.createTempDirectory(parent, name + "-"), List.copyOf(optionsByName.values()));
+  }
+
+  /** Runs {@code cluster start} with exactly {@code options} on a new or existing directory. */
+  public static TestCluster startIn(Path directory, List<String> options) {
+    TestCluster testCluster = new TestCluster(new LocalCluster(directory));
     Runtime.getRuntime().addShutdownHook(testCluster.cleanupHook);
-    testCluster.cluster.startCluster(List.copyOf(optionsByName.values()));
+    testCluster.cluster.startCluster(options);
     testCluster.environment = testCluster.cluster.readEnvironment();
     return testCluster;
   }

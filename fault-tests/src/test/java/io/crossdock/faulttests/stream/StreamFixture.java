@@ -36,10 +36,14 @@ final class StreamFixture implements AutoCloseable {
   private final KafkaProducer<byte[], byte[]> producer;
 
   StreamFixture(String name, String... options) throws IOException {
-    cluster =
+    this(
         TestCluster.start(
             name,
-            Stream.concat(Stream.of("--brokers=1"), Stream.of(options)).toArray(String[]::new));
+            Stream.concat(Stream.of("--brokers=1"), Stream.of(options)).toArray(String[]::new)));
+  }
+
+  StreamFixture(TestCluster cluster) {
+    this.cluster = cluster;
     admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()));
     producer = createProducer(Map.of());
   }
