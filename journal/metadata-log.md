@@ -19,7 +19,7 @@ retransmission never applies twice.
 The plan was Ratis over gRPC (trial: 11.5 ms median commit, against 7.5 ms on its Netty transport, which has no
 authentication). We instead implement Ratis's four server calls on the node transport. That removes a port and a second
 authentication scheme, and gives one place to filter votes. Followers forward commands themselves, so no Ratis client is
-used. Reads use the leader lease.
+used. Reads first used the leader lease; `linearizable-reads.md` describes its replacement.
 
 ## Guard
 

@@ -6,7 +6,6 @@ import io.crossdock.master.raft.RaftMessage.LeaderReply;
 import io.crossdock.rpc.RecordCodec;
 import java.io.File;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -89,9 +88,7 @@ final class MetadataStateMachine extends BaseStateMachine {
     Files.move(temporary, file.toPath(), StandardCopyOption.ATOMIC_MOVE);
     MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
     // Ratis purges the log next, so the rename must be durable.
-    try (FileChannel directory = FileChannel.open(file.getParentFile().toPath())) {
-      directory.force(true);
-    }
+    StorageSynchronizer.syncPath(file.getParentFile().toPath());
     storage.updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), last));
     return last.getIndex();

@@ -1,6 +1,7 @@
 package io.crossdock.master.raft;
 
 import io.crossdock.master.metadata.MetadataCommand;
+import org.jspecify.annotations.Nullable;
 
 /** Requests between the replicas of the metadata log. */
 public sealed interface RaftMessage {
@@ -21,11 +22,22 @@ public sealed interface RaftMessage {
   /** Asks the leader to append the {@code MetadataCommand} in the payload. */
   record AppendCommand() implements RaftMessage {}
 
-  /** Asks the leader for the index of its state, once it has confirmed its leadership. */
-  record GetReadIndex() implements RaftMessage {}
+  /** Asks for the receiver's {@link ReadState}. */
+  record GetReadState() implements RaftMessage {}
 
   /**
-   * The reply to AppendCommand and GetReadIndex.
+   * The reply to GetReadState.
+   *
+   * @param currentTerm no lower than any term in which the master has voted or accepted an entry
+   * @param leaderState null unless the master considers itself the leader
+   */
+  record ReadState(long currentTerm, @Nullable LeaderState leaderState) {}
+
+  /** The snapshot with log index {@code index} includes every commit up to {@code term} so far. */
+  record LeaderState(long term, long index) {}
+
+  /**
+   * The state machine's reply to a command or a read.
    *
    * @param index the caller's replica is current once its snapshot has reached this index
    */

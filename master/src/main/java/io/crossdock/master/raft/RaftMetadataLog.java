@@ -13,12 +13,15 @@ import io.crossdock.master.metadata.MetadataStore;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.raft.RaftMessage.AppendCommand;
 import io.crossdock.master.raft.RaftMessage.GetLogPosition;
-import io.crossdock.master.raft.RaftMessage.GetReadIndex;
+import io.crossdock.master.raft.RaftMessage.GetReadState;
 import io.crossdock.master.raft.RaftMessage.LeaderReply;
+import io.crossdock.master.raft.RaftMessage.LeaderState;
 import io.crossdock.master.raft.RaftMessage.RaftCall;
+import io.crossdock.master.raft.RaftMessage.ReadState;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.RecordCodec;
+import io.crossdock.rpc.Response;
 import io.crossdock.rpc.Transport;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -31,6 +34,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -67,8 +71,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The metadata log on Ratis. A follower forwards commands to the leader. A read costs a follower
- * one round trip and the leader none, because the leader holds a lease.
+ * The metadata log on Ratis. A follower forwards commands to the leader. A read costs any master
+ * one round trip; see {@link QuorumRead}.
  */
 public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftMetadataLog.class);
@@ -84,7 +88,9 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   private final Transport transport;
   private final MetadataStore store = new MetadataStore();
   private final RecoveryGuard guard;
+  private final StorageSynchronizer storage;
   private final TransportServerRpc serverRpc;
+  private final Map<String, BatchedRequest<ReadState>> peerStateRequests = new TreeMap<>();
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ClientId clientId = ClientId.randomId();
@@ -103,8 +109,22 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     this.config = config;
     this.transport = transport;
     guard = new RecoveryGuard(config.masters().size());
-    serverRpc = new TransportServerRpc(transport, config.masters(), guard);
     Path directory = config.dataDirectory().resolve("raft");
+    storage = new StorageSynchronizer(directory);
+    serverRpc = new TransportServerRpc(transport, config.masters(), guard, storage);
+    config
+        .masters()
+        .forEach((name, address) -> {
+          if (!name.equals(config.name())) {
+            peerStateRequests.put(
+                name,
+                new BatchedRequest<>(() ->
+                    transport
+                        .getConnection(address)
+                        .request(Lane.CONTROL, new GetReadState(), ReadState.class, ATTEMPT_TIMEOUT)
+                        .thenApply(Response::message)));
+          }
+        });
     if (config.masters().size() == 1
         && config.startupMode() == StartupMode.JOIN
         && !Files.exists(directory)) {
@@ -184,7 +204,9 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     // By default Ratis shuts down after a pause of one minute. A resumed master must rejoin.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
     RaftServerConfigKeys.Read.setOption(properties, RaftServerConfigKeys.Read.Option.LINEARIZABLE);
-    RaftServerConfigKeys.Read.setLeaderLeaseEnabled(properties, true);
+    // Ratis only waits until its commit index is applied. QuorumRead confirms the leadership,
+    // because a deposed leader passes both of Ratis's checks (journal/linearizable-reads.md).
+    RaftServerConfigKeys.Read.setLeaderHeartbeatCheckEnabled(properties, false);
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotInterval);
     RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
@@ -249,8 +271,9 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
       return;
     }
     switch (message) {
-      case GetReadIndex _ -> replyAsLeader(message, context);
-      case AppendCommand _ -> executor.execute(() -> replyAsLeader(message, context));
+      case GetReadState _ -> sendReply(getReadState(), context);
+      case AppendCommand _ ->
+          executor.execute(() -> sendReply(appendLocally(context.getPayload()), context));
       case GetLogPosition _ -> executor.execute(() -> context.reply(getLogPosition()));
       case RaftCall call ->
           executor.execute(() -> {
@@ -266,15 +289,14 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     }
   }
 
-  private void replyAsLeader(RaftMessage message, MessageContext context) {
-    submitLocally(message, context.getPayload())
-        .whenComplete((reply, failure) -> {
-          if (failure == null) {
-            context.reply(reply);
-          } else {
-            context.replyFailure(failure);
-          }
-        });
+  private static void sendReply(CompletableFuture<?> result, MessageContext context) {
+    result.whenComplete((reply, failure) -> {
+      if (failure == null) {
+        context.reply(reply);
+      } else {
+        context.replyFailure(failure);
+      }
+    });
   }
 
   @Override
@@ -284,12 +306,39 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
 
   @Override
   public MetadataSnapshot readSnapshot() {
-    if (callLeader(new GetReadIndex(), new byte[0]).isEmpty()) {
-      throw new QueryException(
-          SqlState.CANNOT_CONNECT_NOW,
-          "master %s cannot reach a quorum of masters".formatted(config.name()));
-    }
+    return callLeader(this::readFromQuorum)
+        .orElseThrow(() ->
+            new QueryException(
+                SqlState.CANNOT_CONNECT_NOW,
+                "master %s cannot reach a quorum of masters".formatted(config.name())));
+  }
+
+  private MetadataSnapshot readFromQuorum(String leaderName)
+      throws ExecutionException, TimeoutException, InterruptedException {
+    int quorumSize = config.masters().size() / 2 + 1;
+    boolean needsOnlyLeader = quorumSize == 2 && !leaderName.equals(config.name());
+    List<CompletableFuture<ReadState>> replies = new ArrayList<>();
+    peerStateRequests.forEach((name, request) -> {
+      if (!needsOnlyLeader || name.equals(leaderName)) {
+        replies.add(request.requestReply());
+      }
+    });
+    replies.add(getReadState());
+    waitForIndex(waitForResult(QuorumRead.findReadIndex(replies, quorumSize)));
     return store.getSnapshot();
+  }
+
+  /** Does not block. */
+  private CompletableFuture<ReadState> getReadState() {
+    long currentTerm = Math.max(division.getInfo().getCurrentTerm(), guard.getTermBound());
+    // A ready leader has applied an entry of its own term. Its current term can already be that of
+    // its successor, because Ratis changes the term before the role.
+    long appliedTerm = division.getStateMachine().getLastAppliedTermIndex().getTerm();
+    return isLeader()
+        ? submitLocally(RaftClientRequest.readRequestType(), new byte[0])
+            .thenApply(
+                reply -> new ReadState(currentTerm, new LeaderState(appliedTerm, reply.index())))
+        : CompletableFuture.completedFuture(new ReadState(currentTerm, null));
   }
 
   @Override
@@ -301,7 +350,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
           "metadata change of %d bytes exceeds the limit of %d bytes"
               .formatted(command.length, MAX_COMMAND_BYTES));
     }
-    return callLeader(new AppendCommand(), command)
+    return callLeader(leaderName -> appendCommand(leaderName, command))
             .filter(outcome -> outcome != MetadataCommand.Outcome.EXPIRED)
             .orElseThrow(() ->
                 new QueryException(
@@ -311,32 +360,56 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
         == MetadataCommand.Outcome.COMMITTED;
   }
 
-  /** Repeats an idempotent request until a leader has answered and this replica has caught up. */
-  private Optional<MetadataCommand.Outcome> callLeader(RaftMessage message, byte[] payload) {
+  private MetadataCommand.Outcome appendCommand(String leaderName, byte[] command)
+      throws ExecutionException, TimeoutException, InterruptedException {
+    LeaderReply reply =
+        leaderName.equals(config.name())
+            ? waitForResult(appendLocally(command))
+            : transport
+                .getConnection(requireNonNull(config.masters().get(leaderName)))
+                .request(
+                    Lane.CONTROL,
+                    new AppendCommand(),
+                    LeaderReply.class,
+                    ATTEMPT_TIMEOUT,
+                    ByteBuffer.wrap(command))
+                .get()
+                .message();
+    waitForIndex(reply.index());
+    return reply.outcome();
+  }
+
+  private CompletableFuture<LeaderReply> appendLocally(byte[] command) {
+    return submitLocally(RaftClientRequest.writeRequestType(), command)
+        .thenApplyAsync(
+            reply -> {
+              try {
+                storage.syncChanges(division.getInfo().getCurrentTerm());
+                return reply;
+              } catch (IOException e) {
+                throw new CompletionException(e);
+              }
+            },
+            executor);
+  }
+
+  /** One attempt of an idempotent operation that needs the leader. */
+  private interface LeaderCall<T> {
+    T runAttempt(String leaderName)
+        throws ExecutionException, TimeoutException, InterruptedException;
+  }
+
+  /** Repeats {@code call} until it succeeds; empty after the operation timeout. */
+  private <T> Optional<T> callLeader(LeaderCall<T> call) {
     long deadlineNanos = System.nanoTime() + OPERATION_TIMEOUT.toNanos();
     while (!closed && System.nanoTime() - deadlineNanos < 0) {
       try {
         Optional<String> leaderName = findLeaderName();
         if (leaderName.isPresent()) {
-          LeaderReply reply =
-              leaderName.get().equals(config.name())
-                  ? submitLocally(message, payload)
-                      .get(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                  : transport
-                      .getConnection(requireNonNull(config.masters().get(leaderName.get())))
-                      .request(
-                          Lane.CONTROL,
-                          message,
-                          LeaderReply.class,
-                          ATTEMPT_TIMEOUT,
-                          ByteBuffer.wrap(payload))
-                      .get()
-                      .message();
-          waitForIndex(reply.index());
-          return Optional.of(reply.outcome());
+          return Optional.of(call.runAttempt(leaderName.get()));
         }
       } catch (ExecutionException | TimeoutException e) {
-        LOGGER.debug("Retrying {}", message, e);
+        LOGGER.debug("Retrying a call to the leader", e);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         break;
@@ -346,7 +419,8 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     return Optional.empty();
   }
 
-  private CompletableFuture<LeaderReply> submitLocally(RaftMessage message, byte[] payload) {
+  private CompletableFuture<LeaderReply> submitLocally(
+      RaftClientRequest.Type type, byte[] payload) {
     if (!isLeader()) {
       return CompletableFuture.failedFuture(
           new IOException("master %s is not the leader".formatted(config.name())));
@@ -358,14 +432,11 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
             .setGroupId(GROUP_ID)
             .setCallId(nextCallId.incrementAndGet())
             .setMessage(Message.valueOf(ByteString.copyFrom(payload)))
-            .setType(
-                message instanceof AppendCommand
-                    ? RaftClientRequest.writeRequestType()
-                    : RaftClientRequest.readRequestType())
+            .setType(type)
             .build();
     try {
-      // The server would pass the request to its division on another thread. A read under the
-      // lease needs none, and it precedes every statement.
+      // The server would pass the request to its division on another thread. A read
+      // needs none, and it precedes every statement.
       return ((RaftClientAsynchronousProtocol) division)
           .submitClientRequestAsync(request)
           .thenApply(reply -> {
@@ -386,8 +457,13 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     for (long current = store.getSnapshot().getIndex();
         current < index;
         current = store.getSnapshot().getIndex()) {
-      store.watchChange(current).get(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      waitForResult(store.watchChange(current));
     }
+  }
+
+  private static <T> T waitForResult(CompletableFuture<T> future)
+      throws ExecutionException, TimeoutException, InterruptedException {
+    return future.get(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Returns the leader that this replica knows of. */

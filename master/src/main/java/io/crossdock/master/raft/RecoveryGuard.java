@@ -70,4 +70,10 @@ final class RecoveryGuard {
     LogPosition current = bound;
     return current != null && term >= current.currentTerm();
   }
+
+  /** Returns an upper bound of the terms that this master may have forgotten. */
+  long getTermBound() {
+    LogPosition current = bound;
+    return current == null ? Long.MAX_VALUE : current.currentTerm();
+  }
 }

@@ -47,8 +47,14 @@ final class TransportServerRpc implements RaftServerRpc {
   private final Transport transport;
   private final Map<String, NodeAddress> masters;
   private final RecoveryGuard guard;
+  private final StorageSynchronizer storage;
 
-  TransportServerRpc(Transport transport, Map<String, NodeAddress> masters, RecoveryGuard guard) {
+  TransportServerRpc(
+      Transport transport,
+      Map<String, NodeAddress> masters,
+      RecoveryGuard guard,
+      StorageSynchronizer storage) {
+    this.storage = storage;
     this.transport = transport;
     this.masters = masters;
     this.guard = guard;
@@ -58,21 +64,29 @@ final class TransportServerRpc implements RaftServerRpc {
   byte[] serveCall(RaftServerProtocol server, Method method, byte[] payload) throws IOException {
     MessageLite reply =
         switch (method) {
-          case REQUEST_VOTE ->
-              server.requestVote(checkVote(RequestVoteRequestProto.parseFrom(payload)));
+          case REQUEST_VOTE -> {
+            RequestVoteRequestProto request = checkVote(RequestVoteRequestProto.parseFrom(payload));
+            RequestVoteReplyProto vote = server.requestVote(request);
+            syncVote(request);
+            yield vote;
+          }
           case APPEND_ENTRIES -> {
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(payload);
             checkLeader(request.getLeaderTerm());
             // Ratis acknowledges a repeated start index with the result of the earlier call, whose
             // entries may differ. A call returns once its entries are durable.
             synchronized (appendLock) {
-              yield server.appendEntries(limitCommitIndex(request));
+              AppendEntriesReplyProto result = server.appendEntries(limitCommitIndex(request));
+              storage.syncChanges(request.getLeaderTerm());
+              yield result;
             }
           }
           case INSTALL_SNAPSHOT -> {
             InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
             checkLeader(request.getLeaderTerm());
-            yield server.installSnapshot(request);
+            InstallSnapshotReplyProto result = server.installSnapshot(request);
+            storage.syncChanges(request.getLeaderTerm());
+            yield result;
           }
           case START_LEADER_ELECTION ->
               server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload));
@@ -100,6 +114,7 @@ final class TransportServerRpc implements RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    syncVote(request);
     return RequestVoteReplyProto.parseFrom(
         sendCall(Method.REQUEST_VOTE, request.getServerRequest(), checkVote(request)));
   }
@@ -154,6 +169,12 @@ final class TransportServerRpc implements RaftServerRpc {
           "the recovery guard withholds the vote in term " + request.getCandidateTerm());
     }
     return request;
+  }
+
+  private void syncVote(RequestVoteRequestProto request) throws IOException {
+    if (!request.getPreVote()) {
+      storage.syncDirectories();
+    }
   }
 
   private void checkLeader(long term) throws IOException {
