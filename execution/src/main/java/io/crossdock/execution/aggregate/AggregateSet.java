@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The accumulators of a list of calls, with their filters and literal arguments. See {@link
  * Accumulator} for the contracts.
  */
-public final class AggregateSet {
+final class AggregateSet {
   private final List<BoundCall> calls = new ArrayList<>();
   private final List<DataType> stateTypes = new ArrayList<>();
   private final List<FlatVector> stateVectors;
@@ -31,7 +31,7 @@ public final class AggregateSet {
    * {@code inputColumns} is the layout of the batches of {@link #addRows}; it can be empty if only
    * states are merged.
    */
-  public AggregateSet(List<AggregateCall> aggregateCalls, List<Column> inputColumns) {
+  AggregateSet(List<AggregateCall> aggregateCalls, List<Column> inputColumns) {
     StateWords store = new StateWords();
     for (AggregateCall call : aggregateCalls) {
       int stateOffset = stateTypes.size();
@@ -44,17 +44,17 @@ public final class AggregateSet {
   }
 
   /** Returns the concatenated state types of the calls. */
-  public List<DataType> getStateTypes() {
+  List<DataType> getStateTypes() {
     return stateTypes;
   }
 
-  public void ensureGroupCount(int groupCount) {
+  void ensureGroupCount(int groupCount) {
     for (BoundCall call : calls) {
       call.accumulator.ensureGroupCount(groupCount);
     }
   }
 
-  public void addRows(int[] groupIds, RowBatch batch) {
+  void addRows(int[] groupIds, RowBatch batch) {
     for (BoundCall call : calls) {
       RowBatch arguments = call.readArguments(batch);
       if (call.filterIndex < 0) {
@@ -70,7 +70,7 @@ public final class AggregateSet {
   }
 
   /** {@code states} has the layout of {@link #getStateTypes}. */
-  public void mergeStates(int[] groupIds, List<? extends ColumnVector> states, int rowCount) {
+  void mergeStates(int[] groupIds, List<? extends ColumnVector> states, int rowCount) {
     for (BoundCall call : calls) {
       call.accumulator.mergeStates(
           groupIds, states.subList(call.stateStart, call.stateEnd), rowCount);
@@ -80,7 +80,7 @@ public final class AggregateSet {
   /**
    * Returns the states of the first {@code count} of {@code groupIds}, valid until the next call.
    */
-  public List<FlatVector> readStates(int[] groupIds, int count) {
+  List<FlatVector> readStates(int[] groupIds, int count) {
     for (BoundCall call : calls) {
       call.accumulator.readStates(
           groupIds, count, stateVectors.subList(call.stateStart, call.stateEnd));
@@ -92,7 +92,7 @@ public final class AggregateSet {
    * Returns one vector per call with the results of the first {@code count} of {@code groupIds},
    * valid until the next call.
    */
-  public List<FlatVector> readResults(int[] groupIds, int count) {
+  List<FlatVector> readResults(int[] groupIds, int count) {
     for (int i = 0; i < calls.size(); i++) {
       calls.get(i).accumulator.readResults(groupIds, count, resultVectors.get(i));
     }
@@ -104,11 +104,11 @@ public final class AggregateSet {
     return calls.stream().allMatch(call -> call.accumulator.prepareResults(groupIds, count));
   }
 
-  public void clear() {
+  void clear() {
     calls.forEach(call -> call.accumulator.clear());
   }
 
-  public long getRetainedBytes() {
+  long getRetainedBytes() {
     long byteCount = 0;
     for (BoundCall call : calls) {
       byteCount += call.accumulator.getRetainedBytes();

@@ -47,7 +47,7 @@ public final class HashAggregationOperator implements Operator {
   private final OperatorMemory memory;
   private final boolean collectsRows;
   private final Deque<Level> levels = new ArrayDeque<>();
-  private GroupedStates states;
+  private NodeAggregator aggregator;
   private @Nullable PartitionedRows overflow;
   private @Nullable SourceOperator partitionSource;
   private int[] missingRows = new int[0];
@@ -57,7 +57,7 @@ public final class HashAggregationOperator implements Operator {
   public HashAggregationOperator(PlanNode.Aggregate node, OperatorContext context) {
     this.node = node;
     this.context = context;
-    states = new GroupedStates(node, context.getWorkingSetBytes());
+    aggregator = new NodeAggregator(node, context.getWorkingSetBytes());
     memory = new OperatorMemory(context);
     collectsRows =
         node.calls().stream().anyMatch(call -> !AggregateRegistry.resolve(call).isMergeable());
@@ -72,7 +72,7 @@ public final class HashAggregationOperator implements Operator {
   public void addInput(RowBatch batch) {
     if (collectsRows
         && overflow == null
-        && states.getGroupCount() == 0
+        && aggregator.getGroupCount() == 0
         && needsPartitioning(batch)) {
       overflow = createPartitions();
     }
@@ -80,22 +80,23 @@ public final class HashAggregationOperator implements Operator {
       if (missingRows.length < batch.rowCount()) {
         missingRows = new int[batch.rowCount()];
       }
-      int missingCount = states.addToExistingGroups(batch, missingRows);
+      int missingCount = aggregator.addToExistingGroups(batch, missingRows);
       if (missingCount > 0) {
         overflow.addRows(batch, missingRows, missingCount);
       }
-      long requiredBytes = states.getPeakBytes();
+      long requiredBytes = aggregator.getPeakBytes();
       if (!memory.tryReserve(requiredBytes)) {
         overflow.startSpilling();
         memory.requireBytes(requiredBytes);
       }
       return;
     }
-    states.addBatch(batch);
-    long peakBytes = states.getPeakBytes();
+    aggregator.addBatch(batch);
+    long peakBytes = aggregator.getPeakBytes();
     if (node.groupKeys().isEmpty() || levels.size() == MAX_DEPTH) {
       memory.requireBytes(peakBytes);
-    } else if (states.getRetainedBytes() > getTableLimitBytes() || !memory.tryReserve(peakBytes)) {
+    } else if (aggregator.getRetainedBytes() > getTableLimitBytes()
+        || !memory.tryReserve(peakBytes)) {
       memory.forceReserve(peakBytes);
       overflow = createPartitions();
     }
@@ -103,7 +104,7 @@ public final class HashAggregationOperator implements Operator {
 
   /** Hash partitions would destroy the density of keys that index an array. */
   private long getTableLimitBytes() {
-    return states.isIndexedDirectly()
+    return aggregator.isIndexedDirectly()
         ? context.getWorkingSetBytes()
         : Math.min(MAX_TABLE_BYTES, context.getWorkingSetBytes());
   }
@@ -119,8 +120,8 @@ public final class HashAggregationOperator implements Operator {
       overflow.spillChunk();
     } else if (partitionSource != null) {
       readPartition(partitionSource);
-    } else if (isInputFinished && !isFinished && states.prepareOutput()) {
-      RowBatch output = states.drainGroups();
+    } else if (isInputFinished && !isFinished && aggregator.prepareOutput()) {
+      RowBatch output = aggregator.drainGroups();
       if (output == null) {
         openNextPartition();
       }
@@ -151,7 +152,7 @@ public final class HashAggregationOperator implements Operator {
   private PartitionedRows createPartitions() {
     return new PartitionedRows(
         node.input().getOutputTypes(),
-        states.getKeyIndexes(),
+        aggregator.getKeyIndexes(),
         PARTITION_COUNT,
         levels.size(),
         context);
@@ -177,7 +178,7 @@ public final class HashAggregationOperator implements Operator {
       levels.getLast().rows.seal();
       context.addMetric("aggregation_partitioned_rows", levels.getLast().rows.getTotalRowCount());
       // The arrays of the frozen table are too large for a partition.
-      states = new GroupedStates(node, context.getWorkingSetBytes());
+      aggregator = new NodeAggregator(node, context.getWorkingSetBytes());
       memory.forceReserve(0);
     }
     while (!levels.isEmpty()) {

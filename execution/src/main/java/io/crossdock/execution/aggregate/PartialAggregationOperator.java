@@ -26,7 +26,7 @@ public final class PartialAggregationOperator implements Operator {
   private final PlanNode.Aggregate node;
   private final OperatorContext context;
   private final OperatorMemory memory;
-  private GroupedStates states;
+  private NodeAggregator aggregator;
   private @Nullable RowBatch bypassedBatch;
   private int maxGroupCount = MAX_GROUP_COUNT;
   private long tableRowCount;
@@ -39,7 +39,7 @@ public final class PartialAggregationOperator implements Operator {
   public PartialAggregationOperator(PlanNode.Aggregate node, OperatorContext context) {
     this.node = node;
     this.context = context;
-    states = new GroupedStates(node, context.getWorkingSetBytes());
+    aggregator = new NodeAggregator(node, context.getWorkingSetBytes());
     memory = new OperatorMemory(context);
   }
 
@@ -53,18 +53,18 @@ public final class PartialAggregationOperator implements Operator {
     if (remainingBypassRowCount > 0) {
       remainingBypassRowCount -= batch.rowCount();
       bypassedRowCount += batch.rowCount();
-      bypassedBatch = states.convertToStates(batch);
+      bypassedBatch = aggregator.convertToStates(batch);
       return;
     }
-    states.addBatch(batch);
+    aggregator.addBatch(batch);
     tableRowCount += batch.rowCount();
-    int groupCount = states.getGroupCount();
-    isOverLimit = states.getRetainedBytes() > context.getWorkingSetBytes();
+    int groupCount = aggregator.getGroupCount();
+    isOverLimit = aggregator.getRetainedBytes() > context.getWorkingSetBytes();
     if (isOverLimit) {
       // Flushing before this size from now on lets the arrays be reused.
       maxGroupCount = Math.max(RowBatch.MAX_ROW_COUNT, groupCount - 2 * RowBatch.MAX_ROW_COUNT);
     }
-    isOverLimit = isOverLimit || !memory.tryReserve(states.getPeakBytes());
+    isOverLimit = isOverLimit || !memory.tryReserve(aggregator.getPeakBytes());
     isFlushing = isOverLimit || groupCount >= maxGroupCount;
     // Among uniformly drawn keys, the fraction of repeats grows in proportion to the table's size.
     double requiredReduction =
@@ -88,13 +88,13 @@ public final class PartialAggregationOperator implements Operator {
     RowBatch output = bypassedBatch;
     bypassedBatch = null;
     if (isFlushing) {
-      output = states.drainGroups();
+      output = aggregator.drainGroups();
       if (output == null) {
         isFlushing = false;
         tableRowCount = 0;
         if (isOverLimit) {
           isOverLimit = false;
-          states = new GroupedStates(node, context.getWorkingSetBytes());
+          aggregator = new NodeAggregator(node, context.getWorkingSetBytes());
           memory.forceReserve(0);
         }
       }

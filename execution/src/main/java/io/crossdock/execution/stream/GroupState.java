@@ -1,7 +1,6 @@
 package io.crossdock.execution.stream;
 
-import io.crossdock.execution.aggregate.AggregateSet;
-import io.crossdock.execution.hash.GroupTable;
+import io.crossdock.execution.aggregate.AggregationTable;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.vector.ColumnVector;
@@ -10,9 +9,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.RowSelector;
 import io.crossdock.vector.ScalarValue;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -25,12 +22,7 @@ import java.util.stream.Stream;
  * aggregate states. Not thread-safe.
  */
 public final class GroupState {
-  private final int keyCount;
-  private final List<DataType> stateTypes;
-  private final GroupTable table;
-  private final AggregateSet aggregates;
-  private final RowSelector keySelector;
-  private int[] groupIds = new int[0];
+  private final AggregationTable table;
   private final int[] chunkIds = new int[RowBatch.MAX_ROW_COUNT];
 
   /**
@@ -40,16 +32,12 @@ public final class GroupState {
     List<DataType> keyTypes =
         Stream.concat(Stream.of(DataType.BIGINT), plan.groupKeys().stream().map(Column::type))
             .toList();
-    keyCount = keyTypes.size();
-    table = new GroupTable(keyTypes);
-    aggregates = new AggregateSet(plan.calls(), inputColumns);
-    keySelector = new RowSelector(keyTypes);
-    stateTypes = Stream.concat(keyTypes.stream(), aggregates.getStateTypes().stream()).toList();
+    table = new AggregationTable(keyTypes, plan.calls(), inputColumns, Long.MAX_VALUE);
   }
 
   /** Returns the column types of a state batch. */
   public List<DataType> getStateTypes() {
-    return stateTypes;
+    return table.getStateTypes();
   }
 
   public int getGroupCount() {
@@ -58,30 +46,28 @@ public final class GroupState {
 
   /** Returns the slice or window number of each group, valid until the next change. */
   public long[] getTimeKeys() {
-    return ((LongVector) table.getKeyColumn(0)).getValues();
+    return ((LongVector) table.getAllKeys().getColumn(0)).getValues();
   }
 
   /** Returns the keys of all groups without the first key, valid until the next change. */
   public List<? extends ColumnVector> getOtherKeys() {
-    return table.getKeys().columns().subList(1, keyCount);
+    RowBatch keys = table.getAllKeys();
+    return keys.columns().subList(1, keys.getColumnCount());
   }
 
   public void addRows(List<? extends ColumnVector> keys, RowBatch batch) {
-    addGroups(keys, batch.rowCount());
-    aggregates.addRows(groupIds, batch);
+    table.addRows(table.addGroups(new RowBatch(keys, batch.rowCount())), batch);
   }
 
   /** Adds the only group of a global aggregation, with no rows. */
   public void addEmptyGroup() {
-    addGroups(List.of(ConstantVector.of(DataType.BIGINT, new ScalarValue.LongValue(0), 1)), 1);
+    table.addGroups(
+        RowBatch.of(1, ConstantVector.of(DataType.BIGINT, new ScalarValue.LongValue(0), 1)));
   }
 
   /** Merges a state batch, and returns the group id of each row, valid until the next change. */
   public int[] mergeStates(RowBatch states) {
-    addGroups(states.columns().subList(0, keyCount), states.rowCount());
-    aggregates.mergeStates(
-        groupIds, states.columns().subList(keyCount, states.getColumnCount()), states.rowCount());
-    return groupIds;
+    return table.mergeStates(states);
   }
 
   /**
@@ -90,13 +76,11 @@ public final class GroupState {
    */
   public RowBatch readStates(int[] ids, int offset, int count) {
     System.arraycopy(ids, offset, chunkIds, 0, count);
-    List<ColumnVector> columns = new ArrayList<>(readKeys(chunkIds, count).columns());
-    columns.addAll(aggregates.readStates(chunkIds, count));
-    return new RowBatch(columns, count);
+    return table.readStates(chunkIds, count);
   }
 
   public RowBatch readKeys(int[] ids, int count) {
-    return keySelector.selectRows(table.getKeys(), ids, count);
+    return new RowBatch(table.readKeys(ids, count), count);
   }
 
   /**
@@ -104,7 +88,7 @@ public final class GroupState {
    * range.
    */
   public List<FlatVector> readResults(int[] ids, int count) {
-    return aggregates.readResults(ids, count);
+    return table.readResults(ids, count);
   }
 
   /**
@@ -139,18 +123,9 @@ public final class GroupState {
   /** Removes all groups and keeps the arrays for reuse. */
   public void clear() {
     table.clear();
-    aggregates.clear();
   }
 
   public long getRetainedBytes() {
-    return table.getRetainedBytes() + aggregates.getRetainedBytes();
-  }
-
-  private void addGroups(List<? extends ColumnVector> keys, int rowCount) {
-    if (groupIds.length < rowCount) {
-      groupIds = new int[Math.max(rowCount, RowBatch.MAX_ROW_COUNT)];
-    }
-    table.addRows(keys, rowCount, groupIds);
-    aggregates.ensureGroupCount(table.getGroupCount());
+    return table.getRetainedBytes();
   }
 }

@@ -84,6 +84,26 @@ class StreamSemanticsTest {
   }
 
   @Test
+  void returnsTheSameFormOfEqualKeysInAnyOrder() throws Exception {
+    fixture.createSource("forms", 1, "k INTEGER, x DOUBLE, duration INTERVAL");
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW forms_view AS SELECT k, x::text, duration::text FROM forms GROUP BY k, forms.x, forms.duration");
+    String first = "{'ts': '2026-03-01 10:00:00', 'k': %d, 'x': 0.0, 'duration': '1 day'}";
+    String second = "{'ts': '2026-03-01 10:00:00', 'k': %d, 'x': -0.0, 'duration': '24 hours'}";
+    fixture.sendEvents(
+        "forms",
+        0,
+        first.formatted(1),
+        second.formatted(1),
+        first.formatted(2),
+        second.formatted(3));
+    fixture.waitUntilCommitted("forms_view");
+    fixture.sendEvents("forms", 0, second.formatted(2), first.formatted(3));
+    fixture.waitUntilCommitted("forms_view");
+    assertRows("SELECT * FROM forms_view", "1|-0|24:00:00", "2|-0|24:00:00", "3|-0|24:00:00");
+  }
+
+  @Test
   void keepsRepeatedLocalHourDistinct() throws Exception {
     fixture.createSource("zoned", 1, "at TIMESTAMPTZ");
     fixture.executeSql(
