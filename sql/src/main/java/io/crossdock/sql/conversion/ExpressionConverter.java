@@ -1,6 +1,7 @@
 package io.crossdock.sql.conversion;
 
 import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.execution.function.TypeCoercion;
 import io.crossdock.execution.window.WindowFunctions;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
@@ -92,6 +93,8 @@ final class ExpressionConverter {
     return switch (construct) {
       case Construct.Constant _, Construct.Parameter _ -> convertLeaf(construct);
       case Construct.OuterColumn reference -> context.getOuterColumn(reference);
+      case Construct.MergedColumn merged ->
+          convertMergedColumn(merged, convertExpression(operands.getFirst()));
       case Construct.Operator(String name) when Coercions.findComparison(name) != null ->
           predicates.applyOperator(
               name, convertTuple(operands.getFirst()), convertTuple(operands.getLast()));
@@ -181,12 +184,28 @@ final class ExpressionConverter {
               .getTimeWindowColumn(convertExpressions(operands), form == Form.WINDOW_START);
       case OVERLAPS -> predicates.testOverlap(convertExpressions(operands));
       case WITH_TIES -> convertExpression(operands.getFirst());
+      case SHARED ->
+          builder.computeSharedColumn(operands.getFirst(), withoutMultiplier()::convertExpression);
       case ALL_FIELDS ->
           throw QueryException.createUnsupported("(row).* other than as a select item");
       case DEFAULT -> convertLeaf(form);
       case QUERY, EXISTS, SCALAR_SUBQUERY, ARRAY_SUBQUERY, OPERAND ->
           throw new IllegalStateException("unexpected construct in an expression: " + form);
     };
+  }
+
+  /** A NUMERIC result keeps the scale of {@code value}. */
+  private Expression convertMergedColumn(Construct.MergedColumn merged, Expression value) {
+    DataType type =
+        TypeCoercion.getCommonType(
+            merged.sources().stream()
+                .map(source -> context.getOuterColumn(source).type())
+                .toList());
+    return type.kind() == value.type().kind()
+        ? value
+        : coercions.convertType(
+            value,
+            type.kind() == TypeKind.NUMERIC ? TypeCoercion.toNumericType(value.type()) : type);
   }
 
   private Expression convertFunction(String name, List<RexNode> operands) {

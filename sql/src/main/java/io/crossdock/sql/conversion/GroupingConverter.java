@@ -18,6 +18,7 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,8 +122,14 @@ final class GroupingConverter {
       groupingCalls.put(output, operandIndexes);
       return output;
     }
+    // An argument that is also a sort key has one value, even if it is a subquery.
+    Map<Integer, Expression> values = new HashMap<>();
     List<Expression> operands =
-        converter.convertExpressions(operandIndexes.stream().map(inputValues::get).toList());
+        operandIndexes.stream()
+            .map(index ->
+                values.computeIfAbsent(
+                    index, _ -> converter.convertExpression(inputValues.get(index))))
+            .toList();
     int sortEnd = aggregate.argumentCount() + aggregate.sortOrders().size();
     List<Expression> arguments =
         operands.subList(0, aggregate.isWithinGroup() ? sortEnd : aggregate.argumentCount());

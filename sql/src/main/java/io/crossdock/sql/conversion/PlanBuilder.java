@@ -18,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import org.apache.calcite.rex.RexNode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,7 @@ final class PlanBuilder {
   private final Map<WindowKeys, List<WindowCall>> pendingWindows = new LinkedHashMap<>();
   private final Set<Column> pendingColumns = new HashSet<>();
   private final Map<Expression, Column> computedColumns = new HashMap<>();
+  private final Map<RexNode, Column> sharedColumns = new HashMap<>();
   private final List<SortKey> inputOrder;
   private PlanNode node;
   private @Nullable Set<Column> nodeColumns;
@@ -105,6 +108,16 @@ final class PlanBuilder {
       if (FunctionRegistry.isDeterministic(typed)) {
         computedColumns.put(expression, column);
       }
+    }
+    return column;
+  }
+
+  /** Returns the same output column for each copy of {@code value}, even if it is volatile. */
+  Column computeSharedColumn(RexNode value, Function<RexNode, Expression> converter) {
+    Column column = sharedColumns.get(value);
+    if (column == null) {
+      column = computeColumn(converter.apply(value));
+      sharedColumns.put(value, column);
     }
     return column;
   }

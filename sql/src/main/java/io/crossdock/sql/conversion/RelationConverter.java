@@ -129,7 +129,8 @@ final class RelationConverter {
     List<Column> fields = new ArrayList<>();
     for (Expression expression : expressions) {
       Column column;
-      if (builder.isOutputColumn(expression)) {
+      // A repeated column gets a copy, because a grouping set can have one of them as its key.
+      if (builder.isOutputColumn(expression) && !assignments.containsKey(expression)) {
         column = (Column) expression;
       } else {
         String name = AlgebraNodes.getColumnName(project, fields.size());

@@ -10,6 +10,7 @@ import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Construct.Form;
 import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.Queries;
+import io.crossdock.sql.syntax.ScalarFunctionQuery;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.syntax.TableReference;
 import io.crossdock.sql.syntax.TypeName;
@@ -44,6 +45,7 @@ final class FromParser {
 
   private final QueryGrammar cursor;
   private final List<QualifiedName> referencedNames = new ArrayList<>();
+  private final WithItemSorter withItemSorter = new WithItemSorter();
   private int anonymousItemCount;
 
   private record Alias(String name, List<String> columnNames) {}
@@ -65,12 +67,11 @@ final class FromParser {
     return addAlias(createReference(name), name.name());
   }
 
-  /** Parses the part of a WITH item that follows its name. */
-  SqlWithItem parseWithItem(
-      SqlIdentifier identifier, boolean isRecursive, List<SqlWithItem> earlierItems)
+  /** Parses the part of a WITH item that follows its name, and adds the item to {@code items}. */
+  void parseWithItem(SqlIdentifier identifier, boolean isRecursive, List<SqlWithItem> items)
       throws ParseException {
     String name = identifier.getSimple();
-    if (earlierItems.stream().anyMatch(item -> item.name.getSimple().equals(name))) {
+    if (items.stream().anyMatch(item -> item.name.getSimple().equals(name))) {
       throw new QueryException(
           SqlState.DUPLICATE_ALIAS, "WITH query name \"" + name + "\" specified more than once");
     }
@@ -81,17 +82,23 @@ final class FromParser {
     }
     int referenceCount = referencedNames.size();
     SqlNode query = cursor.parseParenthesizedQuery();
-    if (isRecursive
-        && referencedNames
-            .subList(referenceCount, referencedNames.size())
-            .contains(new QualifiedName(null, name))) {
+    Set<QualifiedName> references =
+        isRecursive
+            ? Set.copyOf(referencedNames.subList(referenceCount, referencedNames.size()))
+            : Set.of();
+    if (references.contains(new QualifiedName(null, name))) {
       cursor.refuseTokens("search");
       cursor.refuseTokens("cycle");
       query = addWorkTable(query, name, columnNames);
     } else {
       query = renameColumns(query, name, columnNames);
     }
-    return new SqlWithItem(ZERO, identifier, null, query, SqlLiteral.createBoolean(false, ZERO));
+    items.add(
+        new SqlWithItem(ZERO, identifier, null, query, SqlLiteral.createBoolean(false, ZERO)));
+    withItemSorter.addReferences(items.getLast(), references);
+    if (isRecursive && !cursor.isAt(",")) {
+      withItemSorter.sortItems(items);
+    }
   }
 
   private static SqlNode renameColumns(SqlNode query, String name, List<String> columnNames) {
@@ -349,12 +356,15 @@ final class FromParser {
                       operands)),
               "value"));
     } else {
-      items.add(
-          addAlias(
-              call,
-              name.endsWith("_array_elements") || name.endsWith("_array_elements_text")
-                  ? "value"
-                  : alias.name()));
+      String columnName = name.matches("jsonb?_array_elements(_text)?") ? "value" : alias.name();
+      if (!hasOrdinality && alias.columnNames().size() <= 1) {
+        return applyAlias(
+            new ScalarFunctionQuery(
+                call, alias.columnNames().stream().findFirst().orElse(columnName)),
+            new Alias(alias.name(), List.of()),
+            true);
+      }
+      items.add(addAlias(call, columnName));
     }
     if (hasOrdinality) {
       items.add(addAlias(createCall(Form.ORDINALITY), "ordinality"));

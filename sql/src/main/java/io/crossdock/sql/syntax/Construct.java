@@ -1,5 +1,6 @@
 package io.crossdock.sql.syntax;
 
+import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.WindowCall;
 import java.util.List;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
@@ -51,6 +52,8 @@ public sealed interface Construct {
     ALL_FIELDS,
     /** Holds the row count of FETCH ... WITH TIES. */
     WITH_TIES,
+    /** A value that is computed once per row, although the select list has several copies of it. */
+    SHARED,
     /** In a {@link ValueList}, the next operand. */
     OPERAND
   }
@@ -146,4 +149,12 @@ public sealed interface Construct {
 
   /** A column of an enclosing query, or of an earlier FROM item, after name resolution. */
   record OuterColumn(SqlValidatorNamespace fromItem, int index) implements Construct {}
+
+  /** The column that USING merges from {@code sources}: its operand, in their common type. */
+  record MergedColumn(List<OuterColumn> sources) implements Construct {}
+
+  /** Returns true for a function such as {@code random}, whose calls have independent values. */
+  default boolean isVolatile() {
+    return this instanceof Function(String name) && !FunctionRegistry.isDeterministic(name);
+  }
 }

@@ -49,9 +49,13 @@ public sealed interface ConstructOperator {
       return false;
     }
 
+    /** Each call has its own operator, so the algebra never merges two volatile calls. */
     @Override
     public boolean equals(@Nullable Object other) {
-      return other instanceof Scalar scalar && construct.equals(scalar.construct);
+      return other == this
+          || (other instanceof Scalar scalar
+              && construct.equals(scalar.construct)
+              && !construct.isVolatile());
     }
 
     @Override

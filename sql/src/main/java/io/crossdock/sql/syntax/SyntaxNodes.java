@@ -115,6 +115,11 @@ public final class SyntaxNodes {
     return false;
   }
 
+  /** Returns true if {@code node} has a volatile call, or a subquery, which can have one. */
+  public static boolean mayBeVolatile(SqlNode node) {
+    return containsConstruct(node, construct -> construct.isVolatile() || construct == Form.QUERY);
+  }
+
   /** Returns an ORDER BY item, which always states the position of NULL. */
   public static SqlNode createSortItem(SqlNode key, SortOrder order) {
     SqlNode directedKey =

@@ -9,6 +9,7 @@ import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.rel.AbstractRelNode;
 import org.apache.calcite.rel.BiRel;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.RelWriter;
 import org.apache.calcite.rel.SingleRel;
 import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.type.RelDataType;
@@ -19,7 +20,11 @@ import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes that the algebra has in addition to Calcite's, and queries on its nodes. */
+/**
+ * The nodes that the algebra has in addition to Calcite's, and queries on its nodes. Calcite merges
+ * subqueries whose nodes have equal {@code explainTerms}, so each node lists there every field that
+ * affects its rows.
+ */
 public final class AlgebraNodes {
   private AlgebraNodes() {}
 
@@ -52,6 +57,11 @@ public final class AlgebraNodes {
     public ResolvedRelation getRelation() {
       return relation;
     }
+
+    @Override
+    public RelWriter explainTerms(RelWriter writer) {
+      return super.explainTerms(writer).item("relation", relation);
+    }
   }
 
   /** The identity of a WITH query, which all its references share. */
@@ -78,6 +88,11 @@ public final class AlgebraNodes {
       this.rowType = rowType;
     }
 
+    @Override
+    public RelWriter explainTerms(RelWriter writer) {
+      return super.explainTerms(writer).item("workTable", workTable);
+    }
+
     public WithQuery getWorkTable() {
       return workTable;
     }
@@ -102,6 +117,11 @@ public final class AlgebraNodes {
     public boolean isDistinct() {
       return isDistinct;
     }
+
+    @Override
+    public RelWriter explainTerms(RelWriter writer) {
+      return super.explainTerms(writer).item("workTable", workTable).item("isDistinct", isDistinct);
+    }
   }
 
   /** Marks the FROM item that an outer column with the same namespace reads. */
@@ -122,6 +142,12 @@ public final class AlgebraNodes {
 
     public SqlValidatorNamespace getNamespace() {
       return namespace;
+    }
+
+    /** The namespace is compared where it has an effect: in the outer columns that read it. */
+    @Override
+    public RelWriter explainTerms(RelWriter writer) {
+      return super.explainTerms(writer).itemIf("withQuery", withQuery, withQuery != null);
     }
   }
 
@@ -157,6 +183,14 @@ public final class AlgebraNodes {
 
     public List<AggregateCall> getCalls() {
       return calls;
+    }
+
+    @Override
+    public RelWriter explainTerms(RelWriter writer) {
+      return super.explainTerms(writer)
+          .item("keys", keys)
+          .item("groupingSets", groupingSets)
+          .item("calls", calls);
     }
   }
 }

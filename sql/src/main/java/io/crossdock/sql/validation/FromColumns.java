@@ -64,6 +64,10 @@ final class FromColumns {
     return mergedColumns.get(new MergedColumnKey(name, sources));
   }
 
+  boolean hasMergedColumns() {
+    return !mergedColumns.isEmpty();
+  }
+
   /** Merges the common columns of a USING or NATURAL join, and returns its condition. */
   SqlNode mergeColumns(SqlJoin join) {
     List<VisibleColumn> leftColumns = getColumns(join.getLeft());
@@ -84,15 +88,16 @@ final class FromColumns {
       equalities.add(
           SyntaxNodes.createCall(
               new Construct.Operator("="), left.expression(), right.expression()));
+      Set<SqlValidatorNamespace> sources =
+          Sets.union(left.sources(), right.sources()).immutableCopy();
       SqlNode merged =
           switch (join.getJoinType()) {
             case FULL ->
                 SyntaxNodes.createCall(
                     Construct.Form.COALESCE, left.expression(), right.expression());
-            case RIGHT -> right.expression();
-            default -> left.expression();
+            case RIGHT -> convertToCommonType(right, sources);
+            default -> convertToCommonType(left, sources);
           };
-      Set<SqlValidatorNamespace> sources = Set.copyOf(Sets.union(left.sources(), right.sources()));
       columns.add(new VisibleColumn(name, merged, sources));
       mergedColumns.put(new MergedColumnKey(name, sources), merged);
     }
@@ -102,6 +107,18 @@ final class FromColumns {
     return equalities.isEmpty()
         ? SyntaxNodes.createConstant(Construct.ConstantKind.BOOLEAN, "true")
         : SyntaxNodes.createCall(Construct.Form.AND, equalities);
+  }
+
+  private static SqlNode convertToCommonType(
+      VisibleColumn column, Set<SqlValidatorNamespace> sources) {
+    return SyntaxNodes.createCall(
+        new Construct.MergedColumn(
+            sources.stream()
+                .map(source ->
+                    new Construct.OuterColumn(
+                        source, RowTypes.findColumn(source.getRowType(), column.name())))
+                .toList()),
+        KeyMatcher.removeConversion(column.expression()));
   }
 
   private static VisibleColumn removeColumn(

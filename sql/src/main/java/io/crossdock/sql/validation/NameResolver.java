@@ -4,6 +4,7 @@ import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Construct.WindowSpecification;
 import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.sql.syntax.ScalarFunctionQuery;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.validation.FromColumns.VisibleColumn;
 import io.crossdock.vector.QueryException;
@@ -15,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -76,6 +76,10 @@ final class NameResolver {
           && operand instanceof SqlIdentifier star
           && star.isStar()) {
         expandStar(star).forEach(column -> operands.add(column.expression()));
+      } else if (construct instanceof WindowSpecification
+          && SyntaxNodes.containsConstruct(operand, Construct::isVolatile)) {
+        // All calls over a named window have the same partitions and order.
+        operands.add(SyntaxNodes.createCall(Construct.Form.SHARED, resolveExpression(operand)));
       } else {
         operands.add(resolveExpression(operand));
       }
@@ -111,14 +115,12 @@ final class NameResolver {
     return IntStream.range(0, names.size())
         .mapToObj(i ->
             new VisibleColumn(
-                names.get(i), createReference(item, qualifier.name(), i), Set.of(item.namespace)))
+                names.get(i), createReference(item.namespace, i), Set.of(item.namespace)))
         .toList();
   }
 
   boolean isLocalColumn(String name) {
-    return findAliases(name).stream()
-        .map(alias -> findColumn(alias, name))
-        .anyMatch(SqlIdentifier.class::isInstance);
+    return findItemsWithColumn(name).stream().anyMatch(this::isLocalItem);
   }
 
   private SqlNode resolveIdentifier(SqlIdentifier identifier) {
@@ -154,48 +156,66 @@ final class NameResolver {
   }
 
   private @Nullable SqlNode findUnqualifiedColumn(String name) {
-    Set<QualifiedName> aliases = findAliases(name);
-    if (aliases.size() <= 1) {
-      return aliases.isEmpty() ? null : findColumn(aliases.iterator().next(), name);
+    Set<SqlValidatorNamespace> items = findItemsWithColumn(name);
+    if (items.size() <= 1) {
+      return items.isEmpty() ? null : findColumn(items.iterator().next(), name);
     }
-    SqlNode merged =
-        fromColumns.findMergedColumn(
-            name,
-            aliases.stream()
-                .map(alias -> Objects.requireNonNull(findItem(scope, alias)).namespace)
-                .collect(Collectors.toSet()));
+    SqlNode merged = fromColumns.findMergedColumn(name, items);
     if (merged == null) {
       throw RowTypes.createAmbiguityError(name);
     }
-    return resolveExpression(merged);
+    return resolveMergedColumn(merged, items);
+  }
+
+  /** Resolves the aliases in a merged column among {@code items}, which inner items can hide. */
+  private SqlNode resolveMergedColumn(SqlNode merged, Set<SqlValidatorNamespace> items) {
+    if (merged instanceof ConstructCall call) {
+      return SyntaxNodes.createCall(
+          call.getConstruct(),
+          call.getOperandList().stream()
+              .map(operand -> resolveMergedColumn(operand, items))
+              .toList());
+    }
+    List<String> names = ((SqlIdentifier) merged).names;
+    SqlValidatorNamespace source =
+        items.stream()
+            .filter(item -> validator.getAlias(item).equals(names.getFirst()))
+            .findFirst()
+            .orElseThrow();
+    return Objects.requireNonNull(findColumn(source, names.getLast()));
   }
 
   /** Returns the FROM items that have the column, in the innermost scope that has any. */
-  private Set<QualifiedName> findAliases(String columnName) {
-    Set<QualifiedName> aliases = new HashSet<>();
+  private Set<SqlValidatorNamespace> findItemsWithColumn(String columnName) {
+    Set<SqlValidatorNamespace> items = new HashSet<>();
     for (SqlValidatorScope level = scope;
-        aliases.isEmpty() && level instanceof DelegatingScope inner;
+        items.isEmpty() && level instanceof DelegatingScope inner;
         level = inner.getParent()) {
       for (SqlValidatorNamespace item :
           level instanceof ListScope list ? list.getChildren() : List.<SqlValidatorNamespace>of()) {
         if (RowTypes.findColumn(item.getRowType(), columnName) >= 0) {
-          aliases.add(new QualifiedName(null, validator.getAlias(item)));
+          items.add(item);
         }
       }
     }
-    return aliases;
+    return items;
   }
 
+  private boolean isLocalItem(SqlValidatorNamespace item) {
+    return scope instanceof ListScope list && list.getChildren().contains(item);
+  }
+
+  /**
+   * The innermost item that {@code qualifier} names hides the others, even if it lacks the column.
+   */
   private @Nullable SqlNode findColumn(QualifiedName qualifier, String name) {
-    for (Resolve item = findItem(scope, qualifier);
-        item != null;
-        item = findOuterItem(item, qualifier)) {
-      int index = RowTypes.findColumn(item.namespace.getRowType(), name);
-      if (index >= 0) {
-        return createReference(item, qualifier.name(), index);
-      }
-    }
-    return null;
+    Resolve item = findItem(scope, qualifier);
+    return item == null ? null : findColumn(item.namespace, name);
+  }
+
+  private @Nullable SqlNode findColumn(SqlValidatorNamespace item, String name) {
+    int index = RowTypes.findColumn(item.getRowType(), name);
+    return index < 0 ? null : createReference(item, index);
   }
 
   /** A qualifier with a schema skips the items that only have the same alias. */
@@ -215,17 +235,21 @@ final class NameResolver {
     return findItem(((DelegatingScope) Objects.requireNonNull(item.scope)).getParent(), qualifier);
   }
 
-  private SqlNode createReference(Resolve item, String alias, int index) {
-    String fieldName = item.namespace.getRowType().getFieldList().get(index).getName();
-    return item.scope == scope
-        ? SyntaxNodes.createIdentifier(alias, fieldName)
-        : SyntaxNodes.createCall(new Construct.OuterColumn(item.namespace, index));
+  private SqlNode createReference(SqlValidatorNamespace item, int index) {
+    return isLocalItem(item)
+        ? SyntaxNodes.createIdentifier(
+            validator.getAlias(item), item.getRowType().getFieldList().get(index).getName())
+        : SyntaxNodes.createCall(new Construct.OuterColumn(item, index));
   }
 
   private SqlNode createWholeRow(QualifiedName qualifier) {
     List<VisibleColumn> columns = getColumns(qualifier);
+    Resolve item = Objects.requireNonNull(findItem(scope, qualifier));
+    if (item.namespace.getNode() instanceof ScalarFunctionQuery) {
+      return columns.getFirst().expression();
+    }
     // The columns do not show whether an outer join supplied a missing row or a row of NULLs.
-    if (Objects.requireNonNull(findItem(scope, qualifier)).rowType().isNullable()) {
+    if (item.rowType().isNullable()) {
       throw QueryException.createUnsupported(
           "a whole-row reference to the nullable side of an outer join");
     }

@@ -60,7 +60,13 @@ public final class QueryAnalyzer {
       return new AnalyzedQuery(
           root, RowTypes.getColumnNames(validator.getValidatedNodeType(query)));
     } catch (CalciteException error) {
-      throw translateError(error);
+      // Calcite's errors have no codes, and it raises few of them with this package's rules in
+      // place.
+      throw translateError(
+          String.valueOf(error.getMessage()).contains("Duplicate relation name")
+              ? SqlState.DUPLICATE_ALIAS
+              : SqlState.SYNTAX_ERROR,
+          error);
     }
   }
 
@@ -109,18 +115,10 @@ public final class QueryAnalyzer {
     return new ResolvedRelation(view, query.columnNames(), query);
   }
 
-  /**
-   * Calcite's errors have no codes, and it raises few of them with this package's rules in place.
-   */
-  private static QueryException translateError(CalciteException error) {
+  static QueryException translateError(SqlState state, CalciteException error) {
     String message =
         String.valueOf(Objects.requireNonNullElse(error.getCause(), error).getMessage());
-    SqlState state =
-        message.contains("being grouped")
-            ? SqlState.GROUPING_ERROR
-            : message.contains("Duplicate relation name")
-                ? SqlState.DUPLICATE_ALIAS
-                : SqlState.SYNTAX_ERROR;
+
     return new QueryException(state, message.replace('\0', ' '), error);
   }
 }

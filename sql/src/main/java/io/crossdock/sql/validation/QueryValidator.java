@@ -8,6 +8,7 @@ import io.crossdock.sql.syntax.TableReference;
 import io.crossdock.sql.validation.QueryAnalyzer.ResolvedRelation;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.runtime.CalciteException;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -166,9 +168,37 @@ final class QueryValidator extends SqlValidatorImpl {
       return;
     }
     if (getSelectScope(select) instanceof AggregatingSelectScope scope) {
-      scope.checkAggregateExpr(expression, true);
+      try {
+        scope.checkAggregateExpr(expression, true);
+      } catch (CalciteException error) {
+        // The arguments of an unknown aggregate function look like ungrouped columns.
+        validateFunctions(select, expression);
+        throw QueryAnalyzer.translateError(SqlState.GROUPING_ERROR, error);
+      }
     } else if (SyntaxNodes.containsConstruct(expression, Construct.Aggregate.class::isInstance)) {
       throw QueryException.createUnsupported("aggregates that occur only in DISTINCT ON or WINDOW");
+    }
+  }
+
+  /** Throws 42883 if {@code expression} calls an undefined function outside its aggregates. */
+  private void validateFunctions(SqlSelect select, SqlNode expression) {
+    if (!(expression instanceof ConstructCall call)) {
+      return;
+    }
+    if (SyntaxNodes.containsConstruct(
+            call,
+            construct ->
+                construct instanceof Construct.Aggregate || construct == Construct.Form.QUERY)
+        || !(call.getConstruct() instanceof Construct.Function)) {
+      call.getOperandList().forEach(operand -> validateFunctions(select, operand));
+      return;
+    }
+    try {
+      deriveValueType(select, call);
+    } catch (QueryException error) {
+      if (error.getSqlState() == SqlState.UNDEFINED_FUNCTION) {
+        throw error;
+      }
     }
   }
 

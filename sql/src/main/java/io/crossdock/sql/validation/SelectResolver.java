@@ -1,5 +1,6 @@
 package io.crossdock.sql.validation;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
@@ -15,7 +16,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -24,7 +27,6 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
-import org.apache.calcite.util.Litmus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SelectResolver {
   private static final int MAX_COLUMN_COUNT = 1664;
-  private static final int MAX_GROUPING_SET_COUNT = 4096;
 
   private final QueryValidator validator;
   private final FromColumns fromColumns;
@@ -41,6 +42,10 @@ final class SelectResolver {
   private final Map<String, ConstructCall> windows = new HashMap<>();
   private final NameResolver nameResolver;
   private final List<VisibleColumn> outputs = new ArrayList<>();
+  private final List<SqlNode> groupKeys = new ArrayList<>();
+
+  /** The values that DISTINCT ON reads and that must not be computed again for the output. */
+  private final Set<SqlNode> sharedValues = Sets.newIdentityHashSet();
 
   SelectResolver(QueryValidator validator, FromColumns fromColumns, SqlSelect select) {
     this.validator = validator;
@@ -62,25 +67,18 @@ final class SelectResolver {
     }
     select.getWindowList().clear();
     select.getSelectList().forEach(this::addOutputs);
-    select.setSelectList(
-        Queries.createList(
-            outputs.stream()
-                .map(output -> SyntaxNodes.addAlias(output.expression(), output.name()))
-                .toList()));
+
     if (select.getWhere() != null) {
       select.setWhere(refuseAggregates(nameResolver.resolveExpression(select.getWhere()), "WHERE"));
     }
     if (select.getGroup() != null) {
-      if (countGroupingSets(select.getGroup()) > MAX_GROUPING_SET_COUNT) {
-        throw new QueryException(
-            SqlState.STATEMENT_TOO_COMPLEX,
-            "query has more than " + MAX_GROUPING_SET_COUNT + " grouping sets");
-      }
+      GroupingSets.validateSetCount(select.getGroup());
       select.setGroupBy(Queries.createList(resolveGroupingElements(select.getGroup())));
     }
     if (select.getHaving() != null) {
       select.setHaving(
-          refuseWindowFunctions(nameResolver.resolveExpression(select.getHaving()), "HAVING"));
+          substituteGroupKeys(
+              refuseWindowFunctions(nameResolver.resolveExpression(select.getHaving()), "HAVING")));
     }
     nameResolver.setOutputFinder(this::findOutput);
     List<SqlNode> sortItems =
@@ -88,12 +86,45 @@ final class SelectResolver {
             .filter(item -> !(item instanceof ConstructCall)) // A LIMIT or OFFSET with a subquery.
             .map(this::resolveSortItem)
             .toList();
-    select.setOrderBy(Queries.createList(sortItems));
-    if (select.getQualify() instanceof SqlCall distinctKeys) {
-      select.setQualify(createDistinctOnCondition(distinctKeys.getOperandList(), sortItems));
+    if (select.getQualify() instanceof SqlCall writtenKeys) {
+      List<SqlNode> keys =
+          writtenKeys.getOperandList().stream()
+              .map(key -> resolveOutputOrExpression(key, "DISTINCT ON"))
+              .toList();
+      Stream.concat(keys.stream(), sortItems.stream().map(SyntaxNodes::getSortKey))
+          .filter(SyntaxNodes::mayBeVolatile)
+          .forEach(sharedValues::add);
+      select.setQualify(createDistinctOnCondition(keys, sortItems));
     }
+    select.setSelectList(
+        Queries.createList(
+            outputs.stream()
+                .map(
+                    output -> SyntaxNodes.addAlias(finishValue(output.expression()), output.name()))
+                .toList()));
+    select.setOrderBy(
+        Queries.createList(
+            sortItems.stream()
+                .map(item ->
+                    SyntaxNodes.createSortItem(
+                        finishValue(SyntaxNodes.getSortKey(item)), SyntaxNodes.getSortOrder(item)))
+                .toList()));
     validateRowCount(select.getOffset());
     validateRowCount(select.getFetch());
+  }
+
+  /** Returns the final form of an output, a sort key or a key of DISTINCT ON. */
+  private SqlNode finishValue(SqlNode value) {
+    SqlNode result = substituteGroupKeys(value);
+    return sharedValues.contains(value)
+        ? SyntaxNodes.createCall(Construct.Form.SHARED, result)
+        : result;
+  }
+
+  private SqlNode substituteGroupKeys(SqlNode value) {
+    return fromColumns.hasMergedColumns() && !groupKeys.isEmpty()
+        ? KeyMatcher.substituteKeys(value, groupKeys)
+        : value;
   }
 
   /** Returns {@code expression} if it has neither an aggregate nor a window function. */
@@ -136,6 +167,11 @@ final class SelectResolver {
       SqlNode expression = nameResolver.resolveExpression(SqlUtil.stripAs(item));
       if (SyntaxNodes.findConstruct(expression) instanceof Construct.ValueList) {
         refuseAggregates(expression, "VALUES");
+      }
+      if (SyntaxNodes.mayBeVolatile(expression) && findMatchingOutput(expression).isPresent()) {
+        // Calcite finds the output of a key by its tree, which must differ from the earlier one's.
+        expression =
+            SyntaxNodes.createCall(new Construct.Named("column" + outputs.size()), expression);
       }
       addOutput(ColumnNames.getName(item, validator), expression);
     }
@@ -180,8 +216,8 @@ final class SelectResolver {
     if (element instanceof SqlNodeList) {
       return element;
     } else if (element instanceof SqlCall call && !(call instanceof ConstructCall)) {
-      return call.getOperator()
-          .createCall(SqlParserPos.ZERO, resolveGroupingElements(call.getOperandList()));
+      return GroupingSets.createElement(
+          call.getOperator(), resolveGroupingElements(call.getOperandList()));
     } else if (element instanceof ConstructCall call
         && call.getConstruct() instanceof Construct.Row) {
       return SqlStdOperatorTable.ROW.createCall(
@@ -191,33 +227,18 @@ final class SelectResolver {
         element instanceof SqlIdentifier name
             && name.isSimple()
             && nameResolver.isLocalColumn(name.getSimple());
-    return refuseAggregates(
-        isInputColumn
-            ? nameResolver.resolveExpression(element)
-            : resolveOutputOrExpression(element, "GROUP BY"),
-        "GROUP BY");
-  }
-
-  private static double countGroupingSets(SqlNode element) {
-    if (element instanceof SqlNodeList elements) {
-      return elements.stream()
-          .mapToDouble(SelectResolver::countGroupingSets)
-          .reduce(1, (product, count) -> product * count);
-    }
-    List<SqlNode> operands = element instanceof SqlCall call ? call.getOperandList() : List.of();
-    return switch (element.getKind()) {
-      case CUBE -> Math.pow(2, operands.size());
-      case ROLLUP -> operands.size() + 1;
-      case GROUPING_SETS -> operands.stream().mapToDouble(SelectResolver::countGroupingSets).sum();
-      case GROUP_BY_DISTINCT -> countGroupingSets(Queries.createList(operands));
-      default -> 1;
-    };
+    SqlNode key =
+        KeyMatcher.removeConversion(
+            isInputColumn
+                ? nameResolver.resolveExpression(element)
+                : resolveOutputOrExpression(element, "GROUP BY"));
+    groupKeys.add(key);
+    return refuseAggregates(key, "GROUP BY");
   }
 
   private SqlNode resolveSortItem(SqlNode item) {
     SqlNode key = resolveOutputOrExpression(SyntaxNodes.getSortKey(item), "ORDER BY");
-    if (select.isDistinct()
-        && outputs.stream().noneMatch(output -> isEqual(output.expression(), key))) {
+    if (select.isDistinct() && findMatchingOutput(key).isEmpty()) {
       throw new QueryException(
           SqlState.INVALID_COLUMN_REFERENCE,
           "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
@@ -242,14 +263,25 @@ final class SelectResolver {
     }
     SqlNode output =
         key instanceof SqlIdentifier name && name.isSimple() ? findOutput(name.getSimple()) : null;
-    return output == null ? nameResolver.resolveExpression(key) : output;
+    if (output != null) {
+      return output;
+    }
+    SqlNode expression = nameResolver.resolveExpression(key);
+    return select.isDistinct() || SyntaxNodes.mayBeVolatile(expression)
+        ? findMatchingOutput(expression).orElse(expression)
+        : expression;
+  }
+
+  private Optional<SqlNode> findMatchingOutput(SqlNode expression) {
+    return KeyMatcher.findMatch(
+        expression, outputs.stream().map(VisibleColumn::expression).toList());
   }
 
   private @Nullable SqlNode findOutput(String name) {
     SqlNode match = null;
     for (VisibleColumn output : outputs) {
       if (output.name().equals(name)) {
-        if (match != null && !isEqual(match, output.expression())) {
+        if (match != null && !KeyMatcher.isMatch(match, output.expression())) {
           throw RowTypes.createAmbiguityError(name);
         }
         match = output.expression();
@@ -259,16 +291,14 @@ final class SelectResolver {
   }
 
   /** Returns {@code row_number() OVER (PARTITION BY keys ORDER BY sortItems) = 1}. */
-  private SqlNode createDistinctOnCondition(List<SqlNode> writtenKeys, List<SqlNode> sortItems) {
-    List<SqlNode> keys =
-        writtenKeys.stream().map(key -> resolveOutputOrExpression(key, "DISTINCT ON")).toList();
+  private SqlNode createDistinctOnCondition(List<SqlNode> keys, List<SqlNode> sortItems) {
     List<SqlNode> unsortedKeys = new ArrayList<>(keys);
     List<SqlNode> operands = new ArrayList<>(keys);
     List<Construct.SortOrder> sortOrders = new ArrayList<>();
     for (SqlNode item : sortItems) {
       SqlNode sortKey = SyntaxNodes.getSortKey(item);
-      unsortedKeys.removeIf(key -> isEqual(key, sortKey));
-      if (keys.stream().noneMatch(key -> isEqual(key, sortKey))) {
+      unsortedKeys.removeIf(key -> KeyMatcher.isMatch(key, sortKey));
+      if (keys.stream().noneMatch(key -> KeyMatcher.isMatch(key, sortKey))) {
         if (!unsortedKeys.isEmpty()) {
           throw new QueryException(
               SqlState.INVALID_COLUMN_REFERENCE,
@@ -280,7 +310,8 @@ final class SelectResolver {
     }
     SqlNode window =
         SyntaxNodes.createCall(
-            new Construct.WindowSpecification(null, keys.size(), sortOrders, null), operands);
+            new Construct.WindowSpecification(null, keys.size(), sortOrders, null),
+            operands.stream().map(this::finishValue).toList());
     SqlNode rowNumber =
         SyntaxNodes.createCall(new Construct.WindowFunction("row_number", 0, false, false), window);
     return SyntaxNodes.createCall(
@@ -299,9 +330,5 @@ final class SelectResolver {
       refuseAggregates(call, "LIMIT or OFFSET");
       call.getOperandList().forEach(this::validateRowCount);
     }
-  }
-
-  private static boolean isEqual(SqlNode left, SqlNode right) {
-    return left.equalsDeep(right, Litmus.IGNORE);
   }
 }

@@ -1,0 +1,73 @@
+package io.crossdock.sql.validation;
+
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.sql.syntax.SyntaxNodes;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.util.Litmus;
+
+/**
+ * Matches resolved expressions with the keys of GROUP BY, ORDER BY and DISTINCT ON. Types are not
+ * known yet, so a column that USING merges matches the column from which it takes its value.
+ */
+final class KeyMatcher {
+  private KeyMatcher() {}
+
+  /** Returns the column from which a merged column takes its value, or else {@code expression}. */
+  static SqlNode removeConversion(SqlNode expression) {
+    return expression instanceof ConstructCall call
+            && call.getConstruct() instanceof Construct.MergedColumn
+        ? call.operand(0)
+        : expression;
+  }
+
+  static boolean isMatch(SqlNode left, SqlNode right) {
+    if (removeConversion(left) instanceof ConstructCall leftCall
+        && removeConversion(right) instanceof ConstructCall rightCall) {
+      return leftCall.getConstruct().equals(rightCall.getConstruct())
+          && leftCall.operandCount() == rightCall.operandCount()
+          && IntStream.range(0, leftCall.operandCount())
+              .allMatch(i -> isMatch(leftCall.operand(i), rightCall.operand(i)));
+    }
+    return removeConversion(left).equalsDeep(removeConversion(right), Litmus.IGNORE);
+  }
+
+  /** Returns the candidate that equals {@code expression}, or else the first that matches it. */
+  static Optional<SqlNode> findMatch(SqlNode expression, List<SqlNode> candidates) {
+    return candidates.stream()
+        .filter(candidate -> candidate.equalsDeep(expression, Litmus.IGNORE))
+        .findFirst()
+        .or(() ->
+            candidates.stream().filter(candidate -> isMatch(candidate, expression)).findFirst());
+  }
+
+  /**
+   * Replaces each part of {@code expression} that matches a group key by that key, because Calcite
+   * recognizes only equal trees.
+   */
+  static SqlNode substituteKeys(SqlNode expression, List<SqlNode> groupKeys) {
+    if (!(expression instanceof ConstructCall call)
+        || call.getConstruct() instanceof Construct.MergedColumn
+        || call.getConstruct() == Construct.Form.QUERY) {
+      return expression;
+    } else if (call.getConstruct() instanceof Construct.Aggregate aggregate) {
+      return aggregate.name().equals("grouping")
+          ? SyntaxNodes.createCall(
+              aggregate,
+              call.getOperandList().stream()
+                  .map(operand -> findMatch(operand, groupKeys).orElse(operand))
+                  .toList())
+          : call;
+    }
+    return findMatch(call, groupKeys)
+        .orElseGet(() ->
+            SyntaxNodes.createCall(
+                call.getConstruct(),
+                call.getOperandList().stream()
+                    .map(operand -> substituteKeys(operand, groupKeys))
+                    .toList()));
+  }
+}
