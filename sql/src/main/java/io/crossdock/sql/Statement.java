@@ -134,7 +134,8 @@ public sealed interface Statement {
   record SetOptions(ObjectKind kind, QualifiedName name, Map<String, String> options)
       implements Statement {}
 
-  record SwapViews(QualifiedName name, QualifiedName otherName) implements Statement {}
+  record SwapViews(QualifiedName name, QualifiedName otherName, boolean isForced)
+      implements Statement {}
 
   /** {@code WATERMARK FOR column AS column - delay}. */
   record Watermark(String columnName, long delayMicros) {}
@@ -156,6 +157,7 @@ public sealed interface Statement {
   record CreateSink(
       QualifiedName name,
       boolean ifNotExists,
+      boolean orReplace,
       QualifiedName table,
       List<String> columnNames,
       Map<String, String> options,

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.json;
 
+import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
@@ -8,6 +9,7 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.text.JsonScanner;
 import io.crossdock.vector.text.TextBuffer;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,6 +41,10 @@ public final class JsonDecoder {
   private final TextBuffer name = new TextBuffer();
   private final List<RecordError> errors = new ArrayList<>();
   private int[] recordIndexes = new int[0];
+  private FieldDecoder[] notNullFields = new FieldDecoder[0];
+  private boolean requiresDeclaredMember;
+  private boolean hasDeclaredMember;
+  private boolean hasSkippedMember;
   private long recordNumber;
 
   /**
@@ -66,6 +72,27 @@ public final class JsonDecoder {
     requiredField = requiredColumnIndex < 0 ? null : fields[requiredColumnIndex];
     names = new FieldNames(columns);
     Arrays.setAll(prefixes, _ -> new MemberPrefix());
+  }
+
+  /**
+   * Creates a decoder of the events of {@code source} that returns {@code columnNames}. It rejects
+   * a non-empty object without any declared field, such as an envelope, whose content would all be
+   * lost.
+   */
+  public static JsonDecoder forSource(SourceDefinition source, List<String> columnNames) {
+    List<String> declaredNames = source.columns().stream().map(DataType.Field::name).toList();
+    JsonDecoder decoder =
+        new JsonDecoder(
+            source.columns(),
+            columnNames.stream().mapToInt(declaredNames::indexOf).toArray(),
+            source.eventTimeColumn() == null ? -1 : declaredNames.indexOf(source.eventTimeColumn()),
+            ZoneOffset.UTC);
+    decoder.notNullFields =
+        source.notNullColumns().stream()
+            .map(columnName -> decoder.fields[declaredNames.indexOf(columnName)])
+            .toArray(FieldDecoder[]::new);
+    decoder.requiresDeclaredMember = true;
+    return decoder;
   }
 
   /** Returns a row for each valid record, in order. The batch is valid until the next call. */
@@ -106,10 +133,20 @@ public final class JsonDecoder {
   /** Leaves the record's values in the fields, or returns the reason why it is invalid. */
   private @Nullable String decodeRecord(byte[] data, int start, int length) {
     recordNumber++;
+    hasDeclaredMember = false;
+    hasSkippedMember = false;
     try {
       decodeMembers(data, start, start + length);
     } catch (QueryException e) {
       return e.getMessage();
+    }
+    if (requiresDeclaredMember && hasSkippedMember && !hasDeclaredMember) {
+      return "no field of the event is a column of the source";
+    }
+    for (FieldDecoder field : notNullFields) {
+      if (!field.hasValue(recordNumber)) {
+        return "the NOT NULL column \"%s\" is missing or null".formatted(field.getName());
+      }
     }
     return requiredField == null || requiredField.hasValue(recordNumber)
         ? null
@@ -134,7 +171,9 @@ public final class JsonDecoder {
       int fieldIndex = prefix.getFieldIndex();
       if (fieldIndex >= 0 && fields[fieldIndex].acceptName(recordNumber, prefix.isExactName())) {
         position = fields[fieldIndex].decodeValue(recordNumber, scanner, valueStart, end);
+        hasDeclaredMember = true;
       } else {
+        hasSkippedMember = true;
         scanner.setPosition(valueStart);
         scanner.skipValue();
         position = scanner.getPosition();

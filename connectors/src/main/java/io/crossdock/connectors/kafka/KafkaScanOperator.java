@@ -10,12 +10,10 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
-import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -45,15 +43,9 @@ public final class KafkaScanOperator implements SourceOperator {
   public KafkaScanOperator(
       PlanNode.TableScan scan, List<Split> splits, SecretCipher cipher, OperatorContext context) {
     source = cipher.decryptOptions(((ScanSource.Kafka) scan.source()).definition());
-    List<String> names = source.columns().stream().map(DataType.Field::name).toList();
     decoder =
-        new JsonDecoder(
-            source.columns(),
-            scan.columns().stream()
-                .mapToInt(column -> names.indexOf(column.source().name()))
-                .toArray(),
-            source.eventTimeColumn() == null ? -1 : names.indexOf(source.eventTimeColumn()),
-            ZoneOffset.UTC);
+        JsonDecoder.forSource(
+            source, scan.columns().stream().map(column -> column.source().name()).toList());
     filter =
         new FilterProjectOperator(
             scan.columns().stream().map(PlanNode.ScanColumn::column).toList(),

@@ -1,5 +1,7 @@
 package io.crossdock.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.vector.QueryException;
@@ -91,8 +93,7 @@ final class TopicFetcher implements AutoCloseable {
             records.records(entry.getKey()),
             new LogPosition(next.offset(), next.leaderEpoch().orElse(-1)));
       }
-      if (System.nanoTime() - nextReportNanos >= 0
-          || positions.size() < consumer.assignment().size()) {
+      if (System.nanoTime() - nextReportNanos >= 0) {
         nextReportNanos = System.nanoTime() + PROGRESS_REPORT_NANOS;
         reportProgress();
       }
@@ -120,15 +121,14 @@ final class TopicFetcher implements AutoCloseable {
     }
     consumer.assign(Stream.concat(consumer.assignment().stream(), added.stream()).toList());
     for (TopicPartition partition : added) {
-      LogPosition start = assignment.startPositions().get(partition.partition());
-      if (start == null) {
-        consumer.seekToBeginning(List.of(partition));
-      } else {
-        positions.put(partition, start);
-        Optional<Integer> epoch =
-            start.leaderEpoch() < 0 ? Optional.empty() : Optional.of(start.leaderEpoch());
-        consumer.seek(partition, new OffsetAndMetadata(start.nextOffset(), epoch, ""));
-      }
+      // A partition without a position was added later. Its log start may already be past unread
+      // records.
+      LogPosition start =
+          assignment.startPositions().getOrDefault(partition.partition(), new LogPosition(0, -1));
+      positions.put(partition, start);
+      Optional<Integer> epoch =
+          start.leaderEpoch() < 0 ? Optional.empty() : Optional.of(start.leaderEpoch());
+      consumer.seek(partition, new OffsetAndMetadata(start.nextOffset(), epoch, ""));
     }
   }
 
@@ -166,17 +166,7 @@ final class TopicFetcher implements AutoCloseable {
    */
   private void reportProgress() throws InterruptedException {
     for (TopicPartition partition : consumer.assignment()) {
-      try {
-        LogPosition position = positions.get(partition);
-        publishRecords(
-            partition,
-            List.of(),
-            position != null
-                ? position
-                : new LogPosition(consumer.position(partition, Duration.ZERO), -1));
-      } catch (TimeoutException _) {
-        // The earliest offset is not known yet; the next report has it.
-      }
+      publishRecords(partition, List.of(), requireNonNull(positions.get(partition)));
     }
   }
 

@@ -17,7 +17,7 @@ public final class TopicReader implements AutoCloseable {
   /**
    * What to read.
    *
-   * @param startPositions by partition; an absent partition starts at its earliest offset
+   * @param startPositions by partition; an absent partition starts at offset 0
    * @param stopOffsets by partition; an absent partition is read without end
    */
   record Assignment(
@@ -30,7 +30,7 @@ public final class TopicReader implements AutoCloseable {
   private volatile @Nullable String topicId;
 
   /**
-   * Starts reading. A partition without a start position starts at its earliest offset.
+   * Starts reading. A partition without a start position starts at offset 0.
    *
    * @param expectedTopicId the id of the topic to which the positions belong, if known
    */

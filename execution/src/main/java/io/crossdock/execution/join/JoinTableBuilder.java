@@ -42,6 +42,7 @@ public final class JoinTableBuilder implements AutoCloseable {
   private long[] valueScratch = new long[0];
   private boolean[] nullScratch = new boolean[0];
   private int rowCount;
+  private long requiredBytes;
   private boolean isOverflowed;
   private @Nullable JoinIndexer indexer;
   private @Nullable JoinTable table;
@@ -97,6 +98,11 @@ public final class JoinTableBuilder implements AutoCloseable {
     return Objects.requireNonNull(table, "the join build has no table");
   }
 
+  /** Returns the memory that the rows so far need, whether or not the pool has granted it. */
+  public long getRequiredBytes() {
+    return table == null ? requiredBytes : table.getRetainedBytes();
+  }
+
   boolean isOverflowed() {
     return isOverflowed;
   }
@@ -139,6 +145,7 @@ public final class JoinTableBuilder implements AutoCloseable {
     }
     // A column that grows exists twice while it is copied.
     byteCount += largestColumnBytes;
+    requiredBytes = byteCount;
     if (policy == OverflowPolicy.WAIT) {
       memory.requireBytes(byteCount);
     } else if (byteCount > MAX_TABLE_BYTES || !memory.tryReserve(byteCount)) {

@@ -48,6 +48,10 @@ class KafkaSourceTest {
       assertThat(fixture.waitForFailure("totals")).contains("partition 1", "truncated to offset 0");
       assertThat(fixture.queryRows("SELECT total FROM totals")).containsExactly("10003");
 
+      fixture.executeSql("RESUME JOB totals SKIP MISSING OFFSETS");
+      fixture.waitUntilCommitted("totals");
+      fixture.assertRows("SELECT total FROM totals", "10023");
+
       checkTopicRecreatedWhileRunning(fixture);
     }
   }

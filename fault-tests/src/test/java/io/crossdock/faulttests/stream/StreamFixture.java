@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -155,6 +156,18 @@ final class StreamFixture implements AutoCloseable {
 
   List<String> queryRows(String sql) throws SQLException {
     return cluster.queryRows(sql);
+  }
+
+  void assertRows(String sql, String... expectedRows) throws SQLException {
+    assertThat(queryRows(sql)).as(sql).containsExactlyInAnyOrder(expectedRows);
+  }
+
+  void deleteRecordsBefore(String topic, int partition, long offset) throws Exception {
+    admin
+        .deleteRecords(
+            Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(offset)))
+        .all()
+        .get();
   }
 
   /** Waits until a completed checkpoint of each view or sink covers its whole topic. */

@@ -1,6 +1,7 @@
 package io.crossdock.master.catalog;
 
 import io.crossdock.master.metadata.MetadataView;
+import io.crossdock.master.stream.DependencyChecks;
 import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -59,7 +60,7 @@ public final class AccessControl {
     checkOwner(relation.ownerName(), "relation", relation.name());
   }
 
-  /** Also requires USAGE on the relation's schema. */
+  /** Also requires USAGE on the relation's schema, and SELECT on the inputs of an error table. */
   public void checkRelation(Relation relation, Privilege privilege) {
     checkSchema(relation.schemaName(), Privilege.USAGE);
     if (!hasPrivilege(relation.ownerName(), relation.id(), privilege)) {
@@ -67,6 +68,14 @@ public final class AccessControl {
           "permission denied for relation \"%s\": %s is required"
               .formatted(relation.name(), privilege));
     }
+    if (relation.isErrorTable()) {
+      DependencyChecks.checkErrorTableInputs(this, view, relation);
+    }
+  }
+
+  /** Ignores the privileges on the relation's schema. */
+  public boolean canSelect(Relation relation) {
+    return hasPrivilege(relation.ownerName(), relation.id(), Privilege.SELECT);
   }
 
   /** Accepts a missing schema, which the statement itself reports. */

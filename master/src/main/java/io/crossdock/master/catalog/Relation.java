@@ -96,6 +96,10 @@ public record Relation(
     }
   }
 
+  public boolean isErrorTable() {
+    return kind == Kind.TABLE && jobId != null;
+  }
+
   public String getQualifiedName() {
     return schemaName + "." + name;
   }

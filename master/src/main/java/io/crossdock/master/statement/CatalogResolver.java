@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -47,17 +48,25 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
 
   private final StatementScope scope;
   private final String sessionUserName;
+  private final BiConsumer<Relation, String> readListener;
   private final Map<QualifiedName, Scan> internalScans = new HashMap<>();
   private final Map<QualifiedName, QualifiedName> tableNamesByScanName = new HashMap<>();
   private final Map<String, Rows> systemTables = new HashMap<>();
   private boolean hasUnversionedInput;
 
   CatalogResolver(StatementScope scope) {
-    this(scope, scope.userName());
+    this(scope, (_, _) -> {});
+  }
+
+  /** See {@link StatementContext#createRelationResolver}. */
+  CatalogResolver(StatementScope scope, BiConsumer<Relation, String> readListener) {
+    this(scope, scope.userName(), readListener);
   }
 
   /** Within a view, the user of {@code scope} is the view's owner. */
-  private CatalogResolver(StatementScope scope, String sessionUserName) {
+  private CatalogResolver(
+      StatementScope scope, String sessionUserName, BiConsumer<Relation, String> readListener) {
+    this.readListener = readListener;
     this.scope = scope;
     this.sessionUserName = sessionUserName;
   }
@@ -108,6 +117,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
       return Relations.findRelation(scope.transaction(), schemaName, name.name())
           .map(relation -> {
             scope.getAccessControl().checkRelation(relation, Statement.Privilege.SELECT);
+            readListener.accept(relation, scope.userName());
             return convertRelation(relation);
           });
     }
@@ -156,7 +166,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
         hasUnversionedInput = true;
         yield new View(
             SqlParser.parseQuery(formatViewQuery(relation)),
-            new CatalogResolver(scope.enterView(relation), sessionUserName));
+            new CatalogResolver(scope.enterView(relation), sessionUserName, readListener));
       }
       case SOURCE -> {
         SourceDefinition source =

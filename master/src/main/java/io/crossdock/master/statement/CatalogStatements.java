@@ -11,6 +11,7 @@ import io.crossdock.master.catalog.Role;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.session.ResultColumn;
+import io.crossdock.master.stream.DependencyChecks;
 import io.crossdock.master.system.PostgresCatalog;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.plan.table.TableColumn;
@@ -178,6 +179,8 @@ final class CatalogStatements {
         .filter(_ -> create.orReplace())
         .ifPresent(existing -> {
           existing.checkKind(Relation.Kind.VIEW);
+          DependencyChecks.checkViewReplaceable(
+              scope.transaction(), existing, create.query().sql());
           Relations.dropRelation(scope.transaction(), existing);
         });
     Relations.createRelation(scope.transaction(), view);

@@ -42,7 +42,7 @@ record RowReplacement(
       List<Expression.Literal> parameters,
       StatementScope scope) {
     SqlPlanner planner =
-        new SqlPlanner(scope.getRelationResolver(), scope.getEvaluationContext(), newRows.ids());
+        new SqlPlanner(new CatalogResolver(scope), scope.getEvaluationContext(), newRows.ids());
     String matchingSql =
         "SELECT * FROM %s.%s WHERE (%s)"
             .formatted(

@@ -83,6 +83,9 @@ final class StatementAuthorizer {
       case Statement.CreateSink create -> {
         access.checkSchema(scope.resolveSchema(create.name()), Privilege.CREATE);
         checkRelation(create.table(), Privilege.INSERT);
+        if (create.orReplace()) {
+          checkStreamOwner(create.name());
+        }
       }
       case Statement.Drop drop -> drop.names().forEach(name -> checkOwner(drop.kind(), name));
       case Statement.AddColumn add -> checkOwner(add.kind(), add.name());

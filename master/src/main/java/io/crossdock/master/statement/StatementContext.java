@@ -1,10 +1,12 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.RelationResolver;
+import java.util.function.BiConsumer;
 
 /** The session's view of the cluster while one statement is staged. */
 public interface StatementContext {
@@ -16,8 +18,12 @@ public interface StatementContext {
   /** Returns the schema in which {@code name} is created or found, by the search path. */
   String resolveSchema(QualifiedName name);
 
-  /** Returns the planner's view of the names in this transaction. */
-  RelationResolver getRelationResolver();
+  /**
+   * Returns the planner's view of the names in this transaction.
+   *
+   * @param readListener receives each resolved relation, and the role whose privilege allowed it
+   */
+  RelationResolver createRelationResolver(BiConsumer<Relation, String> readListener);
 
   /** Returns the statistics and splits of the sources that the resolver returns. */
   ScanPlanner getScanPlanner();

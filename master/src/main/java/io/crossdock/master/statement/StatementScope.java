@@ -20,6 +20,7 @@ import io.crossdock.vector.SqlState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -158,8 +159,8 @@ public record StatementScope(
   }
 
   @Override
-  public RelationResolver getRelationResolver() {
-    return new CatalogResolver(this);
+  public RelationResolver createRelationResolver(BiConsumer<Relation, String> readListener) {
+    return new CatalogResolver(this, readListener);
   }
 
   @Override

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.job.JobLease;
 import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamCommand;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,7 @@ final class CheckpointCoordinator {
   private static final long MAX_FIRST_INTERVAL_MILLIS = 1000;
 
   private static final int MAX_OUTPUT_FAILURE_COUNT = 5;
+  private static final String RESOURCE_ERROR_CLASS = "53";
 
   /**
    * The SQLSTATE classes of failures of the environment: connection, operator intervention and
@@ -58,7 +62,7 @@ final class CheckpointCoordinator {
    * The SQLSTATE classes of failures that a restart may resolve: insufficient resources and
    * internal error.
    */
-  private static final Set<String> RETRYABLE_ERROR_CLASSES = Set.of("53", "XX");
+  private static final Set<String> RETRYABLE_ERROR_CLASSES = Set.of(RESOURCE_ERROR_CLASS, "XX");
 
   enum State {
     STARTING,
@@ -101,6 +105,7 @@ final class CheckpointCoordinator {
   private final Environment environment;
   private final MetadataLog log;
   private final StreamTables tables;
+  private final Function<SourceDefinition, SourceOffsets> startOffsetReader;
   private final CheckpointLog checkpointLog;
   private final JobHistory history;
   private final Map<String, String> outputErrors = new TreeMap<>();
@@ -119,11 +124,13 @@ final class CheckpointCoordinator {
       Environment environment,
       MetadataLog log,
       StreamTables tables,
+      Function<SourceDefinition, SourceOffsets> startOffsetReader,
       Executor executor,
       JobHistory history) {
     this.environment = environment;
     this.log = log;
     this.tables = tables;
+    this.startOffsetReader = startOffsetReader;
     this.history = history;
     job = new JobEpoch(lease.jobId(), lease.epoch());
     checkpointLog = new CheckpointLog(log, tables, lease, executor);
@@ -203,7 +210,7 @@ final class CheckpointCoordinator {
 
   private void startEpoch() {
     if (start == null) {
-      start = checkpointLog.beginEpoch();
+      start = checkpointLog.beginEpoch(startOffsetReader);
     }
     List<NodeAddress> usableWorkers = getUsableWorkers();
     if (start.outputs().isEmpty()) {
@@ -219,6 +226,7 @@ final class CheckpointCoordinator {
 
   private void deployTasks(CheckpointLog.EpochStart epochStart, List<NodeAddress> usableWorkers) {
     List<StreamOutput> outputs = epochStart.outputs();
+    DependencyChecks.checkOutputs(epochStart.snapshot(), outputs);
     int maxWorkerCount =
         Math.max(
             StreamOptions.getParallelism(epochStart.source()),
@@ -391,10 +399,7 @@ final class CheckpointCoordinator {
     if (isDiskFull || (failure.sqlState() == SqlState.IO_ERROR && history.getLastError() != null)) {
       history.excludeWorker(worker, environment.getMonotonicMillis());
     }
-    // UNDEFINED_OBJECT is a topic that does not exist yet.
-    if (!TRANSIENT_ERROR_CLASSES.contains(errorClass)
-        && !isDiskFull
-        && failure.sqlState() != SqlState.UNDEFINED_OBJECT) {
+    if (!TRANSIENT_ERROR_CLASSES.contains(errorClass) && !isDiskFull) {
       for (String outputId : failure.outputIds()) {
         if (!RETRYABLE_ERROR_CLASSES.contains(errorClass)
             || history.recordOutputFailure(outputId) >= MAX_OUTPUT_FAILURE_COUNT) {
@@ -402,7 +407,20 @@ final class CheckpointCoordinator {
         }
       }
     }
-    abortEpoch("a task on worker %s failed: %s".formatted(worker, failure.message()));
+    // The owners of all outputs see the job's error, and the error of one output can quote its
+    // rows.
+    boolean isPrivate =
+        !failure.outputIds().isEmpty()
+            && !TRANSIENT_ERROR_CLASSES.contains(errorClass)
+            && !errorClass.equals(RESOURCE_ERROR_CLASS);
+    abortEpoch(
+        "a task on worker %s failed: %s"
+            .formatted(
+                worker,
+                isPrivate
+                    ? "SQLSTATE %s in a view or sink of the source"
+                        .formatted(failure.sqlState().getCode())
+                    : failure.message()));
   }
 
   private void abortEpoch(String error) {
@@ -429,6 +447,7 @@ final class CheckpointCoordinator {
       deployment
           .workers()
           .forEach(worker -> environment.sendCommand(worker, new StreamCommand.Stop(job, false)));
+      deployment.joinedTables().close();
     }
     deployment = null;
     pending = null;

@@ -13,6 +13,7 @@ import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.statement.CommitQueue;
 import io.crossdock.master.stream.StreamTables.PreparedCommit;
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.RangeManifest;
 import io.crossdock.protocol.stream.StreamReport;
@@ -25,6 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +73,27 @@ final class CheckpointLog {
     this.executor = executor;
   }
 
-  /** Skips the ids that earlier epochs can have used, and discards their files. */
-  EpochStart beginEpoch() {
+  /**
+   * Skips the ids that earlier epochs can have used, and discards their files.
+   *
+   * @param startOffsetReader gives the offsets of an output that was created while Kafka did not
+   *     answer
+   */
+  EpochStart beginEpoch(Function<SourceDefinition, SourceOffsets> startOffsetReader) {
+    log.update(transaction -> {
+      lease.verify(transaction);
+      MetadataSnapshot snapshot = transaction.getSnapshot();
+      for (StreamOutput output : StreamCatalog.listOutputs(snapshot, lease.jobId())) {
+        if (output.isRunning()
+            && StreamCatalog.getOffsets(snapshot, output.getId()).topicId() == null) {
+          StreamCatalog.putStartOffsets(
+              transaction,
+              output.getId(),
+              startOffsetReader.apply(
+                  snapshot.get(StreamCatalog.SOURCES, lease.jobId()).orElseThrow()));
+        }
+      }
+    });
     return log.updateAndGet(transaction -> {
       lease.verify(transaction);
       MetadataSnapshot snapshot = transaction.getSnapshot();
@@ -129,6 +150,9 @@ final class CheckpointLog {
     Map<String, Preparation> preparations = new ConcurrentHashMap<>();
     commitQueue.updateInOrder(transaction -> {
       lease.verify(transaction);
+      // This snapshot is later than every event of the checkpoint, so none that follows a
+      // revocation is committed.
+      DependencyChecks.checkOutputs(transaction.getSnapshot(), outputs);
       swapTables(transaction, updates, compaction, preparations);
       if (compaction != null
           && !requireNonNull(preparations.get(compaction.tableId())).includesCompaction()) {

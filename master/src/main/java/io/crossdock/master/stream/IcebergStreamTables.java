@@ -4,6 +4,7 @@ import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
@@ -39,9 +40,16 @@ final class IcebergStreamTables implements StreamTables {
   private record Tier(List<ScalarValue> partitionValues, int level) {}
 
   private final TableStore store;
+  private final SnapshotPins pins;
 
-  IcebergStreamTables(TableStore store) {
+  IcebergStreamTables(TableStore store, SnapshotPins pins) {
     this.store = store;
+    this.pins = pins;
+  }
+
+  @Override
+  public SnapshotPins.Pin acquirePin() {
+    return pins.acquirePin();
   }
 
   @Override

@@ -22,6 +22,7 @@ import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.SqlPlanner;
 import io.crossdock.sql.Statement;
+import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.sql.optimizer.Optimizer;
 import io.crossdock.sql.optimizer.OptimizerSettings;
 import io.crossdock.sql.stream.StreamPlanner;
@@ -29,6 +30,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,16 +44,25 @@ final class OutputCreator {
   private final MasterContext master;
   private final StatementContext context;
   private final MetadataTransaction transaction;
+  private final HistoryGuard history;
   private final String sql;
   private final IdAllocator ids = new IdAllocator();
+  private final Set<Dependency> dependencies = new LinkedHashSet<>();
+  private final Map<String, String> joinedTableIds = new TreeMap<>();
   private final SqlPlanner planner;
 
-  OutputCreator(MasterContext master, StatementContext context, String sql) {
+  OutputCreator(MasterContext master, StatementContext context, HistoryGuard history, String sql) {
+    this.history = history;
     this.master = master;
     this.context = context;
     this.sql = sql;
     transaction = context.getTransaction();
-    planner = new SqlPlanner(context.getRelationResolver(), context.getEvaluationContext(), ids);
+    planner =
+        new SqlPlanner(
+            context.createRelationResolver((relation, roleName) ->
+                dependencies.add(Dependency.of(relation, roleName, Privilege.SELECT))),
+            context.getEvaluationContext(),
+            ids);
   }
 
   static String getErrorTableName(String outputName) {
@@ -83,16 +94,52 @@ final class OutputCreator {
     StreamOptions.isCopyOnWrite(statement.options());
     Relations.checkNameAvailable(
         transaction, requireNonNull(name.schema()), getErrorTableName(name.name()));
+    String outputId = master.ownership().generateJobId();
+    history.startOutput(outputId, plan);
     Relation table =
         createTable(name, Relation.Kind.MATERIALIZED_VIEW, logical.fields(), findJobId(plan));
-    return createOutput(name, null, plan, table, keyGroupCount, statement.options());
+    return createOutput(
+        outputId,
+        null,
+        plan,
+        table,
+        createErrorTable(name, plan),
+        keyGroupCount,
+        statement.options());
   }
 
-  StreamOutput createSink(QualifiedName name, Statement.CreateSink statement) {
-    StreamOptions.checkOptionNames(statement.options(), Set.of());
-    Relation table =
-        Relations.getRelation(
-            transaction, context.resolveSchema(statement.table()), statement.table().name());
+  StreamOutput createSink(QualifiedName name, Statement.CreateSink statement, Relation table) {
+    StreamPlan plan = planSink(statement, table);
+    String outputId = master.ownership().generateJobId();
+    history.startSink(outputId, plan, table, statement.options());
+    return createOutput(outputId, name, plan, table, createErrorTable(name, plan), 0, Map.of());
+  }
+
+  /** Returns a sink with the id, and so the offsets, of {@code previous}. */
+  StreamOutput replaceSink(
+      StreamOutput previous, Statement.CreateSink statement, Relation table, Relation errorTable) {
+    StreamPlan plan = planSink(statement, table);
+    if (!findJobId(plan).equals(previous.spec().jobId())) {
+      throw QueryException.createUnsupported("CREATE OR REPLACE SINK with another source");
+    }
+    if (listJoinedTables(plan).values().stream()
+        .anyMatch(joined ->
+            joined.isErrorTable() && !previous.joinedTableIds().containsValue(joined.id()))) {
+      throw QueryException.createUnsupported(
+          "CREATE OR REPLACE SINK that adds a join with an error table");
+    }
+    joinedTableIds.putAll(previous.joinedTableIds());
+    StreamOutput sink =
+        createOutput(previous.getId(), previous.sinkName(), plan, table, errorTable, 0, Map.of());
+    return previous.status() == StreamOutput.Status.PAUSED
+        ? sink.withStatus(previous.status(), null)
+        : sink;
+  }
+
+  private StreamPlan planSink(Statement.CreateSink statement, Relation table) {
+    StreamOptions.checkOptionNames(
+        statement.options(), Set.of(StartupOffsets.MODE, StreamOptions.ALLOW_DUPLICATES));
+    boolean allowsDuplicates = StreamOptions.allowsDuplicates(statement.options());
     if (table.kind() != Relation.Kind.TABLE || table.jobId() != null) {
       throw new QueryException(
           SqlState.WRONG_OBJECT_TYPE,
@@ -109,7 +156,16 @@ final class OutputCreator {
       throw QueryException.createUnsupported(
           "an aggregation in a sink, which only appends; use a materialized view");
     }
-    return createOutput(name, name, plan, table, 0, statement.options());
+    if (!allowsDuplicates
+        && dependencies.stream()
+            .anyMatch(dependency -> dependency.relationId().equals(table.id()))) {
+      throw QueryException.createUnsupported(
+          "a sink that reads its target \"%s\": it cannot deduplicate, because a join does not see the rows of the latest checkpoints; WITH (%s = true) accepts that"
+              .formatted(table.name(), StreamOptions.ALLOW_DUPLICATES));
+    }
+    dependencies.add(
+        Dependency.of(table, context.getEvaluationContext().userName(), Privilege.INSERT));
+    return plan;
   }
 
   private StreamPlan planStream(LogicalPlan logical) {
@@ -124,26 +180,39 @@ final class OutputCreator {
         logical.root(), optimizer::optimizeLogical, context.getEvaluationContext());
   }
 
+  private Relation createErrorTable(QualifiedName name, StreamPlan plan) {
+    return createTable(
+        new QualifiedName(name.schema(), getErrorTableName(name.name())),
+        Relation.Kind.TABLE,
+        OutputSpec.ERROR_FIELDS,
+        findJobId(plan));
+  }
+
+  /** Returns the tables by their names in {@code plan}. */
+  private Map<String, Relation> listJoinedTables(StreamPlan plan) {
+    Map<String, Relation> tables = new TreeMap<>();
+    for (PlanNode.TableScan scan : plan.getTableScans()) {
+      if (scan.source() instanceof ScanSource.IcebergTable joined) {
+        tables.put(joined.name(), findRelation(joined.name()));
+      }
+    }
+    return tables;
+  }
+
   private StreamOutput createOutput(
-      QualifiedName name,
+      String outputId,
       @Nullable QualifiedName sinkName,
       StreamPlan plan,
       Relation table,
+      Relation errorTable,
       int keyGroupCount,
       Map<String, String> options) {
-    String jobId = findJobId(plan);
-    Relation errorTable =
-        createTable(
-            new QualifiedName(name.schema(), getErrorTableName(name.name())),
-            Relation.Kind.TABLE,
-            OutputSpec.ERROR_FIELDS,
-            jobId);
     String stateDirectory =
         requireNonNull((sinkName == null ? table : errorTable).directory()) + "/state";
     OutputSpec spec =
         new OutputSpec(
-            master.ownership().generateJobId(),
-            jobId,
+            outputId,
+            findJobId(plan),
             plan,
             createTarget(table),
             createTarget(errorTable),
@@ -151,19 +220,15 @@ final class OutputCreator {
             keyGroupCount,
             TimeUnit.MICROSECONDS.convert(StreamOptions.getRetention(options)),
             StreamOptions.isCopyOnWrite(options));
-    Map<String, String> joinedTableIds = new TreeMap<>();
-    for (PlanNode.TableScan scan : plan.getTableScans()) {
-      if (scan.source() instanceof ScanSource.IcebergTable joined) {
-        joinedTableIds.put(joined.name(), findRelation(joined.name()).id());
-      }
-    }
+    listJoinedTables(plan).forEach((name, joined) -> joinedTableIds.put(name, joined.id()));
     return new StreamOutput(
         spec,
         sinkName,
         table.id(),
         errorTable.id(),
         joinedTableIds,
-        context.getEvaluationContext().userName(),
+        List.copyOf(dependencies),
+        errorTable.ownerName(),
         sql,
         System.currentTimeMillis(),
         StreamOutput.Status.RUNNING,
@@ -208,7 +273,7 @@ final class OutputCreator {
   }
 
   private String findJobId(StreamPlan plan) {
-    SourceDefinition source = StreamPlanner.getSource(plan);
+    SourceDefinition source = plan.getSource();
     return transaction.list(StreamCatalog.SOURCES).entrySet().stream()
         .filter(entry -> entry.getValue().equals(source))
         .map(Map.Entry::getKey)

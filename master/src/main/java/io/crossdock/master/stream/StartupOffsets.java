@@ -93,7 +93,42 @@ final class StartupOffsets {
         options);
   }
 
-  /** Returns the offsets of a new view or sink. */
+  /** Returns the offsets of a new view or sink, which are those at which a query starts. Blocks. */
+  static SourceOffsets readStartOffsets(SourceDefinition source, TopicInspector topics) {
+    TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
+    Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
+    for (Split.Kafka range : findReadableRanges(source, topic)) {
+      positions.put(
+          range.partitionId(),
+          new SourceOffsets.Position(range.startOffset(), -1, System.currentTimeMillis()));
+    }
+    return new SourceOffsets(topic.topicId(), positions);
+  }
+
+  /**
+   * Moves each of {@code offsets} to the first unread record that the log has. A topic that was
+   * created again starts at its beginning. Blocks.
+   */
+  static SourceOffsets skipMissingOffsets(
+      SourceDefinition source, SourceOffsets offsets, TopicInspector topics) {
+    TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
+    Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
+    if (topic.topicId().equals(offsets.topicId())) {
+      positions.putAll(topics.rewindTruncatedPositions(source, offsets.positions(), TIMEOUT));
+    }
+    for (Split.Kafka partition : topic.partitions()) {
+      SourceOffsets.Position position =
+          positions.getOrDefault(
+              partition.partitionId(),
+              new SourceOffsets.Position(0, -1, System.currentTimeMillis()));
+      long offset =
+          Math.clamp(position.nextOffset(), partition.startOffset(), partition.endOffset());
+      positions.put(partition.partitionId(), position.withNextOffset(offset));
+    }
+    return new SourceOffsets(topic.topicId(), positions);
+  }
+
+  /** Returns the offsets that {@code CREATE SOURCE} resolved. */
   static SourceOffsets getOffsets(SourceDefinition source) {
     Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
     Splitter.on(',')

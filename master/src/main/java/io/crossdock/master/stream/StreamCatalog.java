@@ -39,6 +39,14 @@ final class StreamCatalog {
   static final Keyspace<SourceOffsets> OFFSETS =
       new Keyspace<>("stream_offsets", SourceOffsets.class);
 
+  /** The offsets at which each output began, by output id. */
+  static final Keyspace<SourceOffsets> START_OFFSETS =
+      new Keyspace<>("stream_start_offsets", SourceOffsets.class);
+
+  /** By the ids of the sink and its table. */
+  static final Keyspace<DroppedSink> DROPPED_SINKS =
+      new Keyspace<>("stream_dropped_sinks", DroppedSink.class);
+
   /** By {@link #buildRangeKey}, so that a checkpoint writes only the ranges that it changed. */
   static final Keyspace<RangeManifest> RANGES =
       new Keyspace<>("stream_ranges", RangeManifest.class);
@@ -60,7 +68,13 @@ final class StreamCatalog {
   }
 
   static SourceOffsets getOffsets(MetadataView view, String outputId) {
-    return view.get(OFFSETS, outputId).orElse(SourceOffsets.EARLIEST);
+    return view.get(OFFSETS, outputId).orElse(SourceOffsets.UNRESOLVED);
+  }
+
+  static void putStartOffsets(
+      MetadataTransaction transaction, String outputId, SourceOffsets offsets) {
+    transaction.put(START_OFFSETS, outputId, offsets);
+    transaction.put(OFFSETS, outputId, offsets);
   }
 
   static Optional<Relation> findRelationById(MetadataView view, String relationId) {

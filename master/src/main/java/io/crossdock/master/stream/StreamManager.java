@@ -60,7 +60,7 @@ public final class StreamManager implements StreamService {
   private StreamManager(MasterContext context) {
     this.context = context;
     topics = new TopicInspector(new SecretCipher(context.config().nodeSecret()));
-    tables = new IcebergStreamTables(context.tableStore());
+    tables = new IcebergStreamTables(context.tableStore(), context.pins());
   }
 
   public static StreamService start(MasterContext context) {
@@ -158,7 +158,14 @@ public final class StreamManager implements StreamService {
   private void runCoordinator(JobLease lease, BlockingQueue<Event> events, JobHistory history) {
     ClusterEnvironment environment = new ClusterEnvironment();
     CheckpointCoordinator coordinator =
-        new CheckpointCoordinator(lease, environment, context.log(), tables, executor, history);
+        new CheckpointCoordinator(
+            lease,
+            environment,
+            context.log(),
+            tables,
+            source -> StartupOffsets.readStartOffsets(source, topics),
+            executor,
+            history);
     try {
       while (coordinator.getState() != CheckpointCoordinator.State.STOPPED) {
         Event event =

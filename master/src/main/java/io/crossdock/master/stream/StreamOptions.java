@@ -14,7 +14,6 @@ import io.crossdock.vector.text.ValueText;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,6 +28,7 @@ final class StreamOptions {
   static final String RETENTION = "retention";
   static final String UPDATE_MODE = "update_mode";
   static final String CHECKPOINT_INTERVAL = "checkpoint_interval";
+  static final String ALLOW_DUPLICATES = "allow_duplicates";
 
   private static final int DEFAULT_PARALLELISM = 8;
   private static final int MAX_PARALLELISM = 256;
@@ -132,16 +132,27 @@ final class StreamOptions {
   }
 
   static boolean isCopyOnWrite(Map<String, String> viewOptions) {
-    return switch (viewOptions
-        .getOrDefault(UPDATE_MODE, "merge-on-read")
-        .toLowerCase(Locale.ROOT)) {
-      case "merge-on-read" -> false;
-      case "copy-on-write" -> true;
-      default ->
-          throw createInvalid(
-              "%s '%s' is not 'merge-on-read' or 'copy-on-write'"
-                  .formatted(UPDATE_MODE, viewOptions.get(UPDATE_MODE)));
-    };
+    return parseSwitch(viewOptions, UPDATE_MODE, "merge-on-read", "copy-on-write");
+  }
+
+  static boolean allowsDuplicates(Map<String, String> sinkOptions) {
+    return parseSwitch(sinkOptions, ALLOW_DUPLICATES, "false", "true");
+  }
+
+  /** Returns true if the sink continues at the offsets of a dropped one. */
+  static boolean isResumed(Map<String, String> sinkOptions) {
+    return parseSwitch(sinkOptions, StartupOffsets.MODE, "source", "resume");
+  }
+
+  /** Returns true if the option {@code name} is {@code otherValue}. */
+  private static boolean parseSwitch(
+      Map<String, String> options, String name, String defaultValue, String otherValue) {
+    String value = options.getOrDefault(name, defaultValue);
+    if (!value.equalsIgnoreCase(defaultValue) && !value.equalsIgnoreCase(otherValue)) {
+      throw createInvalid(
+          "%s '%s' is not '%s' or '%s'".formatted(name, value, defaultValue, otherValue));
+    }
+    return value.equalsIgnoreCase(otherValue);
   }
 
   private static int parseParallelism(Map<String, String> options, int defaultValue) {

@@ -1,7 +1,10 @@
 package io.crossdock.master.stream;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.sql.QualifiedName;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * The stored definition of a materialized view or sink.
  *
  * @param sinkName null for a view, which has the name of its table
- * @param joinedTableIds the relation id of each joined table, by its name in the plan
+ * @param joinedTableIds the relation id of each joined table, by its name in the plan. It includes
+ *     those of the earlier queries of a replaced sink
+ * @param dependencies empty if the output was stored without them
  * @param error the cause of the status FAILED
  */
 public record StreamOutput(
@@ -18,6 +23,7 @@ public record StreamOutput(
     String tableId,
     String errorTableId,
     Map<String, String> joinedTableIds,
+    List<Dependency> dependencies,
     String ownerName,
     String sql,
     long createdMillis,
@@ -28,6 +34,10 @@ public record StreamOutput(
     RUNNING,
     PAUSED,
     FAILED
+  }
+
+  public StreamOutput {
+    dependencies = requireNonNullElse(dependencies, List.of());
   }
 
   String getId() {
@@ -45,6 +55,7 @@ public record StreamOutput(
         tableId,
         errorTableId,
         joinedTableIds,
+        dependencies,
         ownerName,
         sql,
         createdMillis,
@@ -59,6 +70,7 @@ public record StreamOutput(
         tableId,
         errorTableId,
         joinedTableIds,
+        dependencies,
         ownerName,
         sql,
         createdMillis,
@@ -73,6 +85,7 @@ public record StreamOutput(
         tableId,
         errorTableId,
         joinedTableIds,
+        dependencies,
         ownerName,
         sql,
         createdMillis,

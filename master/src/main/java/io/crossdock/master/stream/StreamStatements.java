@@ -3,6 +3,7 @@ package io.crossdock.master.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.MasterContext;
+import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.job.JobKind;
@@ -10,20 +11,16 @@ import io.crossdock.master.job.JobLease;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.statement.StatementContext;
 import io.crossdock.plan.SourceDefinition;
-import io.crossdock.plan.Split;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ObjectKind;
-import io.crossdock.sql.stream.StreamPlanner;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -38,18 +35,19 @@ import java.util.TreeMap;
  * coordinator.
  */
 final class StreamStatements {
-  private static final Duration TOPIC_TIMEOUT = Duration.ofSeconds(10);
 
   private final MasterContext master;
   private final TopicInspector topics;
   private final StatementContext context;
   private final MetadataTransaction transaction;
+  private final HistoryGuard history;
 
   StreamStatements(MasterContext master, TopicInspector topics, StatementContext context) {
     this.master = master;
     this.topics = topics;
     this.context = context;
     transaction = context.getTransaction();
+    history = new HistoryGuard(master, topics, context);
   }
 
   /** Returns the command tag. */
@@ -62,15 +60,13 @@ final class StreamStatements {
       case Statement.CreateMaterializedView create -> {
         QualifiedName name = resolveName(create.name());
         if (claimName(name, create.ifNotExists())) {
-          addOutput(new OutputCreator(master, context, parsed.sql()).createView(name, create));
+          putOutput(
+              new OutputCreator(master, context, history, parsed.sql()).createView(name, create));
         }
         yield "CREATE MATERIALIZED VIEW";
       }
       case Statement.CreateSink create -> {
-        QualifiedName name = resolveName(create.name());
-        if (claimName(name, create.ifNotExists())) {
-          addOutput(new OutputCreator(master, context, parsed.sql()).createSink(name, create));
-        }
+        createSink(create, parsed.sql());
         yield "CREATE SINK";
       }
       case Statement.Drop drop -> {
@@ -82,7 +78,7 @@ final class StreamStatements {
         yield "ALTER " + formatKind(rename.kind());
       }
       case Statement.SwapViews swap -> {
-        swapViews(resolveName(swap.name()), resolveName(swap.otherName()));
+        swapViews(resolveName(swap.name()), resolveName(swap.otherName()), swap.isForced());
         yield "ALTER MATERIALIZED VIEW";
       }
       case Statement.AddColumn add when add.kind() == ObjectKind.SOURCE -> {
@@ -119,8 +115,10 @@ final class StreamStatements {
     if (!claimName(name, create.ifNotExists())) {
       return;
     }
-    List<DataType.Field> columns = new ArrayList<>();
-    create.columns().forEach(column -> addField(columns, column));
+    List<DataType.Field> columns =
+        create.columns().stream()
+            .map(column -> new DataType.Field(column.name(), column.type()))
+            .toList();
     Statement.Watermark watermark = create.watermark();
     if (watermark != null) {
       DataType type =
@@ -146,7 +144,11 @@ final class StreamStatements {
             columns,
             watermark == null ? null : watermark.columnName(),
             watermark == null ? 0 : watermark.delayMicros(),
-            create.options());
+            create.options(),
+            create.columns().stream()
+                .filter(Statement.ColumnDefinition::isNotNull)
+                .map(Statement.ColumnDefinition::name)
+                .toList());
     StreamOptions.checkSourceOptions(source);
     String jobId = master.ownership().generateJobId();
     Relations.createRelation(
@@ -166,20 +168,40 @@ final class StreamStatements {
     master.ownership().createLease(transaction, jobId, JobKind.STREAM);
   }
 
+  private void createSink(Statement.CreateSink create, String sql) {
+    QualifiedName name = resolveName(create.name());
+    StreamOutput previous = create.orReplace() ? findSink(name).orElse(null) : null;
+    if (previous == null && !claimName(name, create.ifNotExists())) {
+      return;
+    }
+    OutputCreator creator = new OutputCreator(master, context, history, sql);
+    Relation table =
+        Relations.getRelation(
+            transaction, context.resolveSchema(create.table()), create.table().name());
+    if (previous == null) {
+      putOutput(creator.createSink(name, create, table));
+    } else {
+      StreamOutput sink =
+          creator.replaceSink(previous, create, table, getTable(previous.errorTableId()));
+      history.continueSink(previous, sink.spec().plan(), table, create.options());
+      discardUncommittedFiles(previous);
+      putOutput(sink);
+    }
+  }
+
   private void addSourceColumn(QualifiedName name, Statement.ColumnDefinition column) {
     String jobId = getRelation(name, ObjectKind.SOURCE).id();
     SourceDefinition source = transaction.get(StreamCatalog.SOURCES, jobId).orElseThrow();
-    List<DataType.Field> columns = new ArrayList<>(source.columns());
-    addField(columns, column);
+    if (source.columns().stream().anyMatch(existing -> existing.name().equals(column.name()))) {
+      throw new QueryException(
+          SqlState.DUPLICATE_COLUMN,
+          "column \"%s\" specified more than once".formatted(column.name()));
+    }
     transaction.put(
         StreamCatalog.SOURCES,
         jobId,
-        new SourceDefinition(
-            source.name(),
-            columns,
-            source.eventTimeColumn(),
-            source.watermarkDelayMicros(),
-            source.options()));
+        source.withAddedColumn(
+            new DataType.Field(column.name(), column.type()), column.isNotNull()));
     advanceEpoch(jobId);
   }
 
@@ -190,13 +212,7 @@ final class StreamStatements {
     SourceDefinition source = transaction.get(StreamCatalog.SOURCES, jobId).orElseThrow();
     Map<String, String> options = new TreeMap<>(source.options());
     options.putAll(changes);
-    SourceDefinition changed =
-        new SourceDefinition(
-            source.name(),
-            source.columns(),
-            source.eventTimeColumn(),
-            source.watermarkDelayMicros(),
-            options);
+    SourceDefinition changed = source.withOptions(options);
     StreamOptions.checkScheduleOptions(changed);
     transaction.put(StreamCatalog.SOURCES, jobId, changed);
     advanceEpoch(jobId);
@@ -210,18 +226,6 @@ final class StreamStatements {
     int keyGroupCount =
         StreamOptions.getKeyGroupCount(changes, spec.plan().aggregation(), spec.keyGroupCount());
     putOutput(output.withSpec(spec.withKeyGroupCount(keyGroupCount)));
-  }
-
-  private static void addField(List<DataType.Field> columns, Statement.ColumnDefinition column) {
-    if (column.isNotNull()) {
-      throw QueryException.createUnsupported("NOT NULL on a column of a source");
-    }
-    if (columns.stream().anyMatch(existing -> existing.name().equals(column.name()))) {
-      throw new QueryException(
-          SqlState.DUPLICATE_COLUMN,
-          "column \"%s\" specified more than once".formatted(column.name()));
-    }
-    columns.add(new DataType.Field(column.name(), column.type()));
   }
 
   private void dropObject(Statement.Drop drop, QualifiedName name) {
@@ -252,21 +256,30 @@ final class StreamStatements {
     transaction.remove(JobLease.KEYSPACE, source.id());
   }
 
-  private void dropOutput(StreamOutput output) {
-    // Reading the progress makes a concurrent checkpoint a conflict, so the listed ranges are all
-    // that exist.
+  /**
+   * Reading the progress makes a concurrent checkpoint a conflict, so the output's offsets and
+   * ranges are final.
+   */
+  private void discardUncommittedFiles(StreamOutput output) {
     StreamCatalog.discardUncommittedFiles(
         transaction,
         output.spec(),
         transaction.get(StreamCatalog.PROGRESS, output.spec().jobId()).orElseThrow());
+  }
+
+  private void dropOutput(StreamOutput output) {
+    discardUncommittedFiles(output);
     StreamCatalog.listRanges(transaction.getSnapshot(), output.getId())
         .keySet()
         .forEach(key -> transaction.remove(StreamCatalog.RANGES, key));
     if (output.sinkName() == null) {
       Relations.dropRelation(transaction, getTable(output.tableId()));
+    } else {
+      history.recordDroppedSink(output);
     }
     Relations.dropRelation(transaction, getTable(output.errorTableId()));
     transaction.remove(StreamCatalog.OFFSETS, output.getId());
+    transaction.remove(StreamCatalog.START_OFFSETS, output.getId());
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
     advanceEpoch(output.spec().jobId());
   }
@@ -277,15 +290,7 @@ final class StreamStatements {
     if (kind == ObjectKind.SOURCE) {
       Relation relation = getRelation(name, kind);
       SourceDefinition source = transaction.get(StreamCatalog.SOURCES, relation.id()).orElseThrow();
-      transaction.put(
-          StreamCatalog.SOURCES,
-          relation.id(),
-          new SourceDefinition(
-              target.toString(),
-              source.columns(),
-              source.eventTimeColumn(),
-              source.watermarkDelayMicros(),
-              source.options()));
+      transaction.put(StreamCatalog.SOURCES, relation.id(), source.withName(target.toString()));
       Relations.renameRelation(transaction, relation, newName);
       return;
     }
@@ -296,15 +301,29 @@ final class StreamStatements {
     renameTables(output, newName);
   }
 
-  private void swapViews(QualifiedName name, QualifiedName otherName) {
+  private void swapViews(QualifiedName name, QualifiedName otherName, boolean isForced) {
     if (!Objects.equals(name.schema(), otherName.schema()) || name.equals(otherName)) {
       throw QueryException.createUnsupported("SWAP of views that are not two views of one schema");
     }
+    StreamOutput view = getOutput(name, ObjectKind.MATERIALIZED_VIEW);
+    StreamOutput other = getOutput(otherName, ObjectKind.MATERIALIZED_VIEW);
+    if (!isForced) {
+      history.checkHistoryCovered(view, other);
+      history.checkHistoryCovered(other, view);
+    }
     String temporaryName = master.ownership().generateJobId();
-    renameTables(getOutput(name, ObjectKind.MATERIALIZED_VIEW), temporaryName);
-    renameTables(getOutput(otherName, ObjectKind.MATERIALIZED_VIEW), name.name());
-    QualifiedName temporary = new QualifiedName(name.schema(), temporaryName);
-    renameTables(getOutput(temporary, ObjectKind.MATERIALIZED_VIEW), otherName.name());
+    renameTables(view, temporaryName);
+    renameTables(other, name.name());
+    renameTables(view, otherName.name());
+    swapGrants(view.tableId(), other.tableId());
+    swapGrants(view.errorTableId(), other.errorTableId());
+  }
+
+  /** Grants are stored by relation id, and the readers of each name must keep them. */
+  private void swapGrants(String relationId, String otherRelationId) {
+    Grants grants = Grants.getGrants(transaction, relationId);
+    transaction.put(Grants.KEYSPACE, relationId, Grants.getGrants(transaction, otherRelationId));
+    transaction.put(Grants.KEYSPACE, otherRelationId, grants);
   }
 
   /** A coordinator finds tables by id, so it is not affected. */
@@ -316,38 +335,16 @@ final class StreamStatements {
         transaction, getTable(output.errorTableId()), OutputCreator.getErrorTableName(newName));
   }
 
-  /**
-   * Moves each offset into the range that the log still has. A topic that was created again starts
-   * at its beginning.
-   */
   private void skipMissingOffsets(StreamOutput output) {
-    TopicInspector.TopicState topic =
-        topics.inspectTopic(
-            transaction.get(StreamCatalog.SOURCES, output.spec().jobId()).orElseThrow(),
-            TOPIC_TIMEOUT);
     SourceOffsets offsets = StreamCatalog.getOffsets(transaction, output.getId());
-    Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
-    for (Split.Kafka partition : topic.partitions()) {
-      SourceOffsets.Position position = offsets.positions().get(partition.partitionId());
-      if (position != null && topic.topicId().equals(offsets.topicId())) {
-        positions.put(
-            partition.partitionId(),
-            new SourceOffsets.Position(
-                Math.clamp(position.nextOffset(), partition.startOffset(), partition.endOffset()),
-                -1,
-                position.timeMillis()));
-      }
+    if (offsets.topicId() != null) {
+      SourceDefinition source =
+          transaction.get(StreamCatalog.SOURCES, output.spec().jobId()).orElseThrow();
+      transaction.put(
+          StreamCatalog.OFFSETS,
+          output.getId(),
+          StartupOffsets.skipMissingOffsets(source, offsets, topics));
     }
-    transaction.put(
-        StreamCatalog.OFFSETS, output.getId(), new SourceOffsets(topic.topicId(), positions));
-  }
-
-  private void addOutput(StreamOutput output) {
-    transaction.put(
-        StreamCatalog.OFFSETS,
-        output.getId(),
-        StartupOffsets.getOffsets(StreamPlanner.getSource(output.spec().plan())));
-    putOutput(output);
   }
 
   private void putOutput(StreamOutput output) {

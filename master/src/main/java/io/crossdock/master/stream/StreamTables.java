@@ -1,6 +1,7 @@
 package io.crossdock.master.stream;
 
 import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.protocol.stream.CheckpointInterval;
@@ -35,4 +36,7 @@ interface StreamTables {
    */
   CheckpointInterval.JoinedTable bindScan(
       String outputId, PlanNode.TableScan scan, @Nullable Relation table);
+
+  /** See {@link SnapshotPins#acquirePin}. */
+  SnapshotPins.Pin acquirePin();
 }

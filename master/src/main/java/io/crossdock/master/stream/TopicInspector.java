@@ -6,6 +6,7 @@ import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.stream.KafkaSettings;
+import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.rpc.Failures;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -25,12 +27,15 @@ import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
  * Reads the offsets of topics and accesses those of consumer groups, with one cached admin client
@@ -119,6 +124,56 @@ final class TopicInspector implements AutoCloseable {
           }
           return offsets;
         });
+  }
+
+  /**
+   * Returns {@code positions}, with each one beyond a truncation moved to the offset from which the
+   * log has other records. Only a consumer can compare leader epochs.
+   */
+  Map<Integer, SourceOffsets.Position> rewindTruncatedPositions(
+      SourceDefinition source, Map<Integer, SourceOffsets.Position> positions, Duration timeout) {
+    return callAdmin(
+        source,
+        (_, topic) -> {
+          try (KafkaConsumer<byte[], byte[]> consumer =
+              new KafkaConsumer<>(
+                  KafkaSettings.createConsumerProperties(cipher.decryptOptions(source)),
+                  new ByteArrayDeserializer(),
+                  new ByteArrayDeserializer())) {
+            consumer.assign(
+                positions.keySet().stream().map(id -> new TopicPartition(topic, id)).toList());
+            // This also loads the leaders, without which the consumer does not validate a position.
+            consumer.endOffsets(consumer.assignment(), timeout).forEach(consumer::seek);
+            Map<Integer, SourceOffsets.Position> rewound = new TreeMap<>(positions);
+            rewound.replaceAll((id, position) ->
+                position.leaderEpoch() < 0
+                    ? position
+                    : position.withNextOffset(
+                        validatePosition(
+                            consumer, new TopicPartition(topic, id), position, timeout)));
+            return rewound;
+          }
+        });
+  }
+
+  private static long validatePosition(
+      KafkaConsumer<?, ?> consumer,
+      TopicPartition partition,
+      SourceOffsets.Position position,
+      Duration timeout) {
+    consumer.seek(
+        partition,
+        new OffsetAndMetadata(position.nextOffset(), Optional.of(position.leaderEpoch()), ""));
+    try {
+      return consumer.position(partition, timeout);
+    } catch (LogTruncationException e) {
+      // Without a divergent offset, the log has no record of the position's epoch or a later one.
+      OffsetAndMetadata divergence = e.divergentOffsets().get(partition);
+      long offset = divergence == null ? position.nextOffset() : divergence.offset();
+      // Otherwise the validation of the next partition would report this one again.
+      consumer.seek(partition, offset);
+      return offset;
+    }
   }
 
   /** Fails while the group has members. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.table.FileSplit;
@@ -95,6 +96,11 @@ final class SimulatedTables implements StreamTables {
   @Override
   public CheckpointInterval.JoinedTable bindScan(
       String outputId, PlanNode.TableScan scan, @Nullable Relation table) {
+    throw new AssertionError("the simulated outputs have no joins");
+  }
+
+  @Override
+  public SnapshotPins.Pin acquirePin() {
     throw new AssertionError("the simulated outputs have no joins");
   }
 }

@@ -7,12 +7,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The prefix of a topic that an output has consumed.
  *
- * @param topicId null until the topic has been read; detects a topic that was deleted and created
- *     again
- * @param positions by partition id; an absent partition starts at its earliest offset
+ * @param topicId null until the start offsets are resolved; detects a topic that was deleted and
+ *     created again
+ * @param positions by partition id; an absent partition starts at offset 0
  */
 public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> positions) {
-  public static final SourceOffsets EARLIEST = new SourceOffsets(null, Map.of());
+  public static final SourceOffsets UNRESOLVED = new SourceOffsets(null, Map.of());
 
   /**
    * The next record to read.
@@ -21,7 +21,12 @@ public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> pos
    * @param timeMillis the timestamp of the last consumed record, or the last time at which the
    *     partition had no unread record
    */
-  public record Position(long nextOffset, int leaderEpoch, long timeMillis) {}
+  public record Position(long nextOffset, int leaderEpoch, long timeMillis) {
+    /** The leader epoch is unknown at any other offset. */
+    public Position withNextOffset(long offset) {
+      return offset == nextOffset ? this : new Position(offset, -1, timeMillis);
+    }
+  }
 
   /**
    * Returns these offsets, with the positions of {@code newer} replacing those of the same
@@ -31,5 +36,10 @@ public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> pos
     Map<Integer, Position> merged = new TreeMap<>(positions);
     merged.putAll(newer.positions);
     return new SourceOffsets(newer.topicId == null ? topicId : newer.topicId, merged);
+  }
+
+  public long getNextOffset(int partitionId) {
+    Position position = positions.get(partitionId);
+    return position == null ? 0 : position.nextOffset();
   }
 }

@@ -2,6 +2,8 @@ package io.crossdock.plan.stream;
 
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SourceDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,11 @@ public record StreamPlan(
 
   public PlanNode.TableScan getSourceScan() {
     return (PlanNode.TableScan) findLeaf(input);
+  }
+
+  /** Returns the source as it was defined when the query was planned. */
+  public SourceDefinition getSource() {
+    return ((ScanSource.Kafka) getSourceScan().source()).definition();
   }
 
   /** Returns the scans of the joined tables. */

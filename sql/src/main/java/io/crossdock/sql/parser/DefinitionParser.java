@@ -55,7 +55,10 @@ final class DefinitionParser {
     boolean orReplace = cursor.acceptTokens("or", "replace");
     boolean isUser = cursor.isAt("user");
     ObjectKind kind = parseObjectKind("CREATE");
-    if (orReplace && kind != ObjectKind.VIEW && kind != ObjectKind.TABLE) {
+    if (orReplace
+        && kind != ObjectKind.VIEW
+        && kind != ObjectKind.TABLE
+        && kind != ObjectKind.SINK) {
       throw QueryException.createUnsupported("CREATE OR REPLACE " + kind.name().replace('_', ' '));
     }
     boolean ifNotExists =
@@ -75,10 +78,15 @@ final class DefinitionParser {
       }
       case SOURCE -> parseCreateSource(name, ifNotExists);
       case SINK -> {
+        if (orReplace && ifNotExists) {
+          throw new QueryException(
+              SqlState.SYNTAX_ERROR, "OR REPLACE cannot be combined with IF NOT EXISTS");
+        }
         cursor.expectTokens("into");
         yield new Statement.CreateSink(
             name,
             ifNotExists,
+            orReplace,
             cursor.parseQualifiedName(),
             cursor.parseColumnNames(),
             parseOptions(),
@@ -121,7 +129,8 @@ final class DefinitionParser {
       return new Statement.AddColumn(
           kind, name, kind == ObjectKind.SOURCE ? parseExternalColumn() : parseColumn());
     } else if (kind == ObjectKind.MATERIALIZED_VIEW && cursor.acceptTokens("swap", "with")) {
-      return new Statement.SwapViews(name, cursor.parseQualifiedName());
+      return new Statement.SwapViews(
+          name, cursor.parseQualifiedName(), cursor.acceptTokens("force"));
     } else if ((kind == ObjectKind.SOURCE || kind == ObjectKind.MATERIALIZED_VIEW)
         && cursor.acceptTokens("set")) {
       return new Statement.SetOptions(

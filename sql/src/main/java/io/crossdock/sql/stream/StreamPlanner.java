@@ -14,7 +14,6 @@ import io.crossdock.plan.PlanNode.Join;
 import io.crossdock.plan.PlanNode.Project;
 import io.crossdock.plan.PlanNode.TableScan;
 import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.vector.DataType;
@@ -72,11 +71,6 @@ public final class StreamPlanner {
         sliced.input(),
         new AggregationPlan(sliced.window(), sliced.groupKeys(), aggregate.calls(), output),
         context);
-  }
-
-  /** Returns the definition of the one source that {@code plan} reads. */
-  public static SourceDefinition getSource(StreamPlan plan) {
-    return ((ScanSource.Kafka) plan.getSourceScan().source()).definition();
   }
 
   static PlanNode replaceNode(PlanNode root, PlanNode target, PlanNode replacement) {

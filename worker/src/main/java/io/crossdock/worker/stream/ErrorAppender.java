@@ -11,6 +11,9 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.ScalarValue;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Appends rows to new files of an error table. Not thread-safe. */
 final class ErrorAppender implements AutoCloseable {
   private static final int MAX_BUFFERED_BYTES = 1 << 20;
+  private static final String HEX_PREFIX = "\\x";
 
   private final ScalarValue topic;
   private final FileAppender files;
@@ -35,7 +39,7 @@ final class ErrorAppender implements AutoCloseable {
     addRow(
         new ScalarValue.LongValue(chunk.getPartitionId()),
         new ScalarValue.LongValue(chunk.getOffset(recordIndex)),
-        payloads.isNull(recordIndex) ? null : payloads.getString(recordIndex),
+        payloads.isNull(recordIndex) ? null : formatPayload(payloads, recordIndex),
         reason);
   }
 
@@ -73,6 +77,21 @@ final class ErrorAppender implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns the record as text or, if that would be lossy or ambiguous, in the hex format of BYTEA.
+   */
+  private static String formatPayload(BytesVector payloads, int recordIndex) {
+    int start = payloads.getStarts()[recordIndex];
+    byte[] bytes =
+        Arrays.copyOfRange(payloads.getData(), start, start + payloads.getLengths()[recordIndex]);
+    String text = new String(bytes, StandardCharsets.UTF_8);
+    boolean isPlainText =
+        text.indexOf(0) < 0
+            && !text.startsWith(HEX_PREFIX)
+            && Arrays.equals(bytes, text.getBytes(StandardCharsets.UTF_8));
+    return isPlainText ? text : HEX_PREFIX + HexFormat.of().formatHex(bytes);
+  }
+
   private void flushRows() {
     if (rows.getRowCount() > 0) {
       files.appendBatch(rows.getBatch());
@@ -81,10 +100,7 @@ final class ErrorAppender implements AutoCloseable {
     }
   }
 
-  /**
-   * PostgreSQL clients accept no NUL in text. Decoding has already replaced invalid UTF-8 in the
-   * same way.
-   */
+  /** PostgreSQL clients accept no NUL in text, which a reason can quote. */
   private static ScalarValue toText(String text) {
     return ScalarValue.ofText(text.replace('\0', '\uFFFD'));
   }

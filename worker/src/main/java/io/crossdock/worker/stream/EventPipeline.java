@@ -10,6 +10,7 @@ import io.crossdock.execution.stream.IsolatingPipeline;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.execution.stream.StreamOperators;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StreamPlan;
@@ -90,6 +91,11 @@ final class EventPipeline implements AutoCloseable {
     return spec.outputId();
   }
 
+  /** Returns the definition that decides which events are valid for this output. */
+  SourceDefinition getSource() {
+    return spec.plan().getSource();
+  }
+
   /** Returns the source columns that the output reads. */
   List<String> getColumnNames() {
     return columnNames;
@@ -129,8 +135,8 @@ final class EventPipeline implements AutoCloseable {
             .toList();
     if (!tables.isEmpty()) {
       operators.close();
-      joinTables.addBuildSteps(tables, steps);
     }
+    joinTables.addBuildSteps(tables, steps);
   }
 
   /**

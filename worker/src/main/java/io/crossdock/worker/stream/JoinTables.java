@@ -13,19 +13,30 @@ import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import io.crossdock.worker.TaskContext;
 import io.crossdock.worker.WorkerContext;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The hash tables of the tables that one output joins with its events. Not thread-safe. */
 final class JoinTables implements AutoCloseable {
+  /**
+   * A larger build would wait for the memory of the job's own readers and state, and so stall all
+   * of its outputs.
+   */
+  private static final int MAX_POOL_PERCENT = 75;
+
   private final WorkerContext worker;
   private final PlanNode plan;
   private final TaskContext context;
   private final Map<PlanNode.Join, JoinTableBuilder> builders = new HashMap<>();
+  private final Map<Integer, SplitOperatorFactory.BoundScan> scansById = new HashMap<>();
   private @Nullable SharedJoinBuilds nestedBuilds;
   private @Nullable SourceOperator source;
 
@@ -39,16 +50,27 @@ final class JoinTables implements AutoCloseable {
     return requireNonNull(builders.get(join)).getTable();
   }
 
-  /** Frees the current hash tables, and adds the steps that build them from {@code tables}. */
+  /**
+   * Adds the steps that build each hash table that is missing, or that reads a new snapshot in
+   * {@code tables}.
+   */
   void addBuildSteps(List<CheckpointInterval.JoinedTable> tables, StepQueue steps) {
-    close();
-    List<SplitOperatorFactory.BoundScan> scans =
-        tables.stream()
-            .map(table -> new SplitOperatorFactory.BoundScan(table.scan(), table.splits()))
-            .toList();
+    Set<Integer> changedScanIds = new HashSet<>();
+    for (CheckpointInterval.JoinedTable table : tables) {
+      PlanNode.TableScan scan = table.scan();
+      SplitOperatorFactory.BoundScan previous =
+          scansById.put(scan.scanId(), new SplitOperatorFactory.BoundScan(scan, table.splits()));
+      if (previous == null || !previous.scan().source().equals(scan.source())) {
+        changedScanIds.add(scan.scanId());
+      }
+    }
     for (PlanNode step : StreamPlan.listSteps(plan)) {
-      if (step instanceof PlanNode.Join join) {
-        steps.addAction(() -> startBuild(join, scans, steps));
+      if (step instanceof PlanNode.Join join
+          && (!builders.containsKey(join)
+              || join.right().findNodes(PlanNode.TableScan.class).stream()
+                  .anyMatch(scan -> changedScanIds.contains(scan.scanId())))) {
+        Resources.closeAll(builders.remove(join));
+        steps.addAction(() -> startBuild(join, steps));
         steps.addAction(this::closeSource);
       }
     }
@@ -61,8 +83,7 @@ final class JoinTables implements AutoCloseable {
     builders.clear();
   }
 
-  private void startBuild(
-      PlanNode.Join join, List<SplitOperatorFactory.BoundScan> scans, StepQueue steps) {
+  private void startBuild(PlanNode.Join join, StepQueue steps) {
     JoinTableBuilder builder =
         new JoinTableBuilder(
             join, new OperatorMemory(context), JoinTableBuilder.OverflowPolicy.WAIT);
@@ -70,11 +91,23 @@ final class JoinTables implements AutoCloseable {
     nestedBuilds = new SharedJoinBuilds(context::createReservation);
     source =
         SplitOperatorFactory.createSource(
-            join.right(), scans, worker, nestedBuilds, context, _ -> {});
+            join.right(), List.copyOf(scansById.values()), worker, nestedBuilds, context, _ -> {});
     SourceOperator loader = builder.createLoader(source);
-    steps.addStep(
-        Step.ofLoop(
-            () -> loader.pollOutput() == null && loader.isFinished(), loader::getBlockingFuture));
+    steps.addStep(Step.ofLoop(() -> loadBatch(loader), loader::getBlockingFuture));
+  }
+
+  /** Returns true once the hash table is complete. */
+  private boolean loadBatch(SourceOperator loader) {
+    boolean isFinished = loader.pollOutput() == null && loader.isFinished();
+    long limitBytes = worker.config().memoryBytes() * MAX_POOL_PERCENT / 100;
+    if (builders.values().stream().mapToLong(JoinTableBuilder::getRequiredBytes).sum()
+        > limitBytes) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the joined tables need more than %d bytes, which is %d%% of a worker's memory pool"
+              .formatted(limitBytes, MAX_POOL_PERCENT));
+    }
+    return isFinished;
   }
 
   private void closeSource() {

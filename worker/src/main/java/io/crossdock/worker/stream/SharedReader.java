@@ -8,22 +8,23 @@ import io.crossdock.execution.operator.Resources;
 import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.protocol.stream.StreamCommand;
-import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryReservation;
-import java.time.ZoneOffset;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches and decodes each record once for several outputs, starting at the lowest of their
- * offsets. Not thread-safe.
+ * offsets. Outputs that were created before and after an {@code ADD COLUMN} share the fetch, but
+ * not the decoder. Not thread-safe.
  */
 final class SharedReader implements AutoCloseable {
   /** Merging two readers delays the one that is ahead by at most this many records. */
@@ -38,10 +39,12 @@ final class SharedReader implements AutoCloseable {
   /**
    * Decoded records of one partition, valid until the next poll.
    *
+   * @param pipelines the outputs for which they were decoded
    * @param rows the valid records, with the source columns {@code columnNames}
    * @param recordIndexes the index in {@code chunk} of each row
    */
   record Events(
+      List<EventPipeline> pipelines,
       @Nullable String topicId,
       RecordChunk chunk,
       List<String> columnNames,
@@ -49,11 +52,14 @@ final class SharedReader implements AutoCloseable {
       int[] recordIndexes,
       List<JsonDecoder.RecordError> errors) {}
 
+  /** The outputs for which the same source columns are declared, and their decoder. */
+  private record DecodingGroup(
+      List<EventPipeline> pipelines, List<String> columnNames, JsonDecoder decoder) {}
+
   private final SourceDefinition source;
   private final List<EventPipeline> pipelines;
   private final List<String> outputIds;
-  private final List<String> columnNames;
-  private final JsonDecoder decoder;
+  private final List<DecodingGroup> groups;
   private final TopicReader reader;
   private final MemoryReservation memory;
   private final Map<Integer, Long> maxEventTimes = new HashMap<>();
@@ -64,19 +70,17 @@ final class SharedReader implements AutoCloseable {
     this.pipelines = pipelines;
     source = deploy.source();
     outputIds = pipelines.stream().map(EventPipeline::getOutputId).toList();
-    columnNames =
-        Stream.concat(
-                Stream.ofNullable(source.eventTimeColumn()),
-                pipelines.stream().flatMap(pipeline -> pipeline.getColumnNames().stream()))
-            .distinct()
+    groups =
+        pipelines.stream()
+            .collect(
+                Collectors.groupingBy(
+                    pipeline -> pipeline.getSource().columns(),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .values()
+            .stream()
+            .map(SharedReader::createGroup)
             .toList();
-    List<String> declaredNames = source.columns().stream().map(DataType.Field::name).toList();
-    decoder =
-        new JsonDecoder(
-            source.columns(),
-            columnNames.stream().mapToInt(declaredNames::indexOf).toArray(),
-            source.eventTimeColumn() == null ? -1 : declaredNames.indexOf(source.eventTimeColumn()),
-            ZoneOffset.UTC);
     Map<Integer, LogPosition> startPositions = new HashMap<>();
     for (EventPipeline pipeline : pipelines) {
       pipeline
@@ -102,6 +106,17 @@ final class SharedReader implements AutoCloseable {
             startPositions);
   }
 
+  private static DecodingGroup createGroup(List<EventPipeline> members) {
+    SourceDefinition declared = members.getFirst().getSource();
+    List<String> columnNames =
+        Stream.concat(
+                Stream.ofNullable(declared.eventTimeColumn()),
+                members.stream().flatMap(pipeline -> pipeline.getColumnNames().stream()))
+            .distinct()
+            .toList();
+    return new DecodingGroup(members, columnNames, JsonDecoder.forSource(declared, columnNames));
+  }
+
   static boolean isLocalPartition(StreamCommand.Deploy deploy, int partitionId) {
     return partitionId % deploy.workers().size() == deploy.workerIndex();
   }
@@ -114,15 +129,21 @@ final class SharedReader implements AutoCloseable {
     return outputIds;
   }
 
-  @Nullable Events pollEvents() {
+  /** Returns the next chunk as each group of outputs sees it, or an empty list if none is ready. */
+  List<Events> pollEvents() {
     RecordChunk chunk = reader.pollChunk();
     if (chunk == null) {
-      return null;
+      return List.of();
     }
     long bufferBytes = BUFFERED_CHUNK_COUNT * chunk.getPayloads().getRetainedBytes();
     if (bufferBytes > memory.getSizeBytes()) {
       memory.forceResize(bufferBytes);
     }
+    return groups.stream().map(group -> decodeChunk(group, chunk)).toList();
+  }
+
+  private Events decodeChunk(DecodingGroup group, RecordChunk chunk) {
+    JsonDecoder decoder = group.decoder();
     RowBatch rows = decoder.decodeRecords(chunk.getPayloads());
     if (source.eventTimeColumn() != null && rows.rowCount() > 0) {
       // The chunk's last event stands for its maximum. The watermark affects no result.
@@ -130,9 +151,10 @@ final class SharedReader implements AutoCloseable {
           chunk.getPartitionId(), rows.getColumn(0).getLong(rows.rowCount() - 1), Math::max);
     }
     return new Events(
+        group.pipelines(),
         reader.getTopicId(),
         chunk,
-        columnNames,
+        group.columnNames(),
         rows,
         decoder.getRecordIndexes(),
         decoder.getErrors());

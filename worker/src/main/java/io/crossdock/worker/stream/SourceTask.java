@@ -89,12 +89,14 @@ final class SourceTask extends StreamTask {
       return false;
     }
     activeOutputIds = reader.getOutputIds();
-    SharedReader.Events events = reader.pollEvents();
-    if (events == null) {
+    List<SharedReader.Events> decoded = reader.pollEvents();
+    if (decoded.isEmpty()) {
       return !addBlocker(reader.getBlockingFuture(), blockers);
     }
-    eventCount += events.rows().rowCount();
-    addForEach(reader.getPipelines(), pipeline -> pipeline.addEvents(events, steps));
+    eventCount += decoded.getFirst().rows().rowCount();
+    for (SharedReader.Events events : decoded) {
+      addForEach(events.pipelines(), pipeline -> pipeline.addEvents(events, steps));
+    }
     return true;
   }
 

@@ -1,0 +1,153 @@
+package io.crossdock.master.stream;
+
+import io.crossdock.master.catalog.AccessControl;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.metadata.MetadataView;
+import io.crossdock.sql.Statement.Privilege;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Applies the privileges and definitions of relations to the views and sinks that use them. */
+public final class DependencyChecks {
+  private DependencyChecks() {}
+
+  /**
+   * Throws 42501 unless the role may select the source and the joined tables behind {@code
+   * errorTable}. Its payloads are whole events, and its reasons can quote joined rows.
+   */
+  public static void checkErrorTableInputs(
+      AccessControl access, MetadataView view, Relation errorTable) {
+    // Listing a transaction's relations would conflict with every checkpoint. An error table that
+    // is not in the snapshot has no rows yet.
+    MetadataSnapshot snapshot =
+        view instanceof MetadataTransaction transaction
+            ? transaction.getSnapshot()
+            : (MetadataSnapshot) view;
+    try {
+      snapshot.list(StreamCatalog.OUTPUTS).values().stream()
+          .filter(output -> output.errorTableId().equals(errorTable.id()))
+          .forEach(output -> checkInputsSelectable(access, new RelationIndex(snapshot), output));
+    } catch (QueryException e) {
+      throw new QueryException(
+          e.getSqlState(),
+          "%s, because error table \"%s\" contains its values"
+              .formatted(e.getMessage(), errorTable.name()),
+          e);
+    }
+  }
+
+  /**
+   * Throws 2BP01 if a running output has planned {@code view} with a query other than {@code
+   * newSql}.
+   */
+  public static void checkViewReplaceable(MetadataView metadata, Relation view, String newSql) {
+    for (StreamOutput output : metadata.list(StreamCatalog.OUTPUTS).values()) {
+      if (output.isRunning()
+          && output.dependencies().stream()
+              .anyMatch(dependency ->
+                  (dependency.relationId().equals(view.id())
+                          || dependency.qualifiedName().equals(view.getQualifiedName()))
+                      && dependency.viewSql() != null
+                      && !newSql.equals(dependency.viewSql()))) {
+        throw new QueryException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot replace view \"%s\" because the running stream %s depends on its query"
+                .formatted(view.name(), StreamCatalog.getOutputName(metadata, output)));
+      }
+    }
+  }
+
+  /** Throws {@link OutputFailedException} if an output has lost a relation or a privilege. */
+  static void checkOutputs(MetadataSnapshot snapshot, List<StreamOutput> outputs) {
+    RelationIndex relations = new RelationIndex(snapshot);
+    for (StreamOutput output : outputs) {
+      try {
+        if (output.dependencies().isEmpty()) {
+          checkOwnerPrivileges(snapshot, relations, output);
+        }
+        output
+            .dependencies()
+            .forEach(dependency -> checkDependency(snapshot, relations, dependency));
+      } catch (QueryException e) {
+        throw new OutputFailedException(output.getId(), e.getMessage());
+      }
+    }
+  }
+
+  /** A dropped table fails the output only when a checkpoint needs it. */
+  private static void checkDependency(
+      MetadataSnapshot snapshot, RelationIndex relations, Dependency dependency) {
+    Optional<Relation> relation = relations.findRelation(dependency);
+    String viewSql = dependency.viewSql();
+    if (viewSql != null
+        && relation.map(Relation::definitionSql).filter(viewSql::equals).isEmpty()) {
+      throw new QueryException(
+          SqlState.UNDEFINED_TABLE,
+          "view %s was dropped or replaced".formatted(dependency.qualifiedName()));
+    }
+    relation.ifPresent(found ->
+        new AccessControl(snapshot, dependency.roleName())
+            .checkRelation(found, dependency.privilege()));
+  }
+
+  /**
+   * Checks an output that was stored without dependencies. Its plan does not show whether it reads
+   * through a view, so its inputs are checked only if the owner can select no view.
+   */
+  private static void checkOwnerPrivileges(
+      MetadataSnapshot snapshot, RelationIndex relations, StreamOutput output) {
+    AccessControl access = new AccessControl(snapshot, output.ownerName());
+    relations
+        .findById(output.tableId())
+        .filter(_ -> output.sinkName() != null)
+        .ifPresent(table -> access.checkRelation(table, Privilege.INSERT));
+    if (snapshot.list(Relations.KEYSPACE).values().stream()
+        .noneMatch(
+            relation -> relation.kind() == Relation.Kind.VIEW && access.canSelect(relation))) {
+      checkInputsSelectable(access, relations, output);
+    }
+  }
+
+  private static void checkInputsSelectable(
+      AccessControl access, RelationIndex relations, StreamOutput output) {
+    Consumer<Relation> check = relation -> access.checkRelation(relation, Privilege.SELECT);
+    relations.findById(output.spec().jobId()).ifPresent(check);
+    output
+        .joinedTableIds()
+        .forEach((name, relationId) -> {
+          // An error table is only followed by id, to an older output, so the recursion ends.
+          relations
+              .findByNameOrId(name, relationId)
+              .filter(table -> !table.isErrorTable())
+              .ifPresent(check);
+          relations
+              .findById(relationId)
+              .ifPresentOrElse(
+                  check, () -> checkDroppedInput(access, relations, output, name, relationId));
+        });
+  }
+
+  /**
+   * A dropped table without a successor has no grants, so only the role that read it keeps access.
+   */
+  private static void checkDroppedInput(
+      AccessControl access,
+      RelationIndex relations,
+      StreamOutput output,
+      String name,
+      String relationId) {
+    if (relations.findByNameOrId(name, relationId).isEmpty()
+        && output.dependencies().stream()
+            .noneMatch(dependency ->
+                dependency.relationId().equals(relationId)
+                    && access.canActAs(dependency.roleName()))) {
+      access.checkSuperuser("read the dropped table " + name);
+    }
+  }
+}
