@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import io.crossdock.storage.BlobStores;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
@@ -12,8 +13,10 @@ public final class FileLocations {
 
   /** Returns whether the file at {@code location}, or its directory entry, is below a directory. */
   public static boolean isInside(String location, String directory) {
-    if (isRemote(location) || isRemote(directory)) {
-      return Path.of(location).normalize().startsWith(Path.of(directory).normalize());
+    if (BlobStores.isRemote(location) || BlobStores.isRemote(directory)) {
+      return Path.of(BlobStores.normalizeScheme(location))
+          .normalize()
+          .startsWith(Path.of(BlobStores.normalizeScheme(directory)).normalize());
     }
     Path path = toPath(location);
     Path parent = path.getParent();
@@ -25,11 +28,9 @@ public final class FileLocations {
   /** Returns the same text for all paths and symbolic links that lead to one file. */
   static String canonicalizeLocation(String location) {
     // In an S3 key, "." and ".." have no special meaning.
-    return isRemote(location) ? location : resolveLinks(toPath(location)).toString();
-  }
-
-  private static boolean isRemote(String location) {
-    return location.startsWith("s3://");
+    return BlobStores.isRemote(location)
+        ? BlobStores.normalizeScheme(location)
+        : resolveLinks(toPath(location)).toString();
   }
 
   private static Path toPath(String location) {

@@ -9,6 +9,7 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.TableStatistics.ColumnStatistics;
 import io.crossdock.plan.table.DeletionVectorLocation;
+import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.vector.QueryException;
@@ -22,6 +23,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ public final class IcebergTable {
   private final TableMetadata metadata;
   private final List<TableColumn> columns;
   private final Supplier<List<ManifestContents>> manifests;
+  private final Supplier<List<FileProjection.FieldMapping>> nameMapping;
   private final Supplier<Map<String, DeleteFile>> deletionVectors =
       Suppliers.memoize(this::indexDeletionVectors);
   private final Supplier<TableStatistics> statistics = Suppliers.memoize(this::computeStatistics);
@@ -39,6 +42,7 @@ public final class IcebergTable {
     this.metadata = metadata;
     this.columns = IcebergTypes.toColumns(metadata.schema().columns(), metadata.properties());
     this.manifests = Suppliers.memoize(manifestLoader::get);
+    this.nameMapping = Suppliers.memoize(() -> NameMappings.createScanMapping(metadata));
   }
 
   public String getMetadataLocation() {
@@ -69,6 +73,13 @@ public final class IcebergTable {
 
   /** Returns a target whose files go to the directory {@code data/<writeId>} of the table. */
   public WriteTarget createWriteTarget(String writeId) {
+    for (NestedField field : metadata.schema().columns()) {
+      if (field.writeDefault() != null) {
+        throw QueryException.createUnsupported(
+            "writing to an Iceberg table whose column \"%s\" has a write default; copy the table with CREATE TABLE AS"
+                .formatted(field.name()));
+      }
+    }
     return TableOptions.createWriteTarget(
         metadata, columns, getRootDirectory() + "/data/" + writeId);
   }
@@ -106,6 +117,31 @@ public final class IcebergTable {
         : Hashing.murmur3_128()
             .hashUnencodedChars(getRootDirectory() + "@" + file.fileSequenceNumber())
             .asLong();
+  }
+
+  /**
+   * Returns null for the table's own files, which have field ids and store their partition columns.
+   */
+  @Nullable FileProjection findProjection(DataFile file) {
+    if (file.location().startsWith(getRootDirectory())) {
+      return null;
+    }
+    Map<String, ScalarValue> constants = new HashMap<>();
+    for (NestedField field : metadata.schema().columns()) {
+      if (field.initialDefault() != null) {
+        constants.put(field.name(), IcebergTypes.toSqlValue(field.type(), field.initialDefault()));
+      }
+    }
+    List<PartitionField> partitionFields = metadata.spec(file.specId()).fields();
+    for (int i = 0; i < partitionFields.size(); i++) {
+      NestedField field = metadata.schema().asStruct().field(partitionFields.get(i).sourceId());
+      if (field != null && partitionFields.get(i).transform().isIdentity()) {
+        constants.put(
+            field.name(),
+            IcebergTypes.toSqlValue(field.type(), file.partition().get(i, Object.class)));
+      }
+    }
+    return FileProjection.of(constants, nameMapping.get());
   }
 
   TableMetadata getMetadata() {

@@ -19,7 +19,6 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
@@ -60,12 +59,10 @@ final class IcebergTypes {
           SqlState.DUPLICATE_COLUMN, "column \"%s\" already exists".formatted(column.name()));
     }
     // A scan matches the columns of files without field ids by name, in any letter case.
-    if (table.properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING)
-        && table.schema().columns().stream()
-            .anyMatch(field -> field.name().equalsIgnoreCase(column.name()))) {
+    if (NameMappings.containsName(table.properties(), column.name())) {
       throw new QueryException(
           SqlState.DUPLICATE_COLUMN,
-          "column \"%s\" differs only in letter case from a column of the table's added files"
+          "column \"%s\" has, ignoring letter case, the name of a column of the table's added files"
               .formatted(column.name()));
     }
     table
@@ -157,8 +154,12 @@ final class IcebergTypes {
   }
 
   private static TableColumn toColumn(NestedField field, Map<String, String> properties) {
-    if (field.initialDefault() != null) {
-      throw QueryException.createUnsupported("Iceberg columns with an initial default");
+    if (field.type().isNestedType()
+        && (field.initialDefault() != null
+            || field.type().asNestedType().fields().stream()
+                .anyMatch(child -> child.initialDefault() != null))) {
+      throw QueryException.createUnsupported(
+          "initial defaults in the nested Iceberg column \"%s\"".formatted(field.name()));
     }
     List<TableColumn> children =
         field.type().isNestedType()
@@ -254,6 +255,15 @@ final class IcebergTypes {
           throw new IllegalArgumentException(
               "unexpected %s for type %s".formatted(value.getClass(), type));
     };
+  }
+
+  /**
+   * Returns whether all programs order the values of {@code type} alike. An interval is stored as
+   * fixed bytes, whose order differs from its own. Iceberg's Java library compares UUIDs as signed
+   * numbers, and its specification as unsigned bytes.
+   */
+  static boolean hasPortableBounds(Type type) {
+    return type.typeId() != Type.TypeID.FIXED && type.typeId() != Type.TypeID.UUID;
   }
 
   static ByteBuffer encodeBound(Type type, ScalarValue value) {

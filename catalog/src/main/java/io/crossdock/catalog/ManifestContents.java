@@ -96,9 +96,7 @@ final class ManifestContents {
   private static ColumnBounds decodeBounds(
       DataFile file, NestedField field, @Nullable Long nullCount) {
     Type type = field.type();
-    // An interval is stored as fixed bytes, whose order differs from its own. A writer that merges
-    // the UUID bounds of row groups by signed comparison leaves bounds that hold in neither order.
-    boolean hasOrder = type.typeId() != Type.TypeID.FIXED && type.typeId() != Type.TypeID.UUID;
+    boolean hasOrder = IcebergTypes.hasPortableBounds(type);
     boolean isFloatingPoint =
         type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE;
     boolean mayHaveNan =

@@ -13,22 +13,27 @@ import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 
-/**
- * Expands the argument of {@code read_parquet}, and caches footers by path, size and modification
- * time.
- */
+/** Expands paths, directories and globs, and caches Parquet footers by content version. */
 final class ParquetFileFinder {
   private static final CharMatcher WILDCARDS = CharMatcher.anyOf("*?[{");
 
   /**
    * Writers such as Spark keep uncommitted copies of rows in directories like {@code _temporary}.
    */
-  private static final Pattern HIDDEN_DIRECTORY = Pattern.compile("(^|/)[._][^/=]*/");
+  private static final Pattern HIDDEN_NAME = Pattern.compile("(?<![^/])[._](?:[^/=]*(?=/)|[^/]*$)");
+
+  /** The part of a hidden name in a glob that precedes its first wildcard. */
+  private static final Pattern HIDDEN_PREFIX =
+      Pattern.compile("(?:^|/)(?:\\{(?:[^}]*,)?)?([._][^/*?\\[{},]*)");
+
+  /** The S3 console and Hadoop represent a directory by an empty object. */
+  private static final Pattern DIRECTORY_MARKER = Pattern.compile("(?:/|_\\$folder\\$)$");
 
   /** The limit counts encoded bytes; a parsed footer is about ten times as large. */
   private static final long MAX_CACHED_FOOTER_BYTES = Runtime.getRuntime().maxMemory() / 100;
@@ -45,20 +50,28 @@ final class ParquetFileFinder {
   }
 
   ParquetFileSet openFiles(String pattern) {
+    int directoryLength = getDirectory(pattern).length();
     return new ParquetFileSet(
         ConcurrentCalls.mapAll(
-            findFiles(pattern, "**.parquet"),
-            file -> new ParquetFileSet.File(file, loadFooter(file))));
+            findFiles(pattern, InputFormat.PARQUET::acceptsFile),
+            file ->
+                new ParquetFileSet.File(
+                    file,
+                    loadFooter(file),
+                    file.location().equals(pattern)
+                        ? Map.of()
+                        : PartitionDirectories.parsePath(
+                            file.location().substring(directoryLength)))));
   }
 
   /**
-   * Returns at least one file. If {@code pattern} is a directory, {@code directoryGlob} applies to
-   * the names in lower case.
+   * Returns at least one file. If {@code pattern} is a directory, {@code directoryFilter} selects
+   * among its files.
    */
-  List<BlobInfo> findFiles(String pattern, String directoryGlob) {
+  List<BlobInfo> findFiles(String pattern, Predicate<BlobInfo> directoryFilter) {
     List<BlobInfo> files;
     try {
-      files = listFiles(pattern, directoryGlob);
+      files = listFiles(pattern, directoryFilter);
     } catch (IOException failure) {
       throw new QueryException(
           SqlState.IO_ERROR,
@@ -85,37 +98,44 @@ final class ParquetFileFinder {
     return footer;
   }
 
-  private List<BlobInfo> listFiles(String pattern, String directoryGlob) throws IOException {
+  private List<BlobInfo> listFiles(String pattern, Predicate<BlobInfo> directoryFilter)
+      throws IOException {
     // A file's own name can contain wildcard characters.
     Optional<BlobInfo> exactMatch =
         pattern.contains("*") ? Optional.empty() : blobStore.findInfo(pattern);
     if (exactMatch.isPresent()) {
       return List.of(exactMatch.get());
     }
-    int wildcardIndex = WILDCARDS.indexIn(pattern);
-    String directory =
-        wildcardIndex < 0
-            ? CharMatcher.is('/').trimTrailingFrom(pattern) + "/"
-            : pattern.substring(0, pattern.lastIndexOf('/', wildcardIndex) + 1);
+    String directory = getDirectory(pattern);
     if (directory.length() <= 1) {
       throw new QueryException(
           SqlState.INVALID_PARAMETER_VALUE,
           "the file pattern '%s' must start with a directory".formatted(pattern));
     }
-    // As in a shell, "**/" also matches no directory.
-    String glob =
-        wildcardIndex < 0
-            ? directoryGlob
-            : pattern.substring(directory.length()).replace("**/", "{**/,}");
-    PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + glob);
+    String glob = WILDCARDS.matchesAnyOf(pattern) ? pattern.substring(directory.length()) : "";
+    // As in a shell, "**/" also matches no directory, and a wildcard starts no hidden name.
+    PathMatcher matcher =
+        FileSystems.getDefault().getPathMatcher("glob:" + glob.replace("**/", "{**/,}"));
+    List<String> hiddenPrefixes =
+        HIDDEN_PREFIX.matcher(glob).results().map(prefix -> prefix.group(1)).toList();
     return blobStore.list(directory.substring(0, directory.length() - 1)).stream()
+        .filter(file -> !DIRECTORY_MARKER.matcher(file.location()).find())
         .filter(file -> {
           String name = file.location().substring(directory.length());
-          return wildcardIndex < 0
-              ? matcher.matches(Path.of(name.toLowerCase(Locale.ROOT)))
-                  && !HIDDEN_DIRECTORY.matcher(name).find()
-              : matcher.matches(Path.of(name));
+          return (glob.isEmpty() ? directoryFilter.test(file) : matcher.matches(Path.of(name)))
+              && HIDDEN_NAME
+                  .matcher(name)
+                  .results()
+                  .allMatch(hidden -> hiddenPrefixes.stream().anyMatch(hidden.group()::startsWith));
         })
         .toList();
+  }
+
+  /** Returns the part of {@code pattern} that has no wildcards, with a slash at the end. */
+  private static String getDirectory(String pattern) {
+    int wildcardIndex = WILDCARDS.indexIn(pattern);
+    return wildcardIndex < 0
+        ? CharMatcher.is('/').trimTrailingFrom(pattern) + "/"
+        : pattern.substring(0, pattern.lastIndexOf('/', wildcardIndex) + 1);
   }
 }

@@ -12,16 +12,20 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.TableStatistics.ColumnStatistics;
+import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
-import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -30,17 +34,30 @@ import org.apache.parquet.format.Statistics;
 
 /** The files of one {@code read_parquet} call. Their columns are united by name. */
 public final class ParquetFileSet {
-  record File(BlobInfo info, ParquetFooter footer) {}
+  /** {@code partitionValues} is the result of {@link PartitionDirectories#parsePath}. */
+  record File(BlobInfo info, ParquetFooter footer, Map<String, String> partitionValues) {}
 
   private final List<File> files;
   private final List<TableColumn> columns = new ArrayList<>();
 
   ParquetFileSet(List<File> files) {
     this.files = files;
+    List<DataType.Field> fields = List.of();
+    Map<String, List<String>> partitionValues = new LinkedHashMap<>();
     for (File file : files) {
-      addColumns(file);
+      fields = ParquetTypes.uniteFields(fields, getDeclaredFields(file));
+      file.partitionValues()
+          .forEach((name, value) ->
+              partitionValues.computeIfAbsent(name, _ -> new ArrayList<>()).add(value));
     }
-    files.forEach(file -> findUnmatchedFields(file, columns));
+    fields.forEach(field ->
+        columns.add(TableColumn.of(field.name(), ParquetTypes.resolveUnknown(field.type()))));
+    files.forEach(this::checkColumns);
+    partitionValues.forEach((name, values) -> {
+      if (columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(name))) {
+        columns.add(TableColumn.of(name, PartitionDirectories.inferType(values)));
+      }
+    });
   }
 
   /**
@@ -60,41 +77,29 @@ public final class ParquetFileSet {
     return unmatchedFields;
   }
 
-  private void addColumns(File file) {
-    List<ParquetField> newFields = new ArrayList<>(file.footer().fields());
-    if (newFields.stream().map(ParquetField::name).distinct().count() < newFields.size()) {
+  private static List<DataType.Field> getDeclaredFields(File file) {
+    List<ParquetField> fields = file.footer().fields();
+    if (fields.stream().map(ParquetField::name).distinct().count() < fields.size()) {
       throw new QueryException(
           SqlState.DUPLICATE_COLUMN,
           "file %s has two columns of the same name".formatted(file.info().location()));
     }
-    for (int i = 0; i < columns.size(); i++) {
-      TableColumn column = columns.get(i);
-      ParquetField field = ParquetFooter.findField(file.footer().fields(), column);
-      if (field != null) {
-        newFields.remove(field);
-        if (!field.type().equals(column.type())) {
-          columns.set(i, TableColumn.of(column.name(), findWiderType(column, field.type(), file)));
-        }
-      }
-    }
-    newFields.forEach(field -> columns.add(TableColumn.of(field.name(), field.type())));
+    return fields.stream()
+        .map(field -> new DataType.Field(field.name(), ParquetTypes.getDeclaredType(field)))
+        .toList();
   }
 
-  static DataType findWiderType(TableColumn column, DataType other, File file) {
-    DataType type = column.type();
-    if ((type.isInteger() && other.isInteger())
-        || (type.isFloatingPoint() && other.isFloatingPoint())) {
-      return type.kind().compareTo(other.kind()) > 0 ? type : other;
+  private void checkColumns(File file) {
+    var _ = findUnmatchedFields(file, columns);
+    for (TableColumn column : columns) {
+      ParquetField field = ParquetFooter.findField(file.footer().fields(), column);
+      if (field != null && !ParquetTypes.isReadableAs(field, column)) {
+        throw new QueryException(
+            SqlState.DATATYPE_MISMATCH,
+            "column \"%s\" has type %s in file %s and type %s in other files"
+                .formatted(column.name(), field.type(), file.info().location(), column.type()));
+      }
     }
-    if (type.kind() == TypeKind.NUMERIC
-        && other.kind() == TypeKind.NUMERIC
-        && type.scale() == other.scale()) {
-      return type.precision() > other.precision() ? type : other;
-    }
-    throw new QueryException(
-        SqlState.DATATYPE_MISMATCH,
-        "column \"%s\" has type %s in file %s and type %s in earlier files or the table"
-            .formatted(column.name(), other, file.info().location(), type));
   }
 
   public List<String> listLocations() {
@@ -127,7 +132,9 @@ public final class ParquetFileSet {
     for (File file : files) {
       ParquetField field = ParquetFooter.findField(file.footer().fields(), column);
       if (field == null) {
-        nullCount += file.footer().rowCount();
+        ScalarValue constant = PartitionDirectories.getValue(file, column);
+        bounds = bounds.merge(column.type(), ColumnBounds.ofConstant(constant));
+        nullCount += constant.isNull() ? file.footer().rowCount() : 0;
         continue;
       }
       StatisticsDecoder decoder =
@@ -160,6 +167,8 @@ public final class ParquetFileSet {
     List<Split> splits = new ArrayList<>();
     for (File file : files) {
       BlobInfo info = file.info();
+      FileProjection projection =
+          FileProjection.of(getPartitionValues(file, sources.values()), List.of());
       NavigableMap<Long, Long> rowCountsByOffset = new TreeMap<>();
       // A split is a range of offsets, so row groups that declare the same offset share one.
       for (RowGroupMetadata rowGroup : file.footer().rowGroups()) {
@@ -168,10 +177,7 @@ public final class ParquetFileSet {
                 || StatisticsFilter.evaluatePredicate(
                         filter,
                         column ->
-                            findBounds(
-                                file.footer(),
-                                rowGroup,
-                                Objects.requireNonNull(sources.get(column))))
+                            findBounds(file, rowGroup, Objects.requireNonNull(sources.get(column))))
                     != StatisticsFilter.Match.NONE;
         rowCountsByOffset.merge(
             rowGroup.startOffset(), mayMatch ? rowGroup.rowCount() : 0L, Long::sum);
@@ -185,21 +191,39 @@ public final class ParquetFileSet {
                   new FileSplit(
                       info.location(),
                       info.sizeBytes(),
-                      info.modifiedEpochMillis(),
+                      info.contentVersion(),
                       offset,
                       endOffset,
                       rowCount,
-                      null)));
+                      null,
+                      projection)));
         }
       });
     }
     return splits;
   }
 
-  static ColumnBounds findBounds(
-      ParquetFooter footer, RowGroupMetadata rowGroup, TableColumn column) {
+  /**
+   * Returns, by name, the values of those {@code columns} that only the directories of {@code file}
+   * have.
+   */
+  static Map<String, ScalarValue> getPartitionValues(File file, Collection<TableColumn> columns) {
+    Map<String, ScalarValue> values = new LinkedHashMap<>();
+    for (TableColumn column : columns) {
+      if (file.partitionValues().containsKey(column.name().toLowerCase(Locale.ROOT))
+          && ParquetFooter.findField(file.footer().fields(), column) == null) {
+        values.put(column.name(), PartitionDirectories.getValue(file, column));
+      }
+    }
+    return values;
+  }
+
+  static ColumnBounds findBounds(File file, RowGroupMetadata rowGroup, TableColumn column) {
+    ParquetFooter footer = file.footer();
     ParquetField field = ParquetFooter.findField(footer.fields(), column);
-    if (field == null || field.type().isNested()) {
+    if (field == null) {
+      return ColumnBounds.ofConstant(PartitionDirectories.getValue(file, column));
+    } else if (field.type().isNested() || column.type().isNested()) {
       return ColumnBounds.UNKNOWN;
     }
     return new StatisticsDecoder(field.requireLeaf(), column.type(), footer.hasColumnOrders())

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.crossdock.plan.table.WrittenDeletionVector;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -114,24 +115,26 @@ final class SnapshotWriter {
   }
 
   private DataFile toDataFile(WrittenFile file) {
-    PartitionSpec spec = metadata.spec();
-    DataFiles.Builder builder =
-        DataFiles.builder(spec)
-            .withPath(file.path())
-            .withFormat(FileFormat.PARQUET)
-            .withFileSizeInBytes(file.sizeBytes())
-            .withMetrics(toMetrics(file))
-            .withSplitOffsets(file.splitOffsets());
+    return createFileBuilder(metadata.spec(), file.partitionValues())
+        .withPath(file.path())
+        .withFileSizeInBytes(file.sizeBytes())
+        .withMetrics(toMetrics(file))
+        .withSplitOffsets(file.splitOffsets())
+        .build();
+  }
+
+  static DataFiles.Builder createFileBuilder(
+      PartitionSpec spec, List<ScalarValue> partitionValues) {
+    DataFiles.Builder builder = DataFiles.builder(spec).withFormat(FileFormat.PARQUET);
     if (!spec.fields().isEmpty()) {
       PartitionData partition = new PartitionData(spec.partitionType());
       List<NestedField> fields = spec.partitionType().fields();
       for (int i = 0; i < fields.size(); i++) {
-        partition.set(
-            i, IcebergTypes.toIcebergValue(fields.get(i).type(), file.partitionValues().get(i)));
+        partition.set(i, IcebergTypes.toIcebergValue(fields.get(i).type(), partitionValues.get(i)));
       }
       builder.withPartition(partition);
     }
-    return builder.build();
+    return builder;
   }
 
   private Metrics toMetrics(WrittenFile file) {
@@ -150,10 +153,10 @@ final class SnapshotWriter {
       if (type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE) {
         nanCounts.put(id, column.nanCount());
       }
-      if (!column.lowerBound().isNull()) {
+      if (IcebergTypes.hasPortableBounds(type) && !column.lowerBound().isNull()) {
         lowerBounds.put(id, IcebergTypes.encodeBound(type, column.lowerBound()));
       }
-      if (!column.upperBound().isNull()) {
+      if (IcebergTypes.hasPortableBounds(type) && !column.upperBound().isNull()) {
         upperBounds.put(id, IcebergTypes.encodeBound(type, column.upperBound()));
       }
     }

@@ -11,6 +11,7 @@ import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.DeletionVectorLocation;
+import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue.LongValue;
@@ -72,6 +73,7 @@ final class SplitPlanner {
       List<Long> offsets = getSplitOffsets(file);
       long sizeBytes = file.fileSizeInBytes();
       long cacheVersion = table.getCacheVersion(file);
+      FileProjection projection = table.findProjection(file);
       for (int i = 0; i < offsets.size() && liveRowCount > 0; i += rowGroupsPerSplit) {
         long start = i == 0 ? 0 : offsets.get(i);
         long end =
@@ -80,7 +82,14 @@ final class SplitPlanner {
         splits.add(
             new Split.File(
                 new FileSplit(
-                    file.location(), sizeBytes, cacheVersion, start, end, rowCount, vector)));
+                    file.location(),
+                    sizeBytes,
+                    cacheVersion,
+                    start,
+                    end,
+                    rowCount,
+                    vector,
+                    projection)));
       }
     }
     return splits;

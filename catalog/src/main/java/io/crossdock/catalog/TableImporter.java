@@ -5,66 +5,42 @@ import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
 import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.storage.BlobInfo;
+import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
-import io.crossdock.vector.TypeKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.mapping.MappingUtil;
-import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Stages metadata that refers to files of other programs. It refuses what a scan would misread. */
 final class TableImporter {
-  private static final Pattern METADATA_FILE_NAME =
-      Pattern.compile("/v?(\\d{1,18})(?:-[^/]*)?(?:\\.gz)?\\.metadata\\.json$");
-
   private TableImporter() {}
 
-  /**
-   * Returns {@code location} if it is a metadata file, and otherwise the directory's current one.
-   */
-  static String findMetadataFile(String location, ParquetFileFinder finder) {
-    if (location.endsWith(".metadata.json")) {
-      return finder.findFiles(location, "*").getFirst().location();
-    }
-    TreeMap<Long, List<String>> filesByVersion = new TreeMap<>();
-    for (BlobInfo file :
-        finder.findFiles(location.replaceFirst("/*$", "/metadata"), "*.metadata.json")) {
-      Matcher name = METADATA_FILE_NAME.matcher(file.location());
-      filesByVersion
-          .computeIfAbsent(name.find() ? Long.parseLong(name.group(1)) : -1, _ -> new ArrayList<>())
-          .add(file.location());
-    }
-    List<String> newest = filesByVersion.lastEntry().getValue();
-    if (newest.size() > 1) {
-      throw new QueryException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "the metadata files %s have the same version; pass the current one".formatted(newest));
-    }
-    return newest.getFirst();
-  }
-
   static StagedTable stageRegistration(
-      IcebergTable foreign, String rootDirectory, MetadataFiles metadataFiles) {
+      IcebergTable foreign,
+      String rootDirectory,
+      MetadataFiles metadataFiles,
+      BlobStore blobStore) {
     TableMetadata metadata = foreign.getMetadata();
     // Listing the files refuses equality deletes and position delete files.
     var _ = foreign.getStatistics();
@@ -76,7 +52,7 @@ final class TableImporter {
         }
       }
     }
-    checkNameMapping(metadata);
+    checkFieldIds(foreign, blobStore);
     Snapshot current = metadata.currentSnapshot();
     return new StagedTable(
         metadataFiles,
@@ -99,42 +75,100 @@ final class TableImporter {
   }
 
   /**
-   * A table with a name mapping has imported files. A scan finds their columns by the current name,
-   * and does not take values from partition directories.
+   * Without a name mapping, a scan finds a field that has no id by its current name. It takes
+   * partition values from the manifest only for top-level columns. Footers are read only if the
+   * metadata shows that either rule can fail.
    */
-  private static void checkNameMapping(TableMetadata metadata) {
-    String mapping = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
-    if (mapping != null
-        && (metadata.specs().stream().anyMatch(spec -> !spec.identitySourceIds().isEmpty())
-            || !NameMappingParser.fromJson(mapping)
-                .asMappedFields()
-                .equals(MappingUtil.create(metadata.schema()).asMappedFields()))) {
-      throw QueryException.createUnsupported(
-          "an Iceberg table with a name mapping and identity partitions or renamed columns");
+  private static void checkFieldIds(IcebergTable table, BlobStore blobStore) {
+    TableMetadata metadata = table.getMetadata();
+    boolean requiresIds =
+        !metadata.properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING)
+            && hasChangedNames(metadata);
+    var _ =
+        ConcurrentCalls.mapAll(
+            table.getManifests().stream()
+                .flatMap(manifest -> manifest.getDataFiles().stream())
+                .toList(),
+            file -> {
+              Set<Integer> nestedSourceIds =
+                  new HashSet<>(metadata.spec(file.specId()).identitySourceIds());
+              nestedSourceIds.removeIf(id ->
+                  metadata.schema().findField(id) == null
+                      || metadata.schema().asStruct().field(id) != null);
+              if (requiresIds || !nestedSourceIds.isEmpty()) {
+                Set<Integer> ids = new HashSet<>();
+                collectFieldIds(
+                    ParquetFooter.readFooter(blobStore, file.location(), file.fileSizeInBytes())
+                        .fields(),
+                    ids);
+                if (requiresIds && ids.contains(TableColumn.NO_FIELD_ID)) {
+                  throw QueryException.createUnsupported(
+                      "an Iceberg table with renamed columns and no name mapping, whose file %s has no field ids"
+                          .formatted(file.location()));
+                } else if (!ids.containsAll(nestedSourceIds)) {
+                  throw QueryException.createUnsupported(
+                      "an Iceberg table partitioned by a nested field that file %s does not store"
+                          .formatted(file.location()));
+                }
+              }
+              return file;
+            });
+  }
+
+  private static void collectFieldIds(List<ParquetField> fields, Set<Integer> ids) {
+    for (ParquetField field : fields) {
+      ids.add(field.fieldId());
+      collectFieldIds(field.getComponents(), ids);
     }
   }
 
-  /** The files get a spec without partition fields, because each may span partitions. */
+  /** Returns whether a field was renamed, or has the name of a field that was dropped. */
+  private static boolean hasChangedNames(TableMetadata metadata) {
+    Schema current = metadata.schema();
+    return metadata.schemas().stream()
+        .flatMap(schema -> schema.idToName().entrySet().stream())
+        .anyMatch(entry ->
+            !Objects.equals(
+                current.findField(entry.getKey()), current.findField(entry.getValue())));
+  }
+
+  /**
+   * Returns a spec that has only {@code identityColumns}, because a file may span the table's own
+   * partitions. Readers take the values of these columns from the manifest.
+   */
+  private static PartitionSpec stageSpec(StagedTable staged, List<String> identityColumns) {
+    TableMetadata metadata = staged.current();
+    List<PartitionField> existingFields =
+        metadata.specs().stream().flatMap(spec -> spec.fields().stream()).toList();
+    int lastFieldId = metadata.lastAssignedPartitionId();
+    // Only the JSON form of a spec lets a caller choose the ids of its fields.
+    List<Map<String, Object>> fields = new ArrayList<>();
+    for (String name : identityColumns) {
+      int sourceId = metadata.schema().asStruct().field(name).fieldId();
+      PartitionField existing =
+          existingFields.stream()
+              .filter(field -> field.sourceId() == sourceId && field.transform().isIdentity())
+              .findFirst()
+              .orElse(null);
+      int fieldId = existing == null ? ++lastFieldId : existing.fieldId();
+      fields.add(
+          Map.of(
+              "name", name, "transform", "identity", "source-id", sourceId, "field-id", fieldId));
+    }
+    PartitionSpec spec =
+        PartitionSpecParser.fromJson(
+            metadata.schema(),
+            JsonUtil.mapper().valueToTree(Map.of("spec-id", 0, "fields", fields)).toString());
+    staged.commit(metadata, TableMetadata.buildFrom(metadata).addPartitionSpec(spec).build());
+    return staged.current().specs().stream().filter(spec::compatibleWith).findFirst().orElseThrow();
+  }
+
   static StagedTable stageAddFiles(
       IcebergTable base, ParquetFileSet files, MetadataFiles metadataFiles) {
-    TableMetadata metadata = base.getMetadata();
-    StagedTable staged = new StagedTable(metadataFiles, metadata);
-    staged.commit(
-        metadata,
-        TableMetadata.buildFrom(metadata)
-            .addPartitionSpec(PartitionSpec.builderFor(metadata.schema()).build())
-            .setProperties(
-                Map.of(
-                    TableProperties.DEFAULT_NAME_MAPPING,
-                    NameMappingParser.toJson(MappingUtil.create(metadata.schema()))))
-            .build());
-    PartitionSpec spec =
-        staged.current().specs().stream()
-            .filter(candidate -> candidate.fields().isEmpty())
-            .findFirst()
-            .orElseThrow();
+    StagedTable staged = new StagedTable(metadataFiles, base.getMetadata());
+    Map<List<String>, PartitionSpec> specs = new HashMap<>();
+    List<DataFile> dataFiles = new ArrayList<>();
     ImportedFiles importedFiles = new ImportedFiles(base);
-    AppendFiles append = staged.getTable().newAppend();
     for (ParquetFileSet.File file : files.getFiles()) {
       if (!importedFiles.addFile(file.info().location(), file.info().sizeBytes())) {
         throw new QueryException(
@@ -149,10 +183,14 @@ final class TableImporter {
         throw createMismatch(
             file, TableColumn.of(field.name(), field.type()), "is not in the table");
       }
-      append.appendFile(
-          DataFiles.builder(spec)
+      Map<String, ScalarValue> partitionValues =
+          ParquetFileSet.getPartitionValues(file, base.getColumns());
+      PartitionSpec spec =
+          specs.computeIfAbsent(
+              List.copyOf(partitionValues.keySet()), names -> stageSpec(staged, names));
+      dataFiles.add(
+          SnapshotWriter.createFileBuilder(spec, List.copyOf(partitionValues.values()))
               .withPath(file.info().location())
-              .withFormat(FileFormat.PARQUET)
               .withFileSizeInBytes(file.info().sizeBytes())
               .withMetrics(metrics)
               .withSplitOffsets(
@@ -163,6 +201,17 @@ final class TableImporter {
                       .toList())
               .build());
     }
+    staged.setProperties(
+        Map.of(
+            TableProperties.DEFAULT_NAME_MAPPING,
+            NameMappings.extendMapping(
+                base,
+                files.getFiles().stream()
+                    .flatMap(file -> file.footer().fields().stream())
+                    .distinct()
+                    .toList())));
+    AppendFiles append = staged.getTable().newAppend();
+    dataFiles.forEach(append::appendFile);
     SnapshotWriter.commitUpdate(append);
     return staged;
   }
@@ -171,14 +220,15 @@ final class TableImporter {
     Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
     Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
     for (TableColumn column : table.getColumns()) {
-      ParquetField field = findCompatibleField(file, column);
+      checkColumn(file, column);
       ColumnBounds bounds =
           file.footer().rowGroups().stream()
-              .map(rowGroup -> ParquetFileSet.findBounds(file.footer(), rowGroup, column))
+              .map(rowGroup -> ParquetFileSet.findBounds(file, rowGroup, column))
               .reduce((first, second) -> first.merge(column.type(), second))
               .orElse(ColumnBounds.UNKNOWN);
+      ParquetField field = ParquetFooter.findField(file.footer().fields(), column);
       if (!column.nullable()
-          && field.definitionLevel() > 0
+          && (field == null || field.definitionLevel() > 0)
           && bounds.mayHaveNulls()
           && file.footer().rowCount() > 0) {
         throw createMismatch(file, column, "can contain NULL");
@@ -186,7 +236,7 @@ final class TableImporter {
       Type type = table.getMetadata().schema().findType(column.fieldId());
       // Iceberg's bounds of floating-point columns need NaN counts, which footers lack.
       if (!column.type().isFloatingPoint()
-          && type.typeId() != Type.TypeID.FIXED
+          && IcebergTypes.hasPortableBounds(type)
           && !bounds.min().isNull()
           && !bounds.max().isNull()) {
         lowerBounds.put(column.fieldId(), IcebergTypes.encodeBound(type, bounds.min()));
@@ -196,28 +246,33 @@ final class TableImporter {
     return new Metrics(file.footer().rowCount(), null, null, null, null, lowerBounds, upperBounds);
   }
 
-  private static ParquetField findCompatibleField(ParquetFileSet.File file, TableColumn column) {
-    ParquetField field =
-        ParquetFooter.findField(
-            file.footer().fields(), TableColumn.of(column.name(), column.type()));
-    if (field == null) {
+  private static void checkColumn(ParquetFileSet.File file, TableColumn column) {
+    ParquetField field = findByName(file.footer().fields(), column);
+    if (field == null && ParquetFileSet.getPartitionValues(file, List.of(column)).isEmpty()) {
       throw createMismatch(file, column, "is missing");
     } else if (column.modifier() != null) {
       throw createMismatch(file, column, "cannot be checked against " + column.modifier());
-    } else if (!hasSameFieldIds(field, column)) {
+    } else if (field != null && !hasSameFieldIds(field, column)) {
       throw createMismatch(file, column, "has the field ids of another table");
-    } else if (!field.type().equals(column.type())
-        && !ParquetFileSet.findWiderType(column, field.type(), file).equals(column.type())) {
-      throw createMismatch(file, column, "has the wider type " + field.type());
+    } else if (field != null && !ParquetTypes.isImportableAs(field, column)) {
+      throw createMismatch(
+          file,
+          column,
+          "has type %s, which Iceberg does not promote to %s"
+              .formatted(field.type(), column.type()));
     }
-    return field;
   }
 
-  private static boolean hasSameFieldIds(ParquetField field, TableColumn column) {
-    return (field.fieldId() == TableColumn.NO_FIELD_ID || field.fieldId() == column.fieldId())
-        && (column.type().kind() == TypeKind.MAP
-            || IntStream.range(0, Math.min(field.children().size(), column.children().size()))
-                .allMatch(i -> hasSameFieldIds(field.children().get(i), column.children().get(i))));
+  private static @Nullable ParquetField findByName(List<ParquetField> fields, TableColumn column) {
+    return ParquetFooter.findField(fields, TableColumn.of(column.name(), column.type()));
+  }
+
+  private static boolean hasSameFieldIds(@Nullable ParquetField field, TableColumn column) {
+    return field == null
+        || ((field.fieldId() == TableColumn.NO_FIELD_ID || field.fieldId() == column.fieldId())
+            && column.children().stream()
+                .allMatch(
+                    child -> hasSameFieldIds(findByName(field.getComponents(), child), child)));
   }
 
   private static QueryException createMismatch(

@@ -325,11 +325,11 @@ public final class TableStore implements ScanPlanner {
   }
 
   /**
-   * Lists the files that match a path or a glob, or those of a directory that match {@code
-   * directoryGlob}.
+   * Lists the files that match a path or a glob, or those of a directory that can have {@code
+   * format}.
    */
-  public List<BlobInfo> findFiles(String pattern, String directoryGlob) {
-    return parquetFileFinder.findFiles(pattern, directoryGlob);
+  public List<BlobInfo> findFiles(String pattern, InputFormat format) {
+    return parquetFileFinder.findFiles(pattern, format::acceptsFile);
   }
 
   /**
@@ -339,12 +339,24 @@ public final class TableStore implements ScanPlanner {
    * @param location the other table's directory or one of its metadata files
    */
   public String registerTable(String rootDirectory, String location) {
-    String metadataLocation = TableImporter.findMetadataFile(location, parquetFileFinder);
-    // A table that is created again can reuse a name such as v1.metadata.json.
+    String metadataLocation =
+        MetadataFileFinder.findCurrentFile(
+            location,
+            parquetFileFinder,
+            file -> {
+              invalidateMetadata(file);
+              return parseMetadata(file);
+            });
+    invalidateMetadata(metadataLocation);
+    IcebergTable foreign = loadTable(metadataLocation);
+    return TableImporter.stageRegistration(foreign, rootDirectory, metadataFiles, blobStore)
+        .writeMetadata();
+  }
+
+  /** A table that another program creates again can reuse a name such as v1.metadata.json. */
+  private void invalidateMetadata(String metadataLocation) {
     tables.invalidate(metadataLocation);
     metadataFiles.invalidateFile(metadataLocation);
-    IcebergTable foreign = loadTable(metadataLocation);
-    return TableImporter.stageRegistration(foreign, rootDirectory, metadataFiles).writeMetadata();
   }
 
   /**

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class BlobCache {
   /** One version of an object. */
-  public record Blob(String location, long sizeBytes, long modifiedEpochMillis) {}
+  public record Blob(String location, long sizeBytes, long contentVersion) {}
 
   /** Where to read a range. */
   public enum Source {

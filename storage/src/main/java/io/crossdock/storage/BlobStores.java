@@ -3,10 +3,14 @@ package io.crossdock.storage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Creates {@link BlobStore}s. */
 public final class BlobStores {
+  /** Hadoop and Spark name S3 objects with the schemes s3a and s3n. */
+  private static final Pattern S3_SCHEME = Pattern.compile("(?i)^s3[an]?://");
+
   private BlobStores() {}
 
   /**
@@ -20,7 +24,12 @@ public final class BlobStores {
 
   /** Returns whether {@code location} is in an object store, and not a file path. */
   public static boolean isRemote(String location) {
-    return location.startsWith(S3BlobStore.SCHEME);
+    return S3_SCHEME.matcher(location).lookingAt();
+  }
+
+  /** Returns {@code location} with {@code s3://} in place of an equivalent scheme. */
+  public static String normalizeScheme(String location) {
+    return S3_SCHEME.matcher(location).replaceFirst(S3BlobStore.SCHEME);
   }
 
   private record RoutingBlobStore(BlobStore fileStore, BlobStore s3Store) implements BlobStore {

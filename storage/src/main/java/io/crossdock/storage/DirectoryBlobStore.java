@@ -15,14 +15,18 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Objects as local files. A write goes to a temporary file, which is synced and then renamed. */
 final class DirectoryBlobStore implements BlobStore {
   private static final String TEMPORARY_SUFFIX = ".uncommitted";
+  private static final Pattern URL_SCHEME = Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]*):/");
 
   /** Bounds the dirty pages of one writer, which another thread's fsync may have to wait for. */
   private static final int MAX_DIRTY_BYTES = 8 << 20;
@@ -31,9 +35,15 @@ final class DirectoryBlobStore implements BlobStore {
     if (location.startsWith("file:")) {
       return Path.of(location.substring("file:".length()));
     }
-    if (location.startsWith(S3BlobStore.SCHEME)) {
+    if (BlobStores.isRemote(location)) {
       throw new IOException(
           "cannot access %s: no S3 endpoint and credentials are configured".formatted(location));
+    }
+    Matcher scheme = URL_SCHEME.matcher(location);
+    if (scheme.lookingAt()) {
+      throw new IOException(
+          "cannot access %s: the URL scheme \"%s\" is not supported; use a file path, s3://, s3a:// or s3n://"
+              .formatted(location, scheme.group(1)));
     }
     return Path.of(location);
   }
@@ -76,11 +86,12 @@ final class DirectoryBlobStore implements BlobStore {
         Integer.MAX_VALUE,
         new LocalFiles.MissingFileTolerantVisitor() {
           @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
             if (attributes.isRegularFile()
                 && !file.equals(root)
                 && !file.toString().endsWith(TEMPORARY_SUFFIX)) {
-              blobs.add(createInfo(prefix + root.relativize(file), attributes));
+              findInfo(prefix + root.relativize(file)).ifPresent(blobs::add);
             }
             return FileVisitResult.CONTINUE;
           }
@@ -92,18 +103,19 @@ final class DirectoryBlobStore implements BlobStore {
   @Override
   public Optional<BlobInfo> findInfo(String location) throws IOException {
     try {
-      BasicFileAttributes attributes =
-          Files.readAttributes(toPath(location), BasicFileAttributes.class);
-      return attributes.isRegularFile()
-          ? Optional.of(createInfo(location, attributes))
+      // A program can preserve the modification time of a file that it rewrites, but not the ctime.
+      Map<String, Object> attributes =
+          Files.readAttributes(toPath(location), "unix:isRegularFile,size,ino,ctime");
+      return Boolean.TRUE.equals(attributes.get("isRegularFile"))
+          ? Optional.of(
+              BlobInfo.of(
+                  location,
+                  (Long) Objects.requireNonNull(attributes.get("size")),
+                  attributes.get("ino") + "@" + attributes.get("ctime")))
           : Optional.empty();
     } catch (NoSuchFileException e) {
       return Optional.empty();
     }
-  }
-
-  private static BlobInfo createInfo(String location, BasicFileAttributes attributes) {
-    return new BlobInfo(location, attributes.size(), attributes.lastModifiedTime().toMillis());
   }
 
   @Override

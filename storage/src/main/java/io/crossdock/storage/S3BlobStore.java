@@ -90,7 +90,8 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public List<BlobInfo> list(String directory) throws IOException {
-    S3ObjectName name = S3ObjectName.parse(directory.endsWith("/") ? directory : directory + "/");
+    String prefix = directory.endsWith("/") ? directory : directory + "/";
+    S3ObjectName name = S3ObjectName.parse(prefix);
     List<BlobInfo> blobs = new ArrayList<>();
     String nextToken = null;
     do {
@@ -103,10 +104,10 @@ final class S3BlobStore implements BlobStore {
                       request.bucket(name.bucket()).prefix(name.key()).continuationToken(token)));
       for (S3Object object : page.contents()) {
         blobs.add(
-            new BlobInfo(
-                SCHEME + name.bucket() + "/" + object.key(),
+            BlobInfo.of(
+                prefix + object.key().substring(name.key().length()),
                 object.size(),
-                object.lastModified().toEpochMilli()));
+                object.eTag() + object.lastModified().getEpochSecond()));
       }
       nextToken = page.nextContinuationToken();
     } while (nextToken != null);
@@ -127,7 +128,8 @@ final class S3BlobStore implements BlobStore {
               client ->
                   client.headObject(request -> request.bucket(name.bucket()).key(name.key())));
       return Optional.of(
-          new BlobInfo(location, head.contentLength(), head.lastModified().toEpochMilli()));
+          BlobInfo.of(
+              location, head.contentLength(), head.eTag() + head.lastModified().getEpochSecond()));
     } catch (NoSuchFileException e) {
       return Optional.empty();
     }

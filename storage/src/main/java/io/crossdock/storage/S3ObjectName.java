@@ -3,7 +3,7 @@ package io.crossdock.storage;
 /** The bucket and key of an {@code s3://} URL. The key is not percent-encoded. */
 record S3ObjectName(String bucket, String key) {
   static S3ObjectName parse(String location) {
-    String[] parts = location.substring(S3BlobStore.SCHEME.length()).split("/", 2);
+    String[] parts = location.substring(location.indexOf("//") + 2).split("/", 2);
     return new S3ObjectName(parts[0], parts.length == 2 ? parts[1] : "");
   }
 

@@ -7,6 +7,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,5 +59,13 @@ class DirectoryBlobStoreTest {
   void refusesS3LocationWithoutConfiguration() {
     assertThatThrownBy(() -> store.readAll("s3://bucket/key"))
         .hasMessageContaining("no S3 endpoint");
+  }
+
+  @Test
+  void refusesOtherUrlSchemes() {
+    for (String location : List.of("gs://bucket/key", "dbfs:/key", "hdfs://host/key")) {
+      assertThatThrownBy(() -> store.writeAll(location, new byte[1]))
+          .hasMessageContaining("URL scheme");
+    }
   }
 }

@@ -73,8 +73,8 @@ final class FakeS3Server implements AutoCloseable {
         keys.stream()
             .limit(2)
             .map(key ->
-                "<Contents><Key>%s</Key><Size>%d</Size><LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
-                    .formatted(key, objects.get(key).length))
+                "<Contents><Key>%s</Key><Size>%d</Size><LastModified>2026-01-01T00:00:00Z</LastModified><ETag>%d</ETag></Contents>"
+                    .formatted(key, objects.get(key).length, Arrays.hashCode(objects.get(key))))
             .collect(Collectors.joining());
     String next =
         keys.size() > 2
@@ -111,6 +111,7 @@ final class FakeS3Server implements AutoCloseable {
     } else if (method.equals("HEAD")) {
       exchange.getResponseHeaders().set("Content-Length", String.valueOf(object.length));
       exchange.getResponseHeaders().set("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT");
+      exchange.getResponseHeaders().set("ETag", String.valueOf(Arrays.hashCode(object)));
       exchange.sendResponseHeaders(200, -1);
     } else if (range == null) {
       sendBytes(exchange, 200, object);

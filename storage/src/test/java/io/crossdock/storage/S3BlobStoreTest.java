@@ -92,4 +92,24 @@ class S3BlobStoreTest {
     store.deleteDirectory("s3://bucket/d");
     assertThat(server.objects).containsOnlyKeys("d2/6");
   }
+
+  @Test
+  void acceptsHadoopSchemesAndKeepsThemInListings() throws IOException {
+    store.writeAll("s3a://bucket/d/a", new byte[] {1});
+    assertThat(store.readAll("s3://bucket/d/a")).containsExactly(1);
+    assertThat(store.list("s3n://bucket/d"))
+        .extracting(BlobInfo::location)
+        .containsExactly("s3n://bucket/d/a");
+  }
+
+  @Test
+  void overwriteWithEqualSizeAndTimeChangesContentVersion() throws IOException {
+    store.writeAll("s3://bucket/d/a", new byte[] {1});
+    BlobInfo original = store.findInfo("s3://bucket/d/a").orElseThrow();
+    assertThat(store.list("s3://bucket/d")).containsExactly(original);
+    store.writeAll("s3://bucket/d/a", new byte[] {2});
+    assertThat(store.list("s3://bucket/d"))
+        .containsExactly(store.findInfo("s3://bucket/d/a").orElseThrow())
+        .doesNotContain(original);
+  }
 }

@@ -10,7 +10,6 @@ import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.ScalarValue;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -50,12 +49,7 @@ final class ColumnSource {
     } else if (column.fieldId() == TableColumn.ROW_POSITION.fieldId()) {
       reader = createPositionReader(plan.rowGroup.firstRow());
     } else {
-      boolean isPath = column.fieldId() == TableColumn.FILE_PATH.fieldId();
-      ConstantVector constant =
-          ConstantVector.of(
-              column.type(),
-              isPath ? ScalarValue.ofText(plan.file.key.location()) : ScalarValue.ofNull(),
-              0);
+      ConstantVector constant = ConstantVector.of(column.type(), plan.file.getConstant(column), 0);
       reader = (_, _, count) -> constant.resize(count);
     }
   }

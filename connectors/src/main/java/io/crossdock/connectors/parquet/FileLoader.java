@@ -2,6 +2,7 @@ package io.crossdock.connectors.parquet;
 
 import io.crossdock.parquet.format.BloomFilter;
 import io.crossdock.parquet.format.LittleEndian;
+import io.crossdock.parquet.format.MetadataChecksums;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.parquet.format.ParquetFormatException;
 import io.crossdock.parquet.pruning.ByteRange;
@@ -14,6 +15,7 @@ import io.crossdock.storage.BlobCache.Blob;
 import io.crossdock.storage.BlobCache.Source;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import java.io.IOException;
@@ -27,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
+import org.apache.parquet.format.ColumnMetaData;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The asynchronous reads of one scan. Thread-safe. A cache hit returns a completed future. */
@@ -70,11 +73,11 @@ final class FileLoader {
   }
 
   static Blob toBlob(FileSplit split) {
-    return new Blob(split.path(), split.fileSizeBytes(), split.modifiedEpochMillis());
+    return new Blob(split.path(), split.fileSizeBytes(), split.contentVersion());
   }
 
   static boolean isRemote(Blob file) {
-    return file.location().startsWith("s3:");
+    return BlobStores.isRemote(file.location());
   }
 
   CompletableFuture<ParquetFooter> loadFooter(Blob file) {
@@ -97,7 +100,9 @@ final class FileLoader {
         RoaringBitmap::getLongSizeInBytes);
   }
 
-  CompletableFuture<BloomFilter> loadBloomFilter(Blob file, long offset, int length) {
+  CompletableFuture<BloomFilter> loadBloomFilter(Blob file, ColumnMetaData chunk) {
+    long offset = chunk.bloom_filter_offset;
+    int length = chunk.bloom_filter_length;
     return loadCached(
         new RangeKey(file, offset),
         BloomFilter.class,
@@ -105,7 +110,11 @@ final class FileLoader {
             withReader(
                 file,
                 chooseSource(file, offset, length),
-                reader -> BloomFilter.parseFilter(readBytes(reader, offset, length), 0, length)),
+                reader -> {
+                  byte[] bytes = readBytes(reader, offset, length);
+                  MetadataChecksums.verifyBloomFilter(chunk, bytes);
+                  return BloomFilter.parseFilter(bytes, 0, length);
+                }),
         BloomFilter::getSizeBytes);
   }
 
@@ -120,8 +129,11 @@ final class FileLoader {
               : withReader(
                   file,
                   chooseSource(file, range.offset(), range.length()),
-                  reader ->
-                      new PageIndex(range, readBytes(reader, range.offset(), range.length())));
+                  reader -> {
+                    byte[] bytes = readBytes(reader, range.offset(), range.length());
+                    MetadataChecksums.verifyPageIndex(footer, bytes, range.length());
+                    return new PageIndex(range, bytes);
+                  });
         },
         PageIndex::getSizeBytes);
   }

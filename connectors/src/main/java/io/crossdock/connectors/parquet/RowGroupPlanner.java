@@ -163,8 +163,7 @@ final class RowGroupPlanner {
           && chunk.bloom_filter_length <= MAX_BLOOM_FILTER_BYTES) {
         result =
             result.thenCombine(
-                loader.loadBloomFilter(
-                    plan.file.key, chunk.bloom_filter_offset, chunk.bloom_filter_length),
+                loader.loadBloomFilter(plan.file.key, chunk),
                 (mayMatch, filter) ->
                     mayMatch
                         && constraint.values().stream()
@@ -178,7 +177,9 @@ final class RowGroupPlanner {
    * Returns true if equal values of the SQL type have equal stored bytes, which can be computed.
    */
   private static boolean hasUniqueEncoding(LeafColumn leaf, DataType type) {
-    if (leaf.representation() != LeafColumn.Representation.STANDARD) {
+    if (leaf.representation() != LeafColumn.Representation.STANDARD
+        || leaf.calendar() != null
+        || leaf.requiresNumberCast(type)) {
       return false;
     }
     return leaf.storageType() == Type.INT32

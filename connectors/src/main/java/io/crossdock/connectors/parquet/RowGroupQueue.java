@@ -92,7 +92,9 @@ final class RowGroupQueue {
             : loader.loadDeletionVector(location);
     return loader
         .loadFooter(key)
-        .thenCombine(deletedRows, (footer, rows) -> new ScanFile(key, footer, rows, columns));
+        .thenCombine(
+            deletedRows,
+            (footer, rows) -> new ScanFile(key, footer, rows, columns, split.projection()));
   }
 
   private void planNextRowGroup(FileSplit split, ScanFile file) {

@@ -10,10 +10,13 @@ import io.crossdock.parquet.pruning.PageIndex;
 import io.crossdock.parquet.read.FieldReader;
 import io.crossdock.parquet.read.StatisticsDecoder;
 import io.crossdock.plan.PlanNode.ScanColumn;
+import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobCache.Blob;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -27,11 +30,22 @@ final class ScanFile {
   final RoaringBitmap deletedRows;
 
   private final List<ScanColumn> columns;
+  private final Map<String, ScalarValue> constants;
   private final @Nullable ParquetField[] fields;
   private final @Nullable StatisticsDecoder[] statisticsDecoders;
   private @Nullable CompletableFuture<PageIndex> pageIndex;
 
-  ScanFile(Blob key, ParquetFooter footer, RoaringBitmap deletedRows, List<ScanColumn> columns) {
+  ScanFile(
+      Blob key,
+      ParquetFooter footer,
+      RoaringBitmap deletedRows,
+      List<ScanColumn> columns,
+      @Nullable FileProjection projection) {
+    List<ParquetField> fileFields =
+        projection == null || projection.nameMapping().isEmpty()
+            ? footer.fields()
+            : ParquetField.applyMapping(footer.fields(), projection.nameMapping());
+    this.constants = projection == null ? Map.of() : projection.constants();
     this.key = key;
     this.footer = footer;
     this.deletedRows = deletedRows;
@@ -40,8 +54,9 @@ final class ScanFile {
     this.statisticsDecoders = new StatisticsDecoder[columns.size()];
     for (int i = 0; i < fields.length; i++) {
       TableColumn source = columns.get(i).source();
-      fields[i] =
-          isMetadataColumn(source) ? null : ParquetFooter.findField(footer.fields(), source);
+      ParquetField field =
+          isMetadataColumn(source) ? null : ParquetFooter.findField(fileFields, source);
+      fields[i] = field == null || field.isAlwaysNull() ? null : field;
     }
   }
 
@@ -57,6 +72,13 @@ final class ScanFile {
     return fields[columnIndex];
   }
 
+  /** Returns the value in every row of a column that the file does not store. */
+  ScalarValue getConstant(TableColumn column) {
+    return column.fieldId() == TableColumn.FILE_PATH.fieldId()
+        ? ScalarValue.ofText(key.location())
+        : constants.getOrDefault(column.name(), ScalarValue.ofNull());
+  }
+
   /** Returns null unless the file stores the column and it is flat. */
   @Nullable LeafColumn findLeaf(int columnIndex) {
     ParquetField field = fields[columnIndex];
@@ -68,7 +90,9 @@ final class ScanFile {
     TableColumn source = columns.get(columnIndex).source();
     ParquetField field = fields[columnIndex];
     if (field == null) {
-      return isMetadataColumn(source) ? ColumnBounds.UNKNOWN : ColumnBounds.ONLY_NULLS;
+      return isMetadataColumn(source)
+          ? ColumnBounds.UNKNOWN
+          : ColumnBounds.ofConstant(getConstant(source));
     }
     if (source.type().isNested()) {
       return ColumnBounds.UNKNOWN;

@@ -10,13 +10,16 @@ import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode.TableScan;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
+import org.apache.parquet.format.ColumnChunk;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -118,6 +121,49 @@ class DamagedFileTest {
             .total_compressed_size;
     bytes[(int) (4 + firstChunkBytes - 1)] ^= 1;
     assertFails(bytes, SqlState.DATA_CORRUPTED, "does not match its checksum");
+  }
+
+  @Test
+  void detectsEachChangedFooterByte() throws Exception {
+    byte[] bytes = Files.readAllBytes(fixture.copyFile(writeFile("zstd", "V1"), directory));
+    int footerEnd = bytes.length - 8;
+    for (int i = footerEnd - LittleEndian.getInt(bytes, footerEnd); i < footerEnd; i++) {
+      byte[] damaged = bytes.clone();
+      damaged[i] ^= (byte) (1 << (i % 8));
+      assertFails(damaged, SqlState.DATA_CORRUPTED, "the footer does not match its checksum");
+    }
+  }
+
+  @Test
+  void detectsChangedPageIndexAndBloomFilter() throws Exception {
+    Path source = directory.resolve("source.parquet");
+    try (DuckDb duckDb = new DuckDb()) {
+      duckDb.executeStatement(
+          "COPY (SELECT md5(i::TEXT) a FROM range(30000) t(i)) TO '%s'".formatted(source));
+    }
+    Path file = fixture.copyFile(source, directory);
+    ScalarValue value = fixture.readRows(fixture.createFileScan(file)).getFirst().getFirst();
+    ColumnChunk chunk =
+        ParquetFooter.readFooter(fixture.blobStore, file.toString(), Files.size(file))
+            .rowGroups()
+            .getFirst()
+            .chunks()
+            .getFirst();
+    for (long offset : List.of(chunk.column_index_offset, chunk.meta_data.bloom_filter_offset)) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[(int) offset + 40] ^= 1;
+      TableScan scan =
+          fixture.createFileScan(Files.write(directory.resolve(offset + ".parquet"), bytes));
+      Expression filter =
+          new Expression.Comparison(
+              ComparisonOperator.EQUAL,
+              scan.outputs().getFirst(),
+              new Expression.Literal(DataType.TEXT, value));
+      try (ParquetFixture uncached = new ParquetFixture(false)) {
+        assertThatThrownBy(() -> uncached.readRows(ParquetFixture.withFilter(scan, filter)))
+            .hasMessageContaining("does not match its checksum");
+      }
+    }
   }
 
   @Test

@@ -134,6 +134,34 @@ class ImportedFileTest {
     assertThat(fixture.readRows(fixture.createFileScan(directory))).hasSize(2);
   }
 
+  @Test
+  void readsDataFilesWithAnySuffixAndNoHiddenFile() throws Exception {
+    Path file = writeFile("part-0.parquet", "SELECT 1 AS id");
+    Files.createDirectories(directory.resolve("_temporary/0"));
+    for (String name :
+        List.of(
+            "000000_0",
+            "x.parq",
+            "y.parquet.gzip",
+            ".a.parquet",
+            "_b.parquet",
+            "_temporary/0/c.parquet")) {
+      Files.copy(file, directory.resolve(name));
+    }
+    for (String name : List.of("_SUCCESS", ".part-0.parquet.crc", "README.md", "manifest.json")) {
+      Files.writeString(directory.resolve(name), "{}");
+    }
+    Files.createFile(directory.resolve("000001_0"));
+    Map.of("", 4, "**/*.parquet", 1, "*{t,S,c}", 1, "_temporary", 1, "_*/*/*", 1, ".*.parquet", 1)
+        .forEach((pattern, expectedCount) ->
+            assertThat(fixture.readRows(fixture.createFileScan(directory.resolve(pattern))))
+                .as(pattern)
+                .hasSize(expectedCount));
+    Path otherFormat = Files.writeString(directory.resolve("000002_0"), "rows in another format");
+    assertThatThrownBy(() -> fixture.createFileScan(directory))
+        .hasMessageContaining(otherFormat.toString());
+  }
+
   /** The second replacement is well-formed only if two adjacent values are concatenated. */
   @ParameterizedTest
   @CsvSource({"V1,1,qzq,qéq", "V1,1000,qzq,qéq", "V2,1,qzq,qéq", "V2,1,qzqwz,qzÃ©z"})

@@ -29,13 +29,17 @@ import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.vector.memory.MemoryReservation;
+import io.crossdock.vector.text.ValueText;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Plans, scans and writes files in a local directory, as a master and a worker do together. */
 final class ParquetFixture implements OperatorContext, AutoCloseable {
@@ -107,6 +111,20 @@ final class ParquetFixture implements OperatorContext, AutoCloseable {
     List<List<ScalarValue>> rows = new ArrayList<>();
     runScan(scan, List.of(), batch -> rows.addAll(toRows(batch)));
     return rows;
+  }
+
+  /** Returns each row as the text of its values, separated by {@code |}. */
+  List<String> readTextRows(TableScan scan) {
+    return readRows(scan).stream()
+        .map(row ->
+            IntStream.range(0, row.size())
+                .mapToObj(i ->
+                    row.get(i).isNull()
+                        ? "null"
+                        : ValueText.format(
+                            scan.outputs().get(i).type(), row.get(i), ZoneOffset.UTC))
+                .collect(Collectors.joining("|")))
+        .toList();
   }
 
   static List<List<ScalarValue>> toRows(RowBatch batch) {

@@ -3,6 +3,7 @@ package io.crossdock.connectors.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.catalog.TableChange;
+import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WrittenFile;
@@ -76,18 +77,7 @@ class PyIcebergTest {
       }
       location = fixture.tableStore.expireSnapshots(location, 1).metadataLocation();
 
-      Path exported = directory.resolve("exported.parquet");
-      Process python =
-          new ProcessBuilder(
-                  System.getenv(PYTHON_VARIABLE),
-                  "-c",
-                  EXPORT_SCRIPT,
-                  location,
-                  exported.toString())
-              .redirectErrorStream(true)
-              .start();
-      String output = new String(python.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-      assertThat(python.waitFor()).as(output).isZero();
+      Path exported = exportTable(location);
 
       List<TableColumn> columns = fixture.tableStore.loadTable(location).getColumns();
       var expectedRows =
@@ -107,5 +97,45 @@ class PyIcebergTest {
 
   private static Map<List<ScalarValue>, Long> countRows(List<List<ScalarValue>> rows) {
     return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
+  }
+
+  @Test
+  void readsAddedFilesWithOtherLetterCaseAndPartitionDirectories() throws Exception {
+    Path files = directory.resolve("files");
+    try (ParquetFixture fixture = new ParquetFixture(false);
+        DuckDb duckDb = new DuckDb()) {
+      duckDb.executeStatement(
+          "COPY (SELECT i AS HubId, 'r' || i AS region FROM range(2) t(i)) TO '%s' (FORMAT parquet, PARTITION_BY region)"
+              .formatted(files));
+      TableStore store = fixture.tableStore;
+      String empty =
+          store.createTable(
+              directory.resolve("table").toString(),
+              List.of(
+                  TableColumn.of("hubid", DataType.BIGINT),
+                  TableColumn.of("region", DataType.TEXT)),
+              Map.of("partitioning", "bucket(hubid, 2)"));
+      String location =
+          store.prepareAddFiles(empty, store.openParquetFiles(files.toString())).metadataLocation();
+      assertThat(fixture.readTextRows(fixture.createFileScan(exportTable(location))))
+          .containsExactly("0|r0", "1|r1")
+          .isEqualTo(
+              fixture.readTextRows(
+                  ParquetFixture.createScan(
+                      new ScanSource.IcebergTable("t", location),
+                      store.loadTable(location).getColumns())));
+    }
+  }
+
+  private Path exportTable(String location) throws Exception {
+    Path exported = directory.resolve("exported.parquet");
+    Process python =
+        new ProcessBuilder(
+                System.getenv(PYTHON_VARIABLE), "-c", EXPORT_SCRIPT, location, exported.toString())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(python.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(python.waitFor()).as(output).isZero();
+    return exported;
   }
 }

@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFiles;
@@ -20,7 +21,12 @@ import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -140,9 +146,9 @@ class ExistingDataTest {
           "SELECT DATE '2026-03-01' + range::int AS due, range::int AS id, 'hub' || range AS hub FROM range(%d, %d)"
               .formatted(start, start + 10));
     }
-    Path incomplete = writeParquet("incomplete", "SELECT 1 AS id");
+    Path incomplete = writeParquet("_incomplete", "SELECT 1 AS id");
     Path nullId =
-        writeParquet("null-id", "SELECT NULL::int AS id, DATE '2026-03-01' AS due, '' AS hub");
+        writeParquet("_null-id", "SELECT NULL::int AS id, DATE '2026-03-01' AS due, '' AS hub");
     List<Path> foreignFiles = listFiles();
     String call = "CALL system.add_files('public.history', '%s')";
     try (Connection connection = CLUSTER.connectAdmin()) {
@@ -189,5 +195,98 @@ class ExistingDataTest {
       dropAndWaitForDeletion(connection, "history");
     }
     assertThat(listFiles()).isEqualTo(foreignFiles);
+  }
+
+  private String formatRegistration(String tableName) {
+    return "CALL system.register_table('public', '%s', '%s')".formatted(tableName, directory);
+  }
+
+  @Test
+  void missingColumnsTakePartitionValuesAndInitialDefaults() throws Exception {
+    Table table = createForeignTable(3);
+    table
+        .updateSchema()
+        .addColumn("region", Types.StringType.get())
+        .addColumn("country", Types.StringType.get(), Literal.of("DE"))
+        .commit();
+    table.updateSpec().addField("region").commit();
+    Path file = writeParquet("north.parquet", "SELECT range AS id FROM range(20, 22)");
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(file.toString())
+                .withPartitionPath("region=north")
+                .withFileSizeInBytes(Files.size(file))
+                .withRecordCount(2)
+                .build())
+        .commit();
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(connection, formatRegistration("projected"));
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT * FROM projected WHERE region = 'north' OR id = 0 ORDER BY id"))
+          .containsExactly("0|null|DE", "20|north|DE", "21|north|DE");
+      assertSqlState(connection, "INSERT INTO projected (id) VALUES (2)", "0A000")
+          .hasMessageContaining("write default");
+    }
+  }
+
+  @Test
+  void renamedColumnOfFileWithoutIdsRequiresNameMapping() throws Exception {
+    Table table = createForeignTable(2);
+    table.updateSchema().renameColumn("id", "code").commit();
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      assertSqlState(connection, formatRegistration("renamed"), "0A000")
+          .hasMessageContaining("no field ids");
+      table
+          .updateProperties()
+          .set(TableProperties.DEFAULT_NAME_MAPPING, "[{\"field-id\": 1, \"names\": [\"id\"]}]")
+          .commit();
+      executeSql(connection, formatRegistration("renamed"));
+      executeSql(
+          connection,
+          "CALL system.add_files('renamed', '%s')"
+              .formatted(writeParquet("new.parquet", "SELECT 100 AS CODE")));
+      executeSql(connection, "DELETE FROM renamed WHERE code = 5");
+      assertThat(queryRows(connection, "SELECT count(code), sum(code) FROM renamed"))
+          .containsExactly("20|285");
+      assertSqlState(connection, "ALTER TABLE renamed ADD COLUMN id bigint", "42701");
+    }
+  }
+
+  @Test
+  void directoryWithMetadataOfTwoTablesIsRefused() throws Exception {
+    Table dropped = createForeignTable(2);
+    Files.writeString(
+        directory.resolve("metadata/00000-new.metadata.json"),
+        TableMetadataParser.toJson(
+            new LocalTableOperations(directory, dropped.schema(), 2).current()));
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      assertSqlState(connection, formatRegistration("recreated"), "22023")
+          .hasMessageContaining("two tables");
+    }
+  }
+
+  @Test
+  void icebergLibraryPrunesNoFileWithMatchingUuid() throws Exception {
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(
+          connection,
+          "CREATE TABLE uuids AS SELECT md5(i::text)::uuid AS x FROM generate_series(1, 20) g(i)");
+      String location =
+          queryRows(connection, "SELECT metadata_location FROM system.tables WHERE name = 'uuids'")
+              .getFirst();
+      Table table =
+          new BaseTable(
+              new StaticTableOperations(location, new LocalTableOperations.LocalFileIo()), "uuids");
+      for (String value : queryRows(connection, "SELECT x FROM uuids")) {
+        try (var files =
+            table.newScan().filter(Expressions.equal("x", UUID.fromString(value))).planFiles()) {
+          assertThat(files).as(value).isNotEmpty();
+        }
+      }
+    }
   }
 }

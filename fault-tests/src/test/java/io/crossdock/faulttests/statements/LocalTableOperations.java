@@ -60,7 +60,7 @@ final class LocalTableOperations implements TableOperations {
     return LocationProviders.locationsFor(metadata.location(), Map.of());
   }
 
-  private static final class LocalFileIo implements FileIO {
+  static final class LocalFileIo implements FileIO {
     private static final long serialVersionUID = 1;
 
     @Override

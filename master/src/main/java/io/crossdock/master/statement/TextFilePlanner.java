@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.catalog.InputFormat;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.execution.text.ColumnInference;
 import io.crossdock.execution.text.TextInput;
@@ -39,7 +40,13 @@ final class TextFilePlanner {
               .toList(),
           false);
     }
-    String path = findFiles(pattern, format, context.tableStore()).getFirst().location();
+    List<BlobInfo> files = findFiles(pattern, format, context.tableStore());
+    String path =
+        files.stream()
+            .filter(file -> file.sizeBytes() > 0)
+            .findFirst()
+            .orElse(files.getFirst())
+            .location();
     try (TextInput input = new TextInput(context.blobStore(), path, path, format.encoding())) {
       return new ScanSource.TextFiles(
           pattern,
@@ -67,8 +74,6 @@ final class TextFilePlanner {
 
   private static List<BlobInfo> findFiles(String pattern, TextFormat format, TableStore store) {
     return store.findFiles(
-        pattern,
-        (format.kind() == TextFormat.Kind.JSON ? "**.{json,jsonl,ndjson}" : "**.{csv,tsv}")
-            + "{,.gz}");
+        pattern, format.kind() == TextFormat.Kind.JSON ? InputFormat.JSON : InputFormat.DELIMITED);
   }
 }

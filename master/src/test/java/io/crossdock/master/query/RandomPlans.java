@@ -69,6 +69,7 @@ final class RandomPlans {
                           i,
                           i + 1,
                           random.nextInt(300_000),
+                          null,
                           null)))
               .toList());
     }

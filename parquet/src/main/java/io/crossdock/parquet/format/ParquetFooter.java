@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -27,7 +29,8 @@ public record ParquetFooter(
     List<RowGroupMetadata> rowGroups,
     long rowCount,
     boolean hasColumnOrders,
-    int encodedSizeBytes) {
+    int encodedSizeBytes,
+    OptionalInt pageIndexChecksum) {
   public static final String MAGIC = "PAR1";
 
   private static final String ENCRYPTED_MAGIC = "PARE";
@@ -79,8 +82,10 @@ public record ParquetFooter(
           || length > Math.min(MAX_FOOTER_BYTES, fileSizeBytes - MAGIC_BYTES - TRAILER_BYTES)) {
         throw new ParquetFormatException("the footer length %d is out of range".formatted(length));
       }
-      if (length + TRAILER_BYTES > tail.length) {
-        tail = readTail(reader, fileSizeBytes, length + TRAILER_BYTES);
+      int tailLength =
+          (int) Math.min(fileSizeBytes, MetadataChecksums.BLOCK_BYTES + length + TRAILER_BYTES);
+      if (tailLength > tail.length) {
+        tail = readTail(reader, fileSizeBytes, tailLength);
       }
       return parseFooter(tail, tail.length - TRAILER_BYTES - length, length, fileSizeBytes);
     } catch (IOException | RuntimeException failure) {
@@ -97,6 +102,7 @@ public record ParquetFooter(
 
   private static ParquetFooter parseFooter(
       byte[] bytes, int offset, int length, long fileSizeBytes) {
+    OptionalInt pageIndexChecksum = MetadataChecksums.verifyFooter(bytes, offset, length);
     FileMetaData metadata;
     try {
       metadata = Util.readFileMetaData(new ByteArrayInputStream(bytes, offset, length), length);
@@ -106,7 +112,9 @@ public record ParquetFooter(
     if (metadata.isSetEncryption_algorithm()) {
       throw QueryException.createUnsupported("encrypted Parquet files");
     }
-    List<ParquetField> fields = SchemaParser.parseSchema(metadata.schema);
+    List<ParquetField> fields =
+        SchemaParser.parseSchema(
+            metadata.schema, Objects.requireNonNullElse(metadata.key_value_metadata, List.of()));
     List<LeafColumn> leaves = fields.stream().flatMap(field -> field.getLeaves().stream()).toList();
     List<RowGroupMetadata> rowGroups = new ArrayList<>();
     long rowCount = 0;
@@ -123,7 +131,12 @@ public record ParquetFooter(
       }
     }
     return new ParquetFooter(
-        fields, List.copyOf(rowGroups), rowCount, metadata.isSetColumn_orders(), length);
+        fields,
+        List.copyOf(rowGroups),
+        rowCount,
+        metadata.isSetColumn_orders(),
+        length,
+        pageIndexChecksum);
   }
 
   /**

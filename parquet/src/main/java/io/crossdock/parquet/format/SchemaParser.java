@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TimeUnit;
@@ -35,13 +36,18 @@ public final class SchemaParser {
     }
   }
 
+  private final SparkMetadata spark;
   private int leafCount;
 
-  private SchemaParser() {}
+  private SchemaParser(SparkMetadata spark) {
+    this.spark = spark;
+  }
 
-  /** Returns the top-level fields. */
-  public static List<ParquetField> parseSchema(List<SchemaElement> elements) {
-    return new SchemaParser().convertFields(readNode(elements.iterator(), 0).children(), 0, 0);
+  /** Returns the top-level fields. {@code metadata} is the footer's key-value metadata. */
+  public static List<ParquetField> parseSchema(
+      List<SchemaElement> elements, List<KeyValue> metadata) {
+    return new SchemaParser(new SparkMetadata(metadata))
+        .convertFields(readNode(elements.iterator(), 0).children(), 0, 0);
   }
 
   private static Node readNode(Iterator<SchemaElement> elements, int depth) {
@@ -98,7 +104,8 @@ public final class SchemaParser {
               leafType.type(),
               leafType.representation(),
               definitionLevel,
-              repetitionLevel);
+              repetitionLevel,
+              spark.findCalendar(element.type, leafType.type()));
       return new ParquetField(
           element.name, getFieldId(element), leaf.type(), definitionLevel, List.of(), leaf);
     }
@@ -173,9 +180,12 @@ public final class SchemaParser {
     };
   }
 
-  private static LeafType getLeafType(SchemaElement element) {
+  private LeafType getLeafType(SchemaElement element) {
     LogicalType logical = getLogicalType(element);
     ConvertedType converted = element.converted_type;
+    if (logical.isSetUNKNOWN()) {
+      return new LeafType(DataType.INTEGER, Representation.ALWAYS_NULL);
+    }
     if (logical.isSetDECIMAL()) {
       return getDecimalType(logical.getDECIMAL().precision, logical.getDECIMAL().scale);
     }
@@ -186,7 +196,7 @@ public final class SchemaParser {
       case BOOLEAN -> new LeafType(DataType.BOOLEAN);
       case FLOAT -> new LeafType(DataType.REAL);
       case DOUBLE -> new LeafType(DataType.DOUBLE);
-      case INT96 -> new LeafType(DataType.TIMESTAMP);
+      case INT96 -> new LeafType(spark.getInt96Type());
       case INT32, INT64 -> getIntegerType(element, logical);
       case BYTE_ARRAY -> {
         if (logical.isSetSTRING()

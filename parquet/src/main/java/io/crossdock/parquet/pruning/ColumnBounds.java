@@ -18,6 +18,10 @@ public record ColumnBounds(
   public static final ColumnBounds ONLY_NULLS =
       new ColumnBounds(ScalarValue.ofNull(), ScalarValue.ofNull(), true, false);
 
+  public static ColumnBounds ofConstant(ScalarValue value) {
+    return value.isNull() ? ONLY_NULLS : new ColumnBounds(value, value, false, true);
+  }
+
   /** Returns the bounds of the union of both row sets. */
   public ColumnBounds merge(DataType type, ColumnBounds other) {
     boolean mergedNulls = mayHaveNulls || other.mayHaveNulls;

@@ -36,6 +36,10 @@ final class NestedFieldReader implements FieldReader {
   }
 
   private static Node bindField(ParquetField field, TableColumn column, List<LeafEntries> leaves) {
+    if (field.isAlwaysNull()) {
+      leaves.add(new LeafEntries(field.requireLeaf(), field.type()));
+      return new Node(field, leaves.getLast(), List.of());
+    }
     FieldReader.checkShape(field, column);
     int firstLeafIndex = leaves.size();
     List<@Nullable Node> children = new ArrayList<>();
@@ -101,6 +105,10 @@ final class NestedFieldReader implements FieldReader {
       int definitionLevel = entries.definitionLevels[entry];
       int entryRepetitionLevel = entries.repetitionLevels[entry];
       if (entryRepetitionLevel <= repetitionLevel && definitionLevel >= elementDefinitionLevel) {
+        if (node.field().isAlwaysNull()) {
+          vector.appendNull();
+          continue;
+        }
         switch (vector) {
           case ArrayVector arrays -> arrays.appendView(elementCount, 0);
           case RowVector rows -> rows.resize(rows.getSize() + 1);

@@ -1,10 +1,12 @@
 package io.crossdock.parquet.read;
 
+import io.crossdock.parquet.format.HybridCalendar;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.LeafColumn.Representation;
 import io.crossdock.parquet.format.ParquetFormatException;
 import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.Intervals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ScalarValue.Int128Value;
@@ -102,6 +104,7 @@ public final class StatisticsDecoder {
         || max.isNull()
         || isNan(min)
         || isNan(max)
+        || !keepsOrder(min)
         || ValueOrder.compareValues(type, min, max) > 0) {
       return new ColumnBounds(ScalarValue.ofNull(), ScalarValue.ofNull(), mayHaveNulls, true);
     }
@@ -135,6 +138,14 @@ public final class StatisticsDecoder {
   private static long getSuffixMask(long difference) {
     int highestBit = Long.SIZE - 1 - Long.numberOfLeadingZeros(difference | 1);
     return (1L << (highestBit / Byte.SIZE * Byte.SIZE)) - 1;
+  }
+
+  /** A calendar conversion can exchange early timestamps around a change of the zone offset. */
+  private boolean keepsOrder(ScalarValue min) {
+    return leaf.calendar() == null
+        || type.kind() == TypeKind.DATE
+        || ((ScalarValue.LongValue) min).value()
+            >= HybridCalendar.FIRST_COMMON_MICROS + Intervals.MICROS_PER_DAY;
   }
 
   private static boolean isNan(ScalarValue value) {

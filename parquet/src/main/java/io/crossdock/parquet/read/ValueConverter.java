@@ -1,5 +1,6 @@
 package io.crossdock.parquet.read;
 
+import io.crossdock.parquet.format.HybridCalendar;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.LeafColumn.Representation;
 import io.crossdock.parquet.format.LittleEndian;
@@ -13,9 +14,11 @@ import io.crossdock.vector.IntVector;
 import io.crossdock.vector.Intervals;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.Utf8;
+import java.math.BigDecimal;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +32,11 @@ final class ValueConverter {
   private final LeafColumn leaf;
   private final DataType storedType;
   private final @Nullable FlatVector output;
+  private final @Nullable FlatVector castOutput;
 
-  ValueConverter(LeafColumn leaf, DataType targetType) {
+  ValueConverter(LeafColumn leaf, DataType requestedType) {
+    castOutput = leaf.requiresNumberCast(requestedType) ? FlatVector.create(requestedType) : null;
+    DataType targetType = castOutput == null ? requestedType : leaf.type();
     if (!isReadableAs(leaf, targetType)) {
       throw new QueryException(
           SqlState.DATATYPE_MISMATCH,
@@ -44,7 +50,9 @@ final class ValueConverter {
           case FLOAT, DOUBLE -> DataType.DOUBLE;
           case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY, INT96 -> DataType.BYTEA;
         };
-    boolean isInPlace = rawType.getPhysicalType() == targetType.getPhysicalType();
+    boolean isInPlace =
+        leaf.representation() == Representation.ALWAYS_NULL
+            || rawType.getPhysicalType() == targetType.getPhysicalType();
     this.leaf = leaf;
     this.storedType = isInPlace ? targetType : rawType;
     this.output = isInPlace ? null : FlatVector.create(targetType);
@@ -54,6 +62,7 @@ final class ValueConverter {
   private static boolean isReadableAs(LeafColumn leaf, DataType target) {
     DataType source = leaf.type();
     return source.equals(target)
+        || leaf.representation() == Representation.ALWAYS_NULL
         || switch (target.kind()) {
           case SMALLINT, INTEGER ->
               source.kind() == TypeKind.SMALLINT || source.kind() == TypeKind.INTEGER;
@@ -97,6 +106,38 @@ final class ValueConverter {
       convertTimeUnit(longs.getValues(), longs.getSize());
     } else if (result instanceof BytesVector text && storedType.kind() != TypeKind.BYTEA) {
       checkUtf8(text);
+    }
+    if (leaf.calendar() != null) {
+      convertCalendar(leaf.calendar(), result);
+    }
+    return castOutput == null ? result : castNumbers(result, castOutput);
+  }
+
+  private static void convertCalendar(HybridCalendar calendar, FlatVector values) {
+    for (int i = 0; i < values.getSize(); i++) {
+      if (values instanceof IntVector days) {
+        days.getValues()[i] = calendar.convertDays(days.getValues()[i]);
+      } else if (values instanceof LongVector micros) {
+        micros.getValues()[i] = calendar.convertMicros(micros.getValues()[i]);
+      }
+    }
+  }
+
+  private static FlatVector castNumbers(FlatVector values, FlatVector result) {
+    result.clear();
+    for (int i = 0; i < values.getSize(); i++) {
+      BigDecimal number = ScalarValue.readRow(values, i).toBigDecimal(values.getType());
+      if (result instanceof DoubleVector doubles) {
+        doubles.appendDouble(number.doubleValue());
+      } else if (number.precision() - number.scale()
+              > result.getType().precision() - result.getType().scale()
+          && number.signum() != 0) {
+        throw new QueryException(
+            SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+            "value %s is out of range for type %s".formatted(number, result.getType()));
+      } else {
+        ScalarValue.ofNumeric(result.getType(), number).appendTo(result);
+      }
     }
     return result;
   }

@@ -193,7 +193,11 @@ final class ChunkBuilder {
     ScalarValue lowerBound = statistics.getLowerBound();
     ScalarValue upperBound = statistics.getUpperBound();
     // Readers that predate nan_count would skip the NaN rows of a chunk with bounds.
-    if (hasOrder() && !upperBound.isNull() && statistics.nanCount() == 0) {
+    // Iceberg's Java library compares UUID bounds as signed numbers, and would skip matching rows.
+    if (hasOrder()
+        && !upperBound.isNull()
+        && statistics.nanCount() == 0
+        && leaf.type().kind() != TypeKind.UUID) {
       result
           .setMin_value(encodeBound(lowerBound))
           .setIs_min_value_exact(lowerBound.equals(statistics.min()));

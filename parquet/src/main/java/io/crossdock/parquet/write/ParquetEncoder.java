@@ -2,6 +2,7 @@ package io.crossdock.parquet.write;
 
 import io.crossdock.parquet.format.BloomFilter;
 import io.crossdock.parquet.format.LeafColumn;
+import io.crossdock.parquet.format.MetadataChecksums;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.parquet.format.SchemaParser;
@@ -63,7 +64,7 @@ public final class ParquetEncoder {
   public ParquetEncoder(List<TableColumn> columns, Compression compression) {
     SchemaBuilder builder = new SchemaBuilder(columns);
     schema = builder.getElements();
-    fields = SchemaParser.parseSchema(schema);
+    fields = SchemaParser.parseSchema(schema, List.of());
     CompressionCodec codec =
         switch (compression) {
           case NONE -> CompressionCodec.UNCOMPRESSED;
@@ -84,7 +85,8 @@ public final class ParquetEncoder {
                 declared.type(),
                 stored.representation(),
                 stored.maxDefinitionLevel(),
-                stored.maxRepetitionLevel());
+                stored.maxRepetitionLevel(),
+                null);
         leafWriters.add(new LeafWriter(leaf, declared.path(), buffers, codec));
       }
     }
@@ -216,6 +218,7 @@ public final class ParquetEncoder {
           .meta_data
           .setBloom_filter_offset(outputBytes)
           .setBloom_filter_length(sink.getSize());
+      MetadataChecksums.recordBloomFilter(chunk.metadata().meta_data, sink);
       addOutput(sink);
     }
   }
@@ -227,15 +230,13 @@ public final class ParquetEncoder {
     ByteSink tail = new ByteSink();
     try {
       writePageIndexes(tail);
-      int footerStart = tail.getSize();
       FileMetaData metadata =
           new FileMetaData(2, schema, rowCount, rowGroups)
               .setCreated_by(CREATED_BY)
               .setColumn_orders(
                   Collections.nCopies(
                       leafWriters.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
-      Util.writeFileMetaData(metadata, tail);
-      tail.writeInt(tail.getSize() - footerStart);
+      MetadataChecksums.writeFooter(metadata, tail);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

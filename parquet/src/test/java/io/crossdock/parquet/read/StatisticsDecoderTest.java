@@ -29,7 +29,8 @@ class StatisticsDecoderTest {
           DataType.UUID,
           LeafColumn.Representation.STANDARD,
           0,
-          0);
+          0,
+          null);
 
   @Test
   void uuidBoundsHoldWhicheverOrderTheWriterUsed() {

@@ -1,0 +1,145 @@
+package io.crossdock.catalog;
+
+import io.crossdock.parquet.format.LeafColumn;
+import io.crossdock.parquet.format.LeafColumn.Representation;
+import io.crossdock.parquet.format.ParquetField;
+import io.crossdock.parquet.format.ParquetFooter;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.Type;
+
+/** Compares the types that several files, or a file and a table, have for one column. */
+final class ParquetTypes {
+  private ParquetTypes() {}
+
+  /** Returns the type of {@code field}, with UNKNOWN for each leaf of Parquet's NULL type. */
+  static DataType getDeclaredType(ParquetField field) {
+    return field.isAlwaysNull()
+        ? DataType.UNKNOWN
+        : replaceChildren(field.type(), i -> getDeclaredType(field.children().get(i)));
+  }
+
+  /** Replaces UNKNOWN with INTEGER, in which Parquet's NULL type is stored. */
+  static DataType resolveUnknown(DataType type) {
+    return type.kind() == TypeKind.UNKNOWN
+        ? DataType.INTEGER
+        : replaceChildren(type, i -> resolveUnknown(type.fields().get(i).type()));
+  }
+
+  private static DataType replaceChildren(DataType type, IntFunction<DataType> childTypes) {
+    return new DataType(
+        type.kind(),
+        type.precision(),
+        type.scale(),
+        IntStream.range(0, type.fields().size())
+            .mapToObj(i -> new DataType.Field(type.fields().get(i).name(), childTypes.apply(i)))
+            .toList());
+  }
+
+  /** Returns the common type if there is one. {@link #isReadableAs} must confirm the result. */
+  static DataType uniteTypes(DataType first, DataType second) {
+    if (first.kind() == TypeKind.UNKNOWN
+        || (first.kind() == TypeKind.TIMESTAMP && second.kind() == TypeKind.TIMESTAMPTZ)) {
+      return second;
+    } else if (first.equals(second)) {
+      return first;
+    } else if (first.isNumber() && second.isNumber()) {
+      return uniteNumbers(first, second);
+    } else if (first.kind() != second.kind()) {
+      return first;
+    } else if (first.kind() == TypeKind.ROW) {
+      return DataType.ofRow(uniteFields(first.fields(), second.fields()));
+    }
+    return replaceChildren(first, _ -> uniteTypes(first.getElementType(), second.getElementType()));
+  }
+
+  /** Matches fields as a scan does: by the exact name, and otherwise in any letter case. */
+  static List<DataType.Field> uniteFields(List<DataType.Field> first, List<DataType.Field> second) {
+    List<DataType.Field> united = new ArrayList<>();
+    List<DataType.Field> added = new ArrayList<>(second);
+    for (DataType.Field field : first) {
+      DataType.Field match =
+          second.stream()
+              .filter(other -> other.name().equals(field.name()))
+              .findFirst()
+              .or(() ->
+                  second.stream()
+                      .filter(other -> other.name().equalsIgnoreCase(field.name()))
+                      .findFirst())
+              .orElse(field);
+      added.remove(match);
+      united.add(new DataType.Field(field.name(), uniteTypes(field.type(), match.type())));
+    }
+    united.addAll(added);
+    return united;
+  }
+
+  private static DataType uniteNumbers(DataType first, DataType second) {
+    if (first.isFloatingPoint() || second.isFloatingPoint()) {
+      return DataType.DOUBLE;
+    } else if (first.isInteger() && second.isInteger()) {
+      return first.kind().compareTo(second.kind()) > 0 ? first : second;
+    }
+    int scale = Math.max(first.scale(), second.scale());
+    int precision = Math.max(getIntegerDigitCount(first), getIntegerDigitCount(second)) + scale;
+    return DataType.ofNumeric(Math.min(precision, DataType.MAX_PRECISION), scale);
+  }
+
+  private static int getIntegerDigitCount(DataType type) {
+    return type.isInteger() ? DataType.MAX_LONG_PRECISION + 1 : type.precision() - type.scale();
+  }
+
+  /** Returns whether a scan can produce {@code field} in the type of {@code column}. */
+  static boolean isReadableAs(ParquetField field, TableColumn column) {
+    return isCompatible(field, column, false);
+  }
+
+  /**
+   * Like {@link #isReadableAs}, but requires the same row fields and one of Iceberg's type
+   * promotions.
+   */
+  static boolean isImportableAs(ParquetField field, TableColumn column) {
+    return isCompatible(field, column, true);
+  }
+
+  private static boolean isCompatible(ParquetField field, TableColumn column, boolean isImport) {
+    if (field.leaf() != null) {
+      return isCompatibleLeaf(field.leaf(), column.type(), isImport);
+    } else if (field.type().kind() != column.type().kind()) {
+      return false;
+    }
+    List<ParquetField> components = field.getComponents();
+    List<ParquetField> unmatched = new ArrayList<>(components);
+    for (TableColumn child : column.children()) {
+      ParquetField match =
+          field.type().kind() == TypeKind.ARRAY
+              ? components.getFirst()
+              : ParquetFooter.findField(components, child);
+      if (match == null
+          ? isImport
+          : !unmatched.remove(match) || !isCompatible(match, child, isImport)) {
+        return false;
+      }
+    }
+    return unmatched.isEmpty();
+  }
+
+  private static boolean isCompatibleLeaf(LeafColumn leaf, DataType target, boolean isImport) {
+    DataType source = leaf.type();
+    if (source.equals(target) || leaf.representation() == Representation.ALWAYS_NULL) {
+      return true;
+    } else if (leaf.storageType() == Type.INT96) {
+      // The format does not say whether INT96 is an instant or a local time.
+      return target.kind() == TypeKind.TIMESTAMP || target.kind() == TypeKind.TIMESTAMPTZ;
+    }
+    return source.isNumber()
+        && target.isNumber()
+        && uniteNumbers(source, target).equals(target)
+        && !(isImport && leaf.requiresNumberCast(target));
+  }
+}
