@@ -6,7 +6,9 @@ import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -17,7 +19,9 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code cluster} subcommands. */
-@Command(name = "cluster", description = "Manage a cluster on this machine.")
+@Command(
+    name = "cluster",
+    description = "Manage a cluster on this machine, or a benchmark cluster on several.")
 public final class ClusterCommand {
   private static final String STATUS_FORMAT = "%-14s %-11s %-8s %-8s %s%n";
 
@@ -47,12 +51,59 @@ public final class ClusterCommand {
   @Spec private CommandSpec commandSpec;
 
   @Command(
+      name = "create",
+      description =
+          "Write the directory of a benchmark cluster on separate machines, whose traffic is not encrypted. Copy it to each machine, and run 'cluster start --host' there.")
+  void createCluster(
+      @Mixin DirectoryOption directoryOption,
+      @Mixin ClusterOptions options,
+      @Option(
+              names = "--hosts",
+              required = true,
+              paramLabel = "ROLE=HOST,...",
+              description =
+                  "The machines of the role master, worker, broker or blob-store; repeatable.")
+          Map<String, String> hostLists,
+      @Option(names = "--allow-plaintext", description = "Confirm that the network is trusted.")
+          boolean allowsPlaintext)
+      throws IOException {
+    if (!allowsPlaintext) {
+      throw new CommandException(
+          "this cluster has no TLS and its brokers have no authentication; on a trusted network, pass --allow-plaintext");
+    }
+    Map<NodeRole, List<String>> hosts = new EnumMap<>(NodeRole.class);
+    hostLists.forEach(
+        (label, list) -> hosts.put(NodeRole.parseLabel(label), List.of(list.split(","))));
+    ClusterSpec spec = options.createDistributedSpec(hosts);
+    ClusterDirectory directory = directoryOption.openDirectory();
+    if (directory.findSpec().isPresent()) {
+      throw new CommandException(directory.getRoot() + " already has a cluster");
+    }
+    directory.createRoot();
+    directory.writeSpec(spec);
+    new ClusterLauncher(directory, spec).createSharedState();
+  }
+
+  @Command(
       name = "start",
       description =
           "Start every process and return when a query can run. An existing directory restarts with its data.")
-  void startCluster(@Mixin DirectoryOption directoryOption, @Mixin ClusterOptions options)
+  void startCluster(
+      @Mixin DirectoryOption directoryOption,
+      @Mixin ClusterOptions options,
+      @Option(
+              names = "--host",
+              paramLabel = "HOST",
+              description = "This machine's name in the --hosts of 'cluster create'.")
+          @Nullable String host,
+      @Option(
+              names = "--build",
+              paramLabel = "DIRECTORY",
+              defaultValue = "${env:CROSSDOCK_LIB}",
+              description =
+                  "Run the nodes from the output of another checkout's 'bin/crossdock build'.")
+          @Nullable String buildDirectory)
       throws IOException, InterruptedException {
-    String buildDirectory = System.getenv("CROSSDOCK_LIB");
     if (buildDirectory == null) {
       throw new CommandException("CROSSDOCK_LIB is not set; run this command with bin/crossdock");
     }
@@ -61,8 +112,17 @@ public final class ClusterCommand {
     try (FileChannel _ = directory.acquireLock()) {
       ClusterSpec spec =
           directory.findSpec().map(options::updateSpec).orElseGet(options::createSpec);
+      List<Node> nodes =
+          spec.listNodes().stream()
+              .filter(
+                  node -> host == null ? !spec.isDistributed() : spec.getHost(node).equals(host))
+              .toList();
+      if (nodes.isEmpty()) {
+        throw new CommandException(
+            "--host must name a machine of 'cluster create --hosts', but is " + host);
+      }
       directory.writeSpec(spec);
-      new ClusterLauncher(directory, spec).startCluster(Path.of(buildDirectory));
+      new ClusterLauncher(directory, spec).startCluster(Path.of(buildDirectory), nodes);
       getOutput()
           .printf(
               "The cluster is running (masters: %d, workers: %d, brokers: %d). To connect:%n"

@@ -95,12 +95,16 @@ final class ClusterDirectory {
     return Files.readString(getSecretFile(secret)).strip();
   }
 
-  /** Stores 256 random bits as hexadecimal text, unless {@code secret} exists. */
+  /** Stores random bits as hexadecimal text, unless {@code secret} exists. */
   void generateSecret(Secret secret) throws IOException {
     if (!Files.exists(getSecretFile(secret))) {
       byte[] bytes = new byte[32];
       RANDOM.nextBytes(bytes);
-      writeFile(getSecretFile(secret), HexFormat.of().formatHex(bytes));
+      String text = HexFormat.of().formatHex(bytes);
+      // Garage requires this form of a key id.
+      writeFile(
+          getSecretFile(secret),
+          secret == Secret.S3_ACCESS_KEY_ID ? "GK" + text.substring(0, 24) : text);
     }
   }
 
@@ -161,6 +165,10 @@ final class ClusterDirectory {
 
   /** Atomically and durably replaces {@code path} with a file of mode 0600. */
   static void writeFile(Path path, String content) throws IOException {
+    writeFile(path, content.getBytes(UTF_8));
+  }
+
+  static void writeFile(Path path, byte[] content) throws IOException {
     Path parent = Files.createDirectories(requireNonNull(path.getParent()));
     Path temporaryFile =
         Files.createTempFile(
@@ -168,7 +176,7 @@ final class ClusterDirectory {
             ".",
             ".tmp",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+    Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
     Files.move(temporaryFile, path, StandardCopyOption.ATOMIC_MOVE);
     syncPath(parent);
   }

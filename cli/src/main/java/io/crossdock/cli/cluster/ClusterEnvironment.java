@@ -18,7 +18,7 @@ public final class ClusterEnvironment {
     ClusterSpec spec = directory.readSpec();
     String password = directory.readSecret(ClusterDirectory.Secret.ADMIN_PASSWORD);
     Map<String, String> variables = new LinkedHashMap<>();
-    variables.put("PGHOST", spec.joinNodes(NodeRole.MASTER, _ -> ClusterSpec.HOST));
+    variables.put("PGHOST", spec.joinNodes(NodeRole.MASTER, spec::getHost));
     variables.put(
         "PGPORT",
         spec.joinNodes(
@@ -38,6 +38,15 @@ public final class ClusterEnvironment {
         "CROSSDOCK_HTTP_URL",
         "http://" + spec.getAddress(Endpoint.HTTP, new Node(NodeRole.MASTER, 1)));
     variables.put("KAFKA_BOOTSTRAP_SERVERS", spec.joinAddresses(Endpoint.KAFKA));
+    if (spec.blobStore() == ClusterSpec.BlobStoreKind.GARAGE) {
+      variables.put("CROSSDOCK_S3_ENDPOINTS", GarageNodes.joinEndpoints(spec));
+      variables.put(
+          "CROSSDOCK_S3_ACCESS_KEY_ID_FILE",
+          directory.getSecretFile(ClusterDirectory.Secret.S3_ACCESS_KEY_ID).toString());
+      variables.put(
+          "CROSSDOCK_S3_SECRET_ACCESS_KEY_FILE",
+          directory.getSecretFile(ClusterDirectory.Secret.S3_SECRET_ACCESS_KEY).toString());
+    }
     return variables;
   }
 }

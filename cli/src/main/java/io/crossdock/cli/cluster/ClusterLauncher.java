@@ -19,17 +19,32 @@ final class ClusterLauncher {
   }
 
   /**
-   * Starts every node that is not running. A cluster that is completely stopped takes its jars from
-   * {@code buildDirectory}; otherwise all nodes keep running the same build.
+   * Starts those of {@code nodes} that are not running. If no node runs on this machine, the jars
+   * are taken from {@code buildDirectory}; otherwise all nodes keep running the same build.
    */
-  void startCluster(Path buildDirectory) throws IOException, InterruptedException {
+  void startCluster(Path buildDirectory, List<Node> nodes)
+      throws IOException, InterruptedException {
     if (processes.listRunningNodes(spec.listNodes()).isEmpty()) {
       directory.installLibraries(buildDirectory, "cli");
       directory.installLibraries(buildDirectory, "broker");
     }
-    directory.generateSecret(Secret.NODE_SECRET);
-    directory.generateSecret(Secret.ADMIN_PASSWORD);
-    startNodes(spec.listNodes());
+    generateSecrets();
+    startNodes(nodes);
+  }
+
+  /** Generates everything on which the machines of a distributed cluster must agree. */
+  void createSharedState() throws IOException {
+    generateSecrets();
+    new KafkaBrokers(directory, spec, processes).getOrCreateClusterId();
+    for (Node node : spec.listNodes(NodeRole.BLOB_STORE)) {
+      GarageNodeKeys.generateKey(directory, node);
+    }
+  }
+
+  private void generateSecrets() throws IOException {
+    for (Secret secret : Secret.values()) {
+      directory.generateSecret(secret);
+    }
   }
 
   /** Starts those of {@code nodes} that are not running. On failure, kills what it has started. */
@@ -66,7 +81,8 @@ final class ClusterLauncher {
     for (Node node : selectNodes(nodes, NodeRole.BROKER)) {
       brokers.waitUntilReady(node);
     }
-    if (!masters.isEmpty() || !workers.isEmpty()) {
+    // Hundreds of worker machines would overload the masters by polling them.
+    if (!masters.isEmpty() || (!workers.isEmpty() && !spec.isDistributed())) {
       engineNodes.waitUntilReady();
     }
   }

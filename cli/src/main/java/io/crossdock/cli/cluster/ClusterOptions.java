@@ -93,8 +93,31 @@ final class ClusterOptions {
       description = "Additional option of the masters, such as max-queued-jobs=100; repeatable.")
   private @Nullable Map<String, String> masterSettings;
 
-  /** Returns the description of a new cluster. */
+  /** Returns the description of a new cluster on this machine. */
   ClusterSpec createSpec() {
+    return buildSpec(Map.of());
+  }
+
+  /** Returns the description of a new cluster with one node on each of {@code hosts}. */
+  ClusterSpec createDistributedSpec(Map<NodeRole, List<String>> hosts) {
+    if (masterCount != null || workerCount != null || brokerCount != null || blobStore != null) {
+      throw new CommandException(
+          "--hosts excludes --masters, --workers, --brokers and --blob-store");
+    }
+    if (!hosts
+        .keySet()
+        .containsAll(List.of(NodeRole.MASTER, NodeRole.WORKER, NodeRole.BLOB_STORE))) {
+      throw new CommandException("--hosts must list the roles master, worker and blob-store");
+    }
+    masterCount = hosts.getOrDefault(NodeRole.MASTER, List.of()).size();
+    workerCount = hosts.getOrDefault(NodeRole.WORKER, List.of()).size();
+    brokerCount = hosts.getOrDefault(NodeRole.BROKER, List.of()).size();
+    blobStore = BlobStoreKind.GARAGE;
+    basePort = requireNonNullElse(basePort, FIRST_AUTOMATIC_PORT);
+    return buildSpec(hosts);
+  }
+
+  private ClusterSpec buildSpec(Map<NodeRole, List<String>> hosts) {
     ClusterSpec spec =
         applyOptions(
             new ClusterSpec(
@@ -112,8 +135,9 @@ final class ClusterOptions {
                 List.of(),
                 List.of(),
                 List.of(),
-                Map.of()));
-    return basePort != null || hasFreePorts(spec) ? spec : createSpec();
+                Map.of(),
+                hosts));
+    return basePort != null || hasFreePorts(spec) ? spec : buildSpec(hosts);
   }
 
   private static boolean hasFreePorts(ClusterSpec spec) {
@@ -129,6 +153,9 @@ final class ClusterOptions {
     checkUnchanged("--brokers", storedSpec.brokerCount(), spec.brokerCount());
     checkUnchanged("--blob-store", storedSpec.blobStore(), spec.blobStore());
     checkUnchanged("--base-port", storedSpec.basePort(), spec.basePort());
+    if (spec.isDistributed()) {
+      checkUnchanged("--workers", storedSpec.workerCount(), spec.workerCount());
+    }
     if (spec.workerCount() < storedSpec.workerCount()) {
       throw new CommandException(
           "--workers cannot decrease from %d to %d, because the workers store checkpoints"
@@ -160,6 +187,7 @@ final class ClusterOptions {
         engineCpus == null ? base.engineCpus() : CpuListConverter.parseCpuList(engineCpus),
         serviceCpus == null ? base.serviceCpus() : CpuListConverter.parseCpuList(serviceCpus),
         requireNonNullElse(nodeJvmOptions, base.nodeJvmOptions()),
-        requireNonNullElse(masterSettings, base.masterSettings()));
+        requireNonNullElse(masterSettings, base.masterSettings()),
+        base.hosts());
   }
 }

@@ -1,20 +1,25 @@
 package io.crossdock.cli.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.crossdock.cli.CommandException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The stored description of a local cluster.
+ * The stored description of a cluster.
  *
  * @param engineCpus the CPUs that the workers divide and the masters share; empty for no pinning
  * @param serviceCpus the CPUs of the brokers and the blob store; empty for no pinning
  * @param nodeJvmOptions additional JVM options of the masters and workers
  * @param masterSettings additional options of the masters, without dashes in front
+ * @param hosts the machine of each node, by role; empty if all nodes are on this machine
  */
 record ClusterSpec(
     int formatVersion,
@@ -30,10 +35,11 @@ record ClusterSpec(
     List<Integer> engineCpus,
     List<Integer> serviceCpus,
     List<String> nodeJvmOptions,
-    Map<String, String> masterSettings) {
+    Map<String, String> masterSettings,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<NodeRole, List<String>> hosts) {
   static final int FORMAT_VERSION = 1;
-  static final String HOST = "127.0.0.1";
-  static final int GARAGE_NODE_COUNT = 3;
+  private static final String LOOPBACK_HOST = "127.0.0.1";
+  static final int GARAGE_REPLICA_COUNT = 3;
   private static final long MIN_MEMORY_BYTES = 256L << 20;
   private static final int MAX_PORT = 65_535;
 
@@ -50,6 +56,18 @@ record ClusterSpec(
     checkRange("--worker-cores", workerCores, 1, 1024);
     checkRange(
         "--base-port", basePort, 1, MAX_PORT - Endpoint.WORKER_RPC.getPortOffset() - workerCount);
+    hosts.forEach((role, roleHosts) -> {
+      if (Set.copyOf(roleHosts).size() < roleHosts.size()) {
+        throw new CommandException("--hosts lists a machine twice for the role " + role.getLabel());
+      }
+    });
+    if (hosts.containsKey(NodeRole.BLOB_STORE)) {
+      checkRange(
+          "the number of blob-store machines",
+          hosts.get(NodeRole.BLOB_STORE).size(),
+          GARAGE_REPLICA_COUNT,
+          1000);
+    }
     if (Math.min(workerMemoryBytes, masterMemoryBytes) < MIN_MEMORY_BYTES) {
       throw new CommandException("--worker-memory and --master-memory must be at least 256MB");
     }
@@ -77,8 +95,11 @@ record ClusterSpec(
           case MASTER -> masterCount;
           case WORKER -> workerCount;
           case BROKER -> brokerCount;
-          case BLOB_STORE -> blobStore == BlobStoreKind.GARAGE ? GARAGE_NODE_COUNT : 0;
+          case BLOB_STORE -> blobStore == BlobStoreKind.GARAGE ? GARAGE_REPLICA_COUNT : 0;
         };
+    if (isDistributed()) {
+      nodeCount = hosts.getOrDefault(role, List.of()).size();
+    }
     return IntStream.rangeClosed(1, nodeCount).mapToObj(number -> new Node(role, number)).toList();
   }
 
@@ -92,8 +113,19 @@ record ClusterSpec(
                     .formatted(name, listNodes().stream().map(Node::getName).toList())));
   }
 
+  /** Returns whether the nodes run on the machines of {@code hosts}. */
+  @JsonIgnore
+  boolean isDistributed() {
+    return !hosts.isEmpty();
+  }
+
+  String getHost(Node node) {
+    List<String> roleHosts = hosts.get(node.role());
+    return roleHosts == null ? LOOPBACK_HOST : roleHosts.get(node.number() - 1);
+  }
+
   int getPort(Endpoint endpoint, Node node) {
-    return basePort + endpoint.getPortOffset() + node.number() - 1;
+    return basePort + endpoint.getPortOffset() + (isDistributed() ? 0 : node.number() - 1);
   }
 
   List<Integer> listPorts(Node node) {
@@ -104,7 +136,7 @@ record ClusterSpec(
   }
 
   String getAddress(Endpoint endpoint, Node node) {
-    return HOST + ":" + getPort(endpoint, node);
+    return getHost(node) + ":" + getPort(endpoint, node);
   }
 
   /** Applies {@code format} to every node of {@code role} and joins the results with commas. */

@@ -57,6 +57,7 @@ final class EngineNodes {
 
   void startMaster(Node node) throws IOException, InterruptedException {
     Map<String, Object> config = buildCommonConfig(node);
+    config.put("listen-host", spec.getHost(node));
     config.put("sql-port", spec.getPort(Endpoint.SQL, node));
     config.put("http-port", spec.getPort(Endpoint.HTTP, node));
     config.put(
@@ -86,12 +87,15 @@ final class EngineNodes {
 
   void startWorker(Node node) throws IOException, InterruptedException {
     Map<String, Object> config = buildCommonConfig(node);
+    config.put("host", spec.getHost(node));
     config.put("port", spec.getPort(Endpoint.WORKER_RPC, node));
     config.put("cores", spec.workerCores());
     config.put("failure-domain", node.getName());
     config.put("column-cache", spec.isColumnCacheEnabled());
-    // The default share of the free space is too much for several workers on one disk.
-    config.put("disk-cache", "2GB");
+    if (!spec.isDistributed()) {
+      // The default share of the free space is too much for several workers on one disk.
+      config.put("disk-cache", "2GB");
+    }
     long heapKilobytes = spec.workerMemoryBytes() / 1024;
     List<String> jvmOptions = new ArrayList<>();
     jvmOptions.add("-Xms" + heapKilobytes + "k");
@@ -111,6 +115,7 @@ final class EngineNodes {
   private Map<String, Object> buildCommonConfig(Node node) {
     Map<String, Object> config = new HashMap<>();
     config.put("name", node.getName());
+    config.put("allow-plaintext", spec.isDistributed());
     config.put("data-directory", directory.getDataDirectory(node));
     config.put("node-secret-file", directory.getSecretFile(Secret.NODE_SECRET));
     config.put(
@@ -119,10 +124,7 @@ final class EngineNodes {
             NodeRole.MASTER,
             master -> master.getName() + "=" + spec.getAddress(Endpoint.MASTER_RPC, master)));
     if (spec.blobStore() == ClusterSpec.BlobStoreKind.GARAGE) {
-      config.put(
-          "s3-endpoints",
-          spec.joinNodes(
-              NodeRole.BLOB_STORE, store -> "http://" + spec.getAddress(Endpoint.S3, store)));
+      config.put("s3-endpoints", GarageNodes.joinEndpoints(spec));
       config.put("s3-region", GarageNodes.REGION);
       config.put("s3-access-key-id-file", directory.getSecretFile(Secret.S3_ACCESS_KEY_ID));
       config.put("s3-secret-access-key-file", directory.getSecretFile(Secret.S3_SECRET_ACCESS_KEY));
@@ -152,7 +154,7 @@ final class EngineNodes {
    * few masters run to form a quorum.
    */
   void waitUntilReady() throws IOException, InterruptedException {
-    List<Node> masters = processes.listRunningNodes(spec.listNodes(NodeRole.MASTER));
+    List<Node> masters = processes.listExpectedNodes(NodeRole.MASTER);
     if (masters.size() <= spec.masterCount() / 2) {
       System.err.println("The masters have no quorum; start the others to run queries.");
       return;
@@ -172,7 +174,7 @@ final class EngineNodes {
       processes.waitUntil(
           "the masters are ready and every worker has registered",
           () -> {
-            int workerCount = processes.listRunningNodes(spec.listNodes(NodeRole.WORKER)).size();
+            int workerCount = processes.listExpectedNodes(NodeRole.WORKER).size();
             List<Node> readyMasters = new ArrayList<>();
             for (Node master : masters) {
               if (isMasterReady(client, master, workerCount)) {

@@ -18,7 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Runs three Garage processes as a replicated S3 store with one bucket. */
+/** Runs Garage processes as a replicated S3 store with one bucket. */
 final class GarageNodes {
   static final String BUCKET = "crossdock";
   static final String REGION = "us-east-1";
@@ -39,10 +39,17 @@ final class GarageNodes {
     this.executable = GarageInstaller.findOrInstallGarage();
   }
 
+  static String joinEndpoints(ClusterSpec spec) {
+    return spec.joinNodes(
+        NodeRole.BLOB_STORE, node -> "http://" + spec.getAddress(Endpoint.S3, node));
+  }
+
   /** Starts {@code nodes} and returns when they serve the bucket. */
   void startNodes(List<Node> nodes) throws IOException, InterruptedException {
-    directory.generateSecret(Secret.GARAGE_RPC_SECRET);
     for (Node node : nodes) {
+      if (spec.isDistributed()) {
+        GarageNodeKeys.installKey(directory, node);
+      }
       ClusterDirectory.writeFile(directory.getConfigFile(node), buildConfig(node));
       processes.startProcess(node, buildCommand(node, "server"));
     }
@@ -52,29 +59,32 @@ final class GarageNodes {
     }
     List<Node> runningNodes = processes.listRunningNodes(spec.listNodes(NodeRole.BLOB_STORE));
     Map<Node, String> nodeIds = new LinkedHashMap<>();
-    for (Node node : runningNodes) {
-      nodeIds.put(node, extractGroup(NODE_ID_PATTERN, runGarage(node, "node", "id", "-q")));
+    for (Node node : processes.listExpectedNodes(NodeRole.BLOB_STORE)) {
+      nodeIds.put(
+          node,
+          spec.isDistributed()
+              ? GarageNodeKeys.readNodeId(directory, node)
+              : extractGroup(NODE_ID_PATTERN, runGarage(node, "node", "id", "-q")));
     }
     // Without this, peers take about 25 s to reconnect to a restarted node.
     for (Node node : runningNodes) {
-      for (Node peer : runningNodes) {
+      for (Node peer : nodeIds.keySet()) {
         if (!peer.equals(node)) {
           String peerAddress = spec.getAddress(Endpoint.GARAGE_RPC, peer);
           waitUntilSuccessful(node, "node", "connect", nodeIds.get(peer) + "@" + peerAddress);
         }
       }
     }
-    updateLayout(nodeIds);
-    if (!Files.exists(directory.getSecretFile(Secret.S3_SECRET_ACCESS_KEY))) {
-      createBucket(runningNodes.getFirst());
+    if (!spec.isDistributed() || nodes.getFirst().number() == 1) {
+      updateLayout(nodeIds);
+    }
+    if (nodeIds.size() > ClusterSpec.GARAGE_REPLICA_COUNT / 2) {
+      for (Node node : nodes) {
+        waitForBucket(node);
+      }
     }
     for (Node node : runningNodes) {
       syncMetadataFiles(node);
-    }
-    if (runningNodes.size() > ClusterSpec.GARAGE_NODE_COUNT / 2) {
-      for (Node node : nodes) {
-        waitUntilSuccessful(node, "bucket", "info", BUCKET);
-      }
     }
   }
 
@@ -116,7 +126,7 @@ final class GarageNodes {
         .formatted(
             quotePath(dataDirectory.resolve("metadata")),
             quotePath(dataDirectory.resolve("data")),
-            ClusterSpec.GARAGE_NODE_COUNT,
+            ClusterSpec.GARAGE_REPLICA_COUNT,
             rpcAddress,
             rpcAddress,
             quotePath(directory.getSecretFile(Secret.GARAGE_RPC_SECRET)),
@@ -182,24 +192,41 @@ final class GarageNodes {
     return directory.getStateFile(node.getName() + ".id");
   }
 
-  /** Garage generates the key, because importing one would put it in the process list. */
-  private void createBucket(Node node) throws IOException, InterruptedException {
+  /** Waits until {@code node} serves the bucket. The first node also creates it and its key. */
+  private void waitForBucket(Node node) throws IOException, InterruptedException {
+    String keyId = directory.readSecret(Secret.S3_ACCESS_KEY_ID);
     processes.waitUntil(
-        "Garage has created the bucket",
-        () ->
-            isSuccessful(node, "bucket", "create", BUCKET)
-                || isSuccessful(node, "bucket", "info", BUCKET));
-    String keyDescription = runGarage(node, "key", "create", KEY_NAME);
-    Matcher matcher =
-        Pattern.compile("(?s)Key ID: +(\\w+).*Secret key: +(\\w+)").matcher(keyDescription);
-    if (!matcher.find()) {
-      throw new CommandException("'garage key create' printed no key id and secret key");
-    }
-    runGarage(
-        node, "bucket", "allow", "--read", "--write", "--owner", BUCKET, "--key", matcher.group(1));
-    ClusterDirectory.writeFile(directory.getSecretFile(Secret.S3_ACCESS_KEY_ID), matcher.group(1));
-    ClusterDirectory.writeFile(
-        directory.getSecretFile(Secret.S3_SECRET_ACCESS_KEY), matcher.group(2));
+        node.getName() + " serves the bucket",
+        () -> {
+          if (Programs.runProgram(buildCommand(node, "bucket", "info", BUCKET))
+              .output()
+              .contains(keyId)) {
+            return true;
+          }
+          if (node.number() == 1) {
+            createBucket(node, keyId);
+          }
+          return false;
+        });
+  }
+
+  /** Ignores errors, because an earlier call may have completed some of the steps. */
+  private void createBucket(Node node, String keyId) throws IOException, InterruptedException {
+    Programs.runProgram(buildCommand(node, "bucket", "create", BUCKET));
+    // 'key import' would put the secret in the process list.
+    Programs.runProgram(
+        buildCommand(node, "json-api", "ImportKey", "-"),
+        ClusterDirectory.JSON.writeValueAsString(
+            Map.of(
+                "name",
+                KEY_NAME,
+                "accessKeyId",
+                keyId,
+                "secretAccessKey",
+                directory.readSecret(Secret.S3_SECRET_ACCESS_KEY))));
+    Programs.runProgram(
+        buildCommand(
+            node, "bucket", "allow", "--read", "--write", "--owner", BUCKET, "--key", keyId));
   }
 
   private static String extractGroup(Pattern pattern, String output) {

@@ -26,11 +26,16 @@ final class KafkaBrokers {
     this.processes = processes;
   }
 
-  void startBroker(Node node) throws IOException, InterruptedException {
+  /** Returns the id of the Kafka cluster, which is generated on first use. */
+  String getOrCreateClusterId() throws IOException {
     Path clusterIdFile = directory.getStateFile("kafka_cluster_id");
     if (!Files.exists(clusterIdFile)) {
       ClusterDirectory.writeFile(clusterIdFile, Uuid.randomUuid().toString());
     }
+    return Files.readString(clusterIdFile);
+  }
+
+  void startBroker(Node node) throws IOException, InterruptedException {
     ClusterDirectory.writeProperties(directory.getConfigFile(node), buildConfig(node));
     processes.startProcess(
         node,
@@ -39,7 +44,7 @@ final class KafkaBrokers {
             directory.getLibraryDirectory("broker"),
             "io.crossdock.broker.BrokerMain",
             directory.getConfigFile(node).toString(),
-            Files.readString(clusterIdFile)));
+            getOrCreateClusterId()));
   }
 
   private Map<String, Object> buildConfig(Node node) {
@@ -85,9 +90,7 @@ final class KafkaBrokers {
   /** Waits until {@code node} answers and knows every running broker. */
   void waitUntilReady(Node node) throws IOException, InterruptedException {
     List<Integer> expectedIds =
-        processes.listRunningNodes(spec.listNodes(NodeRole.BROKER)).stream()
-            .map(Node::number)
-            .toList();
+        processes.listExpectedNodes(NodeRole.BROKER).stream().map(Node::number).toList();
     if (expectedIds.size() <= spec.brokerCount() / 2) {
       return; // The controllers have no quorum until further brokers are started.
     }

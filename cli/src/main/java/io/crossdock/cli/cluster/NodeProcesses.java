@@ -70,6 +70,11 @@ final class NodeProcesses {
     return runningNodes;
   }
 
+  /** Returns the running nodes of {@code role}. Those on other machines are expected to run. */
+  List<Node> listExpectedNodes(NodeRole role) throws IOException {
+    return spec.isDistributed() ? spec.listNodes(role) : listRunningNodes(spec.listNodes(role));
+  }
+
   /** Runs {@code command} in its own session, so that it outlives this process and its terminal. */
   void startProcess(Node node, List<String> command) throws IOException, InterruptedException {
     for (int port : spec.listPorts(node)) {

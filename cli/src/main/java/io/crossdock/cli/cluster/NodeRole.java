@@ -1,5 +1,8 @@
 package io.crossdock.cli.cluster;
 
+import io.crossdock.cli.CommandException;
+import java.util.Arrays;
+
 /** The kinds of process in a local cluster, in the order in which they are stopped. */
 enum NodeRole {
   MASTER("master"),
@@ -11,6 +14,16 @@ enum NodeRole {
 
   NodeRole(String label) {
     this.label = label;
+  }
+
+  static NodeRole parseLabel(String label) {
+    return Arrays.stream(values())
+        .filter(role -> role.label.equals(label))
+        .findFirst()
+        .orElseThrow(() ->
+            new CommandException(
+                "unknown role '%s'; the roles are master, worker, broker and blob-store"
+                    .formatted(label)));
   }
 
   String getLabel() {

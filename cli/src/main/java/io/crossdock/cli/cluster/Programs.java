@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crossdock.cli.CommandException;
 import java.io.File;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,11 +28,18 @@ final class Programs {
 
   /** Runs {@code command} to completion. The output includes standard error. */
   static Result runProgram(List<String> command) throws IOException, InterruptedException {
+    return runProgram(command, "");
+  }
+
+  static Result runProgram(List<String> command, String input)
+      throws IOException, InterruptedException {
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     // Garage's variables would take precedence over the configuration file in the command.
     builder.environment().keySet().removeIf(name -> name.startsWith("GARAGE_"));
     Process process = builder.start();
-    process.getOutputStream().close();
+    try (Writer writer = process.outputWriter(UTF_8)) {
+      writer.write(input);
+    }
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     return new Result(process.waitFor(), output);
   }
