@@ -4,6 +4,7 @@ import io.crossdock.bench.data.Dataset;
 import io.crossdock.bench.data.FreightGenerator;
 import io.crossdock.bench.data.HistoryParts;
 import io.crossdock.bench.data.QueryRenderer;
+import io.crossdock.bench.data.Shard;
 import io.crossdock.bench.query.DuckDb;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.NightlyJob;
@@ -54,7 +55,7 @@ public final class FreightWorkload {
   /**
    * Stores the expected results of the warm-up rounds and the mix's first queries for later runs.
    */
-  void computeExpectedResults(int queryCount, int roundCount, Path outputDirectory)
+  void computeExpectedResults(int queryCount, int roundCount, Shard shard, Path outputDirectory)
       throws SQLException, IOException {
     List<Query> queries = new ArrayList<>(renderQueries(queryCount));
     QueryRenderer renderer = createWarmUpRenderer();
@@ -64,7 +65,7 @@ public final class FreightWorkload {
     queries.add(NightlyJob.CHECK_QUERY);
     Progress.printStep("Computing %d expected results with DuckDB", queries.size());
     try (DuckDb oracle = openOracle(outputDirectory)) {
-      for (Query query : queries) {
+      for (Query query : shard.selectItems(queries)) {
         oracle.getExpectedResult(dataOptions.getHistoryParts().formatOracleQuery(query));
       }
     }

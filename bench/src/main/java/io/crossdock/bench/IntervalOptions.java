@@ -1,5 +1,7 @@
 package io.crossdock.bench;
 
+import io.crossdock.bench.query.Execution;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The length of a run with a constant load. */
@@ -18,6 +20,12 @@ public final class IntervalOptions {
 
   public double getFaultSeconds() {
     return warmupSeconds + measuredSeconds / 2;
+  }
+
+  List<Execution> selectMeasured(List<Execution> executions) {
+    return executions.stream()
+        .filter(execution -> execution.startSeconds() >= warmupSeconds)
+        .toList();
   }
 
   public double getEndSeconds() {

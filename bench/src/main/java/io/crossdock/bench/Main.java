@@ -15,8 +15,11 @@ public final class Main {
       name = "bench",
       description = "Run a benchmark. The exit code is 0 only if every check holds.",
       subcommands = {
+        GenerateCommand.class,
         PrepareCommand.class,
         MixedCommand.class,
+        ProduceCommand.class,
+        AnalystsCommand.class,
         SqlCommand.class,
         StreamCommand.class,
         ScenarioCommand.class

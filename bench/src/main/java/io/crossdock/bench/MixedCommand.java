@@ -13,6 +13,7 @@ import io.crossdock.bench.query.OpenLoopDriver.Arrival;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
 import io.crossdock.bench.report.Report;
+import io.crossdock.bench.stream.RemoteProducer;
 import io.crossdock.bench.stream.StreamOptions;
 import io.crossdock.bench.stream.StreamReport;
 import io.crossdock.bench.stream.StreamWorkload;
@@ -51,30 +52,18 @@ final class MixedCommand extends BenchmarkCommand {
   @Mixin private IntervalOptions interval;
   @Mixin private StreamOptions streamOptions;
   @Mixin private FaultOptions faultOptions;
+  @Mixin private AnalystOptions analysts;
 
   @Option(
-      names = "--query-rate",
-      paramLabel = "F",
-      description = "Poisson arrivals of analysts' queries per second.")
-  private double queriesPerSecond;
-
-  @Option(
-      names = "--connections",
-      paramLabel = "N",
-      description = "Connections that the analysts share.")
-  private int connectionCount;
+      names = "--remote-producer",
+      description = "Leave the events to 'bench produce' on another machine. Needs --start-time.")
+  private boolean hasRemoteProducer;
 
   @Option(
       names = "--live-query-fraction",
       paramLabel = "F",
       description = "Fraction of the queries that read the views and the history table.")
   private double liveQueryFraction;
-
-  @Option(
-      names = "--jit-rounds",
-      paramLabel = "N",
-      description = "Serial rounds of all templates and the batch job before the load starts.")
-  private int jitRoundCount;
 
   @Option(
       names = "--idle-queries",
@@ -99,23 +88,16 @@ final class MixedCommand extends BenchmarkCommand {
       description = "Also run the analysts' load on DuckDB alone, on the workers' CPUs.")
   private boolean comparesDuckDb;
 
-  @Option(
-      names = "--reuse-tables",
-      description = "Use the tables that 'bench prepare' has loaded with the same data options.")
-  private boolean reusesTables;
-
   @Override
   protected Report runBenchmark(Path outputDirectory)
       throws IOException, SQLException, InterruptedException {
-    if (!(queriesPerSecond > 0 && interval.measuredSeconds > 0) || connectionCount < 1) {
-      throw new BenchmarkException(
-          "--query-rate, --measured-seconds and --connections must be positive");
-    }
+    analysts.checkValues(interval);
     if (comparesDuckDb && dataOptions.getHistoryParts().partCount() > 1) {
       throw new BenchmarkException("--duckdb needs --history-parts 1");
     }
     FreightWorkload workload = new FreightWorkload(dataOptions, seed);
-    List<Arrival> arrivals = workload.drawArrivals(queriesPerSecond, interval.getEndSeconds());
+    List<Arrival> arrivals =
+        workload.drawArrivals(analysts.queriesPerSecond, interval.getEndSeconds());
     List<Execution> setupStatements;
     List<Execution> idleStatements;
     LoadRun run;
@@ -124,10 +106,10 @@ final class MixedCommand extends BenchmarkCommand {
         SqlClient client = cluster.createClient()) {
       faultOptions.checkTarget(cluster);
       cpus = cluster.getCpus();
-      if (!reusesTables) {
+      if (!analysts.reusesTables) {
         workload.loadTables(client);
       }
-      setupStatements = workload.warmUpCluster(client, jitRoundCount);
+      setupStatements = workload.warmUpCluster(client, analysts.jitRoundCount);
       run = runLoad(cluster, arrivals);
       idleStatements = runOnIdleCluster(client, run.queries());
     }
@@ -150,9 +132,9 @@ final class MixedCommand extends BenchmarkCommand {
     checks.add(batch.checkProgress(maxBatchSlowdown));
     return new MixedReport(
         MixedReport.Latencies.of(
-            selectMeasured(run.queries()),
+            interval.selectMeasured(run.queries()),
             idleStatements,
-            selectMeasured(duckDbQueries),
+            interval.selectMeasured(duckDbQueries),
             run.faultSeconds()),
         batch,
         run.streams(),
@@ -162,9 +144,16 @@ final class MixedCommand extends BenchmarkCommand {
 
   private LoadRun runLoad(TargetCluster cluster, List<Arrival> staticArrivals)
       throws SQLException, InterruptedException {
-    try (StreamWorkload streams = new StreamWorkload(cluster, streamOptions);
+    try (StreamWorkload streams =
+            new StreamWorkload(
+                cluster,
+                streamOptions,
+                hasRemoteProducer
+                    ? new RemoteProducer(
+                        cluster.getBootstrapServers(), faultOptions.requireStartTime())
+                    : null);
         OpenLoopDriver driver =
-            new OpenLoopDriver(cluster::createClient, connectionCount, Integer.MAX_VALUE);
+            new OpenLoopDriver(cluster::createClient, analysts.connectionCount, Integer.MAX_VALUE);
         SqlClient batchClient = cluster.createClient()) {
       Progress.printStep(
           "Running the load: %.0f s of warm-up, then %.0f s measured",
@@ -234,7 +223,7 @@ final class MixedCommand extends BenchmarkCommand {
   private List<Execution> runOnIdleCluster(SqlClient client, List<Execution> queries) {
     Progress.printStep("Repeating queries and the nightly join on the idle cluster");
     List<Execution> executions = new ArrayList<>();
-    selectMeasured(queries).stream()
+    interval.selectMeasured(queries).stream()
         .sorted(
             Comparator.comparing(
                 execution -> execution.startSeconds() < interval.getFaultSeconds()))
@@ -261,11 +250,5 @@ final class MixedCommand extends BenchmarkCommand {
     } finally {
       CpuAssignment.pinThisProcess(cpus.allCpus());
     }
-  }
-
-  private List<Execution> selectMeasured(List<Execution> executions) {
-    return executions.stream()
-        .filter(execution -> execution.startSeconds() >= interval.warmupSeconds)
-        .toList();
   }
 }

@@ -95,6 +95,26 @@ record MixedReport(
           maxExcess,
           Distribution.ofLatencies(duckDbQueries.stream()));
     }
+
+    void appendText(ReportText text) {
+      text.addHeading(
+          "Analyst latency (s)", "count", "p50", "p95", "p99", "max", "idle p95", "ratio");
+      text.addDistribution("all queries", all);
+      classes.forEach((name, times) ->
+          text.addDistribution(
+              name,
+              times.loaded(),
+              ReportText.formatNumber(times.idle().p95()),
+              ReportText.formatNumber(times.p95Ratio())));
+      if (afterFault.count() > 0) {
+        text.addDistribution("60 s after the fault", afterFault);
+        text.addValue(
+            "  most above its idle time", ReportText.formatNumber(maxExcessAfterFault) + " s");
+      }
+      if (duckdb.count() > 0) {
+        text.addDistribution("DuckDB alone", duckdb);
+      }
+    }
   }
 
   /** The batch job's time. {@code loaded} covers the runs that overlap the measured interval. */
@@ -108,6 +128,12 @@ record MixedReport(
       Distribution alone =
           Distribution.ofLatencies(NightlyJob.selectJobRuns(idleStatements).stream());
       return new BatchTimes(loaded, alone, loaded.p50() / alone.p50());
+    }
+
+    void appendText(ReportText text) {
+      text.addDistributionHeader("Nightly join (s)");
+      text.addDistribution("under load", loaded);
+      text.addDistribution("alone", alone);
     }
 
     Check checkProgress(double maxSlowdown) {
@@ -124,29 +150,8 @@ record MixedReport(
 
   @Override
   public void appendText(ReportText text) {
-    text.addHeading(
-        "Analyst latency (s)", "count", "p50", "p95", "p99", "max", "idle p95", "ratio");
-    text.addDistribution("all queries", latency.all());
-    latency
-        .classes()
-        .forEach((name, times) ->
-            text.addDistribution(
-                name,
-                times.loaded(),
-                ReportText.formatNumber(times.idle().p95()),
-                ReportText.formatNumber(times.p95Ratio())));
-    if (latency.afterFault().count() > 0) {
-      text.addDistribution("60 s after the fault", latency.afterFault());
-      text.addValue(
-          "  most above its idle time",
-          ReportText.formatNumber(latency.maxExcessAfterFault()) + " s");
-    }
-    if (latency.duckdb().count() > 0) {
-      text.addDistribution("DuckDB alone", latency.duckdb());
-    }
-    text.addDistributionHeader("Nightly join (s)");
-    text.addDistribution("under load", batch.loaded());
-    text.addDistribution("alone", batch.alone());
+    latency.appendText(text);
+    batch.appendText(text);
     streams.appendText(text);
     text.addUsage(usage);
   }

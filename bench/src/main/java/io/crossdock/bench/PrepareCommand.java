@@ -1,13 +1,15 @@
 package io.crossdock.bench;
 
 import io.crossdock.bench.cluster.TargetCluster;
+import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
 import io.crossdock.bench.report.Report;
-import io.crossdock.bench.report.ReportText;
+import io.crossdock.bench.report.StepReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,14 +21,11 @@ import picocli.CommandLine.Option;
     description =
         "Generate the freight data and its expected results. With --url or --cluster-directory, also load the tables.")
 final class PrepareCommand extends BenchmarkCommand {
-  private record PrepareReport(double elapsedSeconds, List<Check> checks) implements Report {
-    @Override
-    public void appendText(ReportText text) {
-      text.addValue("Preparation", ReportText.formatNumber(elapsedSeconds) + " s");
-    }
-  }
-
   @Mixin private DataOptions dataOptions;
+  @Mixin private ShardOptions shardOptions;
+
+  @Option(names = "--warm-up", description = "Run the --jit-rounds on the loaded tables.")
+  private boolean warmsUp;
 
   @Option(
       names = "--queries",
@@ -45,16 +44,20 @@ final class PrepareCommand extends BenchmarkCommand {
   protected Report runBenchmark(Path outputDirectory)
       throws IOException, SQLException, InterruptedException {
     RunClock clock = new RunClock();
+    List<Execution> statements = new ArrayList<>();
     FreightWorkload workload = new FreightWorkload(dataOptions, seed);
     if (clusterOptions.namesExistingCluster()) {
       try (TargetCluster cluster = TargetCluster.open(clusterOptions, outputDirectory, false);
           SqlClient client = cluster.createClient()) {
         workload.loadTables(client);
+        statements.addAll(workload.warmUpCluster(client, warmsUp ? jitRoundCount : 0));
+        writeStatementLog(outputDirectory, statements);
       }
     }
     if (queryCount > 0) {
-      workload.computeExpectedResults(queryCount, jitRoundCount, outputDirectory);
+      workload.computeExpectedResults(
+          queryCount, jitRoundCount, shardOptions.getShard(), outputDirectory);
     }
-    return new PrepareReport(clock.getSeconds(), List.of());
+    return new StepReport(clock.getSeconds(), List.of(Check.checkNoErrors(statements)));
   }
 }

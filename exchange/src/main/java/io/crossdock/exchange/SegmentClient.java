@@ -6,6 +6,7 @@ import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.Counter;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.DataType;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -157,8 +159,12 @@ public final class SegmentClient {
           .getConnection(address)
           .request(
               SegmentMessage.getLane(request.ioClass()), request, PageHeader.class, READ_TIMEOUT)
-          .thenApply(response ->
-              new BlockPage(response.message(), List.of(ByteBuffer.wrap(response.payload()))));
+          .thenApply(response -> {
+            Counter.forName(
+                    request.ioClass().name().toLowerCase(Locale.ROOT) + "_shuffle_received_bytes")
+                .add(response.payload().length);
+            return new BlockPage(response.message(), List.of(ByteBuffer.wrap(response.payload())));
+          });
     }
   }
 }

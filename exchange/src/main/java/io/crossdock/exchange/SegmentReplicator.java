@@ -9,6 +9,7 @@ import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.RpcException;
 import io.crossdock.rpc.Transport;
+import io.crossdock.storage.Counter;
 import io.crossdock.storage.Defence;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
@@ -42,6 +43,8 @@ final class SegmentReplicator {
   private static final int PAUSE_FACTOR = 32;
   private static final Duration MAX_PAUSE = Duration.ofMillis(500);
   private static final Duration PIECE_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Counter SENT_BYTES = Counter.forName("replica_sent_bytes");
 
   private final Transport transport;
   private final IoScheduler ioScheduler;
@@ -147,6 +150,7 @@ final class SegmentReplicator {
         .submit(ioClass, () -> segment.readChunks(position, PIECE_BYTES))
         .thenCompose(chunks -> {
           long end = position + chunks.stream().mapToLong(chunk -> chunk.length).sum();
+          SENT_BYTES.add(end - position);
           AppendReplica message =
               new AppendReplica(
                   segment.getId(),

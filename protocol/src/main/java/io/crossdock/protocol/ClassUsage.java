@@ -10,11 +10,14 @@ import java.util.Map;
  * @param cpuNanos since the process started
  * @param diskBytes the segments that the exchange store holds
  * @param writtenBytes written to segment files since the process started
+ * @param counters the values of {@link io.crossdock.storage.Counter}
  */
 public record ClassUsage(
     Map<WorkloadClass, Long> cpuNanos,
     Map<WorkloadClass, Long> memoryBytes,
     Map<IoClass, Long> diskBytes,
-    Map<IoClass, Long> writtenBytes) {
-  public static final ClassUsage NONE = new ClassUsage(Map.of(), Map.of(), Map.of(), Map.of());
+    Map<IoClass, Long> writtenBytes,
+    Map<String, Long> counters) {
+  public static final ClassUsage NONE =
+      new ClassUsage(Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
 }

@@ -46,6 +46,8 @@ public final class BlobCache {
   private static final int REMEMBERED_RANGES_PER_PAGE = 16;
   private static final int MAX_REMEMBERED_RANGE_COUNT = 1 << 23;
 
+  private static final Counter READ_BYTES = Counter.forName("disk_cache_read_bytes");
+
   private record PageKey(Blob blob, long index) {}
 
   private final Path directory;
@@ -176,6 +178,7 @@ public final class BlobCache {
       ByteBuffer buffer = freeBuffers.poll();
       buffer = buffer == null ? CachedPage.allocateBuffer() : buffer;
       try {
+        READ_BYTES.add(destination.remaining());
         page.readRange((int) (position % PAGE_BYTES), destination, buffer);
         return true;
       } catch (IOException failure) {

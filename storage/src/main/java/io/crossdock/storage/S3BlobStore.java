@@ -34,6 +34,9 @@ final class S3BlobStore implements BlobStore {
   /** A part is buffered in pages, because G1 needs contiguous free regions for one large array. */
   private static final int PAGE_BYTES = 64 << 10;
 
+  private static final Counter READ_BYTES = Counter.forName("store_read_bytes");
+  private static final Counter WRITTEN_BYTES = Counter.forName("store_written_bytes");
+
   private final S3Endpoints endpoints;
 
   S3BlobStore(S3Config config) {
@@ -59,6 +62,7 @@ final class S3BlobStore implements BlobStore {
       @Override
       public void readStream(long position, int length, StreamConsumer consumer)
           throws IOException {
+        READ_BYTES.add(length);
         if (length == 0) {
           consumer.consumeStream(InputStream.nullInputStream());
         } else if (!endpoints.readRange(name, position, length, consumer)) {
@@ -193,6 +197,7 @@ final class S3BlobStore implements BlobStore {
         done += count;
       }
       position += length;
+      WRITTEN_BYTES.add(length);
     }
 
     private RequestBody createBody() {

@@ -12,10 +12,12 @@ import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
+import io.crossdock.storage.Counter;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.WorkloadClass;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +95,7 @@ final class TaskAttempt implements CooperativeTask {
     if (failure != null) {
       return TaskFailures.createReport(getId(), failure, this::isInputSegment, getMetrics());
     }
+    countWaits();
     StageTaskFactory operators = Objects.requireNonNull(factory);
     SealedSegment output = operators.getOutput();
     SegmentRef segment = output.getRowCount() == 0 ? null : output.completion().resultNow();
@@ -103,6 +106,16 @@ final class TaskAttempt implements CooperativeTask {
         output.partitionRowCounts(),
         operators.getWrittenFiles(),
         createMetrics(output.getRowCount(), output.getSizeBytes()));
+  }
+
+  private void countWaits() {
+    TaskMetrics metrics = getMetrics();
+    String prefix = getWorkloadClass().name().toLowerCase(Locale.ROOT);
+    Counter.forName(prefix + "_task_count").add(1);
+    Counter.forName(prefix + (assignment.splits().isEmpty() ? "_shuffle_wait_us" : "_scan_wait_us"))
+        .add(metrics.blockedNanos() / 1000);
+    Counter.forName(prefix + "_cpu_wait_us")
+        .add((metrics.elapsedNanos() - metrics.cpuNanos() - metrics.blockedNanos()) / 1000);
   }
 
   /**

@@ -32,6 +32,7 @@ import io.crossdock.rpc.TransportConfig;
 import io.crossdock.storage.BlobCache;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
+import io.crossdock.storage.Counter;
 import io.crossdock.storage.Defence;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.WorkloadClass;
@@ -266,7 +267,8 @@ public final class WorkerServer implements AutoCloseable {
                 cpuNanos,
                 memoryBytes,
                 context.segmentStore().getDiskUsedBytesByClass(),
-                context.segmentStore().getWrittenBytes()),
+                context.segmentStore().getWrittenBytes(),
+                Counter.readValues()),
             tasks.getTaskCount(),
             isDraining,
             stallDetector.checkAttempts(

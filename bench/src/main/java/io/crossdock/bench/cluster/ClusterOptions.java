@@ -72,7 +72,7 @@ public final class ClusterOptions {
       names = "--cluster-directory",
       paramLabel = "DIRECTORY",
       description = "Use this running local cluster.")
-  @Nullable Path clusterDirectory;
+  public @Nullable Path clusterDirectory;
 
   @Option(
       names = "--url",

@@ -51,6 +51,13 @@ public final class FaultOptions {
           "Start the load at this time, such as 2027-01-06T12:00:00Z, so that other machines can schedule faults.")
   private @Nullable Instant startTime;
 
+  public Instant requireStartTime() {
+    if (startTime == null) {
+      throw new BenchmarkException("a remote producer needs --start-time");
+    }
+    return startTime;
+  }
+
   /** Blocks until {@code --start-time}, and fails if it has passed. */
   public void waitForStartTime() throws InterruptedException {
     if (startTime != null) {

@@ -25,18 +25,21 @@ public final class UsageMonitor {
    *
    * @param cpuSecondsByClass task CPU time of each workload class
    * @param cpuSecondsByRole process CPU time; empty for a remote cluster
+   * @param workerCounters the increases of {@code system.worker_counters}, summed over the workers
    */
   public record Usage(
       Map<String, Double> cpuSecondsByClass,
       Map<String, Double> cpuSecondsByRole,
       long rerunTaskCount,
-      long spilledBytes) {}
+      long spilledBytes,
+      Map<String, Double> workerCounters) {}
 
   private enum Metric {
     CLASS_CPU_SECONDS,
     PROCESS_CPU_SECONDS,
     RERUN_TASKS,
-    SPILLED_BYTES
+    SPILLED_BYTES,
+    WORKER_COUNTER
   }
 
   /** A cumulative value of one job or process. {@code group} is a class, job kind or role. */
@@ -74,7 +77,8 @@ public final class UsageMonitor {
         sumByGroup(Metric.CLASS_CPU_SECONDS),
         sumByGroup(Metric.PROCESS_CPU_SECONDS),
         sumTotal(Metric.RERUN_TASKS),
-        sumTotal(Metric.SPILLED_BYTES));
+        sumTotal(Metric.SPILLED_BYTES),
+        sumByGroup(Metric.WORKER_COUNTER));
   }
 
   private void sampleCounters(SqlClient client) {
@@ -113,6 +117,15 @@ public final class UsageMonitor {
             recordValue(
                 new Counter(Metric.SPILLED_BYTES, kind, jobId), row.getDouble("spilled_bytes"));
           });
+      client.readRows(
+          "SELECT * FROM system.worker_counters",
+          row ->
+              recordValue(
+                  new Counter(
+                      Metric.WORKER_COUNTER,
+                      row.getString("name"),
+                      row.getString("worker_name") + "/" + row.getString("incarnation")),
+                  row.getDouble("total")));
     } catch (SQLException exception) {
       Progress.printStep("Cannot read the system tables: %s", exception);
     }

@@ -60,6 +60,12 @@ public record Dataset(Path directory, Map<String, String> tableDefinitions) {
     return "read_parquet(" + SqlResources.quoteLiteral(location + "/" + table + "/*.parquet") + ")";
   }
 
+  public List<String> listLocalTables() {
+    return tableDefinitions.keySet().stream()
+        .filter(table -> Files.exists(directory.resolve(table)))
+        .toList();
+  }
+
   /** See {@link #loadTables}. */
   public String getServerLocation(@Nullable String serverRoot) {
     return serverRoot == null ? directory.toString() : serverRoot + "/" + directory.getFileName();

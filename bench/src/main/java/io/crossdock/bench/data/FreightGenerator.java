@@ -38,27 +38,36 @@ public final class FreightGenerator {
   public static Dataset openDataset(Path dataRoot, FreightModel model)
       throws IOException, SQLException, InterruptedException {
     return Dataset.openOrGenerate(
-        dataRoot.resolve("freight-scale-" + model.scale() + "-seed-" + model.seed()),
+        dataRoot.resolve(formatDatasetName(model)),
         SqlResources.readStatements("freight/schema.sql"),
-        outputDirectory -> {
-          try (DuckDBConnection database = DuckDb.openDatabase(new Properties())) {
-            new FreightGenerator(model, database, outputDirectory).writeTables();
-          }
-        });
+        outputDirectory -> writeShard(model, Shard.ALL, outputDirectory));
   }
 
-  private void writeTables() throws IOException, SQLException, InterruptedException {
+  public static String formatDatasetName(FreightModel model) {
+    return "freight-scale-" + model.scale() + "-seed-" + model.seed();
+  }
+
+  /** Writes a share of the dataset's files. */
+  public static void writeShard(FreightModel model, Shard shard, Path outputDirectory)
+      throws IOException, SQLException, InterruptedException {
+    try (DuckDBConnection database = DuckDb.openDatabase(new Properties())) {
+      new FreightGenerator(model, database, outputDirectory).writeTables(shard);
+    }
+  }
+
+  private void writeTables(Shard shard) throws IOException, SQLException, InterruptedException {
     try (Statement statement = database.createStatement()) {
       statement.execute(renderSql("dimensions.sql", Map.of()));
     }
+    List<Callable<Long>> writeTasks = new ArrayList<>();
     for (String table : List.of("hubs", "carriers", "customers", "routes")) {
-      writeFile("FROM " + table + " ORDER BY 1", table, "00000");
+      writeTasks.add(() -> writeFile("FROM " + table + " ORDER BY 1", table, "00000"));
     }
     // DuckDB scans range() on one thread, so the files are written concurrently.
     long shipmentCount =
         model.getShipmentsPerDay() * (FreightModel.DAY_COUNT + FreightModel.LEAD_DAY_COUNT);
     long planFileCount = Math.ceilDiv(shipmentCount, SHIPMENTS_PER_PLAN_FILE);
-    List<Callable<Long>> writeTasks = new ArrayList<>();
+
     for (int fileIndex = 0; fileIndex < planFileCount; fileIndex++) {
       String query =
           renderSql(
@@ -87,7 +96,7 @@ public final class FreightGenerator {
       writeTasks.add(() -> writeFile(query, "shipment_events", partName));
       previousEventCount += eventCounts.get(dayIndex);
     }
-    Tasks.runInParallel(writeTasks);
+    Tasks.runInParallel(shard.selectItems(writeTasks));
   }
 
   private String renderEventsQuery(int dayIndex) {

@@ -43,7 +43,8 @@ public final class DuckDb implements AutoCloseable {
       client.executeSql("SET GLOBAL parquet_metadata_cache = true");
       // Without this, short queries are up to 10 times slower for seconds after a heavy query.
       client.executeSql("SET GLOBAL allocator_background_threads = true");
-      for (String table : dataset.tableDefinitions().keySet()) {
+      // A client of a remote cluster may have only the stored results.
+      for (String table : dataset.listLocalTables()) {
         client.executeSql(
             "CREATE VIEW "
                 + table

@@ -45,6 +45,14 @@ public final class ReportText {
     addValue("process CPU by role", formatCpuSeconds(usage.cpuSecondsByRole()));
     addValue("tasks rerun", Long.toString(usage.rerunTaskCount()));
     addValue("spilled", "%,d MB".formatted(usage.spilledBytes() >> 20));
+    usage
+        .workerCounters()
+        .forEach((name, value) ->
+            addValue(
+                name,
+                name.endsWith("_bytes")
+                    ? "%,d MB".formatted(value.longValue() >> 20)
+                    : "%,.0f".formatted(value)));
   }
 
   private static String formatCpuSeconds(Map<String, Double> secondsByName) {

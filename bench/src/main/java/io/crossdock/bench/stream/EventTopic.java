@@ -61,11 +61,15 @@ public final class EventTopic implements AutoCloseable {
     }
   }
 
-  static EventTopic create(String bootstrapServers, StreamOptions options)
+  static String formatName(Instant startTime) {
+    return "crossdock-bench-" + startTime.toEpochMilli();
+  }
+
+  static EventTopic create(String bootstrapServers, String name, StreamOptions options)
       throws InterruptedException {
     return create(
         bootstrapServers,
-        "crossdock-bench-" + System.currentTimeMillis(),
+        name,
         options.partitionCount,
         Map.of(
             "retention.ms",

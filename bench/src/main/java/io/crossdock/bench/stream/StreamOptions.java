@@ -1,5 +1,6 @@
 package io.crossdock.bench.stream;
 
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -89,4 +90,20 @@ public final class StreamOptions {
       defaultValue = "3",
       description = "Interval at which one view's intermediate state is read (default: 3).")
   double sampleIntervalSeconds;
+
+  EventSettings createSettings(long seed, Instant startTime) {
+    return new EventSettings(
+        seed,
+        eventsPerSecond,
+        startTime.toEpochMilli(),
+        timeAcceleration,
+        hotKeyFraction,
+        lateFraction,
+        lateSeconds * 1000,
+        partitionCount);
+  }
+
+  long countEvents(double durationSeconds) {
+    return Math.round(durationSeconds * (double) eventsPerSecond);
+  }
 }

@@ -15,6 +15,7 @@ import io.crossdock.bench.query.QueryResult;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.stream.EventProducer.Production;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class StreamWorkload implements AutoCloseable {
   private final List<ViewModel> views = new ArrayList<>(ViewModel.VIEWS);
   private final EventTopic topic;
   private final EventProducer producer;
+  private final @Nullable RemoteProducer remoteProducer;
   private final CheckpointMonitor monitor;
   private final Map<Query, LiveQuery> liveQueries = new HashMap<>();
 
@@ -60,13 +62,27 @@ public final class StreamWorkload implements AutoCloseable {
   /** Creates the topic, the source, the views and the sink. */
   public StreamWorkload(TargetCluster cluster, StreamOptions options)
       throws SQLException, InterruptedException {
+    this(cluster, options, null);
+  }
+
+  /** Without a {@code remoteProducer}, this process writes the events. */
+  public StreamWorkload(
+      TargetCluster cluster, StreamOptions options, @Nullable RemoteProducer remoteProducer)
+      throws SQLException, InterruptedException {
     if (options.eventsPerSecond < 1 || options.partitionCount < 1) {
       throw new BenchmarkException("--event-rate and --partitions must be positive");
     }
     Progress.printStep("Creating the topic, the source and the views");
     this.cluster = cluster;
     this.options = options;
-    this.topic = EventTopic.create(cluster.getBootstrapServers(), options);
+    this.remoteProducer = remoteProducer;
+    this.topic =
+        EventTopic.create(
+            cluster.getBootstrapServers(),
+            remoteProducer == null
+                ? EventTopic.formatName(Instant.now())
+                : remoteProducer.getEventTopicName(),
+            options);
     List<String> statements = new ArrayList<>(SqlResources.readStatements("freight/streams.sql"));
     if (options.hasHistorySink) {
       views.add(ViewModel.HISTORY);
@@ -127,16 +143,9 @@ public final class StreamWorkload implements AutoCloseable {
   /** Starts to write {@code durationSeconds} of event time and to observe the views. */
   public void startEvents(RunClock clock, long seed, double durationSeconds, boolean isThrottled) {
     EventSettings settings =
-        new EventSettings(
-            seed,
-            options.eventsPerSecond,
-            System.currentTimeMillis(),
-            options.timeAcceleration,
-            options.hotKeyFraction,
-            options.lateFraction,
-            options.lateSeconds * 1000,
-            options.partitionCount);
-    long eventCount = Math.round(durationSeconds * (double) options.eventsPerSecond);
+        options.createSettings(
+            seed, remoteProducer == null ? Instant.now() : remoteProducer.startTime());
+    long eventCount = options.countEvents(durationSeconds);
     ViewProbes probes = new ViewProbes(settings, clock, this::getVisibleEventCount);
     run =
         new Run(
@@ -144,7 +153,11 @@ public final class StreamWorkload implements AutoCloseable {
             eventCount,
             clock,
             Tasks.startTask(
-                "producer", () -> producer.writeEvents(settings, eventCount, isThrottled, clock)),
+                "producer",
+                () ->
+                    remoteProducer == null
+                        ? producer.writeEvents(settings, eventCount, isThrottled, clock)
+                        : remoteProducer.awaitProduction(settings, durationSeconds, clock)),
             Tasks.startTask(
                 "checkpoint-monitor",
                 () -> {

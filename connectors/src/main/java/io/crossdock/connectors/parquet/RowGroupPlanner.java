@@ -12,6 +12,7 @@ import io.crossdock.parquet.pruning.StatisticsFilter;
 import io.crossdock.parquet.pruning.StatisticsFilter.EqualityConstraint;
 import io.crossdock.parquet.pruning.StatisticsFilter.Match;
 import io.crossdock.plan.PlanNode.ScanColumn;
+import io.crossdock.storage.Counter;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.TypeKind;
@@ -42,6 +43,9 @@ final class RowGroupPlanner {
 
   /** Disables the column cache as the value of {@code minRequestCount}. */
   static final int NEVER_ADMIT = Integer.MAX_VALUE;
+
+  private static final Counter HIT_COUNT = Counter.forName("column_cache_hit_count");
+  private static final Counter MISS_COUNT = Counter.forName("column_cache_miss_count");
 
   private final List<ScanColumn> columns;
   private final int[] outputIndexes;
@@ -122,6 +126,7 @@ final class RowGroupPlanner {
           new RowGroupPlan.ColumnKey(
               plan.file.key, plan.rowGroup.index(), leaf.index(), getType(columnIndex));
       CachedColumn cached = cache.findValue(key, CachedColumn.class);
+      (cached == null ? MISS_COUNT : HIT_COUNT).add(1);
       if (cached != null) {
         plan.cachedColumns.put(columnIndex, cached);
         return;

@@ -31,7 +31,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of {@code system.nodes}, {@code system.tasks} and {@code system.tables}. */
+/**
+ * The rows of {@code system.nodes}, {@code system.worker_counters}, {@code system.tasks} and {@code
+ * system.tables}.
+ */
 public record ClusterTables(
     MasterConfig config, RaftMetadataLog log, MasterGroup masters, WorkerRegistry workers) {
   private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(2);
@@ -102,6 +105,8 @@ public record ClusterTables(
     }
   }
 
+  record CounterRow(String workerName, long incarnation, String name, long total) {}
+
   record TaskRow(
       String jobId,
       int stageId,
@@ -127,6 +132,8 @@ public record ClusterTables(
 
   public void addTo(SystemCatalog catalog) {
     catalog.addTable(new SystemTable<>("nodes", NodeRow.class, false, this::listNodes));
+    catalog.addTable(
+        new SystemTable<>("worker_counters", CounterRow.class, false, this::listCounters));
     catalog.addTable(new SystemTable<>("tasks", TaskRow.class, false, this::listTasks));
     catalog.addTable(new SystemTable<>("tables", TableRow.class, false, this::listTables));
   }
@@ -173,6 +180,19 @@ public record ClusterTables(
               heartbeat.memoryUsedBytes(),
               worker.memoryBytes(),
               WorkerUsage.fromHeartbeat(heartbeat)));
+    }
+    return rows;
+  }
+
+  private List<CounterRow> listCounters() {
+    List<CounterRow> rows = new ArrayList<>();
+    for (WorkerRegistry.WorkerStatus status : workers.listStatuses()) {
+      WorkerInfo worker = status.worker();
+      Objects.requireNonNullElse(status.heartbeat(), EMPTY_HEARTBEAT)
+          .usage()
+          .counters()
+          .forEach((name, total) ->
+              rows.add(new CounterRow(worker.name(), worker.incarnation(), name, total)));
     }
     return rows;
   }

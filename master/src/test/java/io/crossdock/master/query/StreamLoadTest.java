@@ -30,7 +30,8 @@ class StreamLoadTest {
               0,
               0,
               0,
-              new ClassUsage(Map.of(WorkloadClass.STREAM, cpuNanos), Map.of(), Map.of(), Map.of()),
+              new ClassUsage(
+                  Map.of(WorkloadClass.STREAM, cpuNanos), Map.of(), Map.of(), Map.of(), Map.of()),
               0,
               false,
               List.of()));

@@ -1,0 +1,25 @@
+package io.crossdock.bench;
+
+import io.crossdock.bench.data.Shard;
+import picocli.CommandLine.Option;
+
+/** Divides the work of a command among machines. */
+final class ShardOptions {
+  @Option(
+      names = "--shard-count",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "Machines that share the work (default: 1).")
+  private int shardCount;
+
+  @Option(
+      names = "--shard-index",
+      paramLabel = "N",
+      defaultValue = "0",
+      description = "This machine's index among them, from 0.")
+  private int shardIndex;
+
+  Shard getShard() {
+    return new Shard(shardIndex, shardCount);
+  }
+}
