@@ -1,7 +1,36 @@
 package io.crossdock.sql;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
- * The text of a query whose syntax is valid. Validation modifies a syntax tree, so {@link
- * SqlPlanner} parses the text again for each plan.
+ * The text of a query whose syntax is valid, and the operations that its statement applies to the
+ * result. Validation modifies a syntax tree, so {@link SqlPlanner} builds a new one for each plan.
+ *
+ * @param isTableName true if {@code sql} is only the name of a relation, which the query reads
  */
-public record ParsedQuery(String sql) {}
+public record ParsedQuery(String sql, boolean isTableName, List<Operation> operations) {
+  /** A step that the syntax tree has in addition to the text. */
+  public sealed interface Operation {}
+
+  /** Gives the leading columns new names. */
+  public record RenameColumns(List<String> names) implements Operation {}
+
+  public record SelectColumns(List<String> names) implements Operation {}
+
+  /** Keeps the columns and returns no row. */
+  public record DiscardRows() implements Operation {}
+
+  public ParsedQuery(String sql) {
+    this(sql, false, List.of());
+  }
+
+  public ParsedQuery addOperation(Operation operation) {
+    return new ParsedQuery(
+        sql, isTableName, Stream.concat(operations.stream(), Stream.of(operation)).toList());
+  }
+
+  public ParsedQuery renameColumns(List<String> names) {
+    return names.isEmpty() ? this : addOperation(new RenameColumns(names));
+  }
+}

@@ -77,7 +77,7 @@ public final class SqlPlanner {
           new QueryAnalyzer(
                   resolver,
                   node -> new QueryConverter(resolver, context, ids, parameters).deriveType(node))
-              .analyzeQuery(query.sql()));
+              .analyzeQuery(query));
     } catch (StackOverflowError _) {
       // The parser bounds explicit nesting, but not chains of joins, set operations or views.
       throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");

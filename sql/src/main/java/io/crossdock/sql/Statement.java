@@ -123,7 +123,12 @@ public sealed interface Statement {
   }
 
   /** The name of a job, schema, role or secret has no schema part. */
-  record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean isCascade)
+  record Drop(
+      ObjectKind kind,
+      List<QualifiedName> names,
+      boolean ifExists,
+      boolean isRestrict,
+      boolean isCascade)
       implements Statement {}
 
   record Rename(ObjectKind kind, QualifiedName name, String newName) implements Statement {}

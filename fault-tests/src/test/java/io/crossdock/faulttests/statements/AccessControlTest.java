@@ -105,6 +105,24 @@ class AccessControlTest {
   }
 
   @Test
+  void viewDefinitionRequiresSelect() throws SQLException {
+    try (Connection admin = CLUSTER.connectAdmin();
+        Connection user = createUser(admin, "definition_reader")) {
+      executeSql(admin, "CREATE VIEW salted AS SELECT md5('pepper') AS digest");
+      String sql =
+"""
+SELECT definition FROM system.tables WHERE name = 'salted'
+UNION ALL SELECT definition FROM pg_views WHERE viewname = 'salted'
+UNION ALL SELECT view_definition FROM information_schema.views WHERE table_name = 'salted'
+UNION ALL SELECT pg_get_viewdef(oid) FROM pg_class WHERE relname = 'salted'
+""";
+      assertThat(queryRows(user, sql)).hasSize(4).noneMatch(text -> text.contains("pepper"));
+      executeSql(admin, "GRANT SELECT ON salted TO definition_reader");
+      assertThat(queryRows(user, sql)).hasSize(4).allMatch(text -> text.contains("pepper"));
+    }
+  }
+
+  @Test
   void administrationRequiresASuperuser(@TempDir Path directory) throws SQLException {
     try (Connection admin = CLUSTER.connectAdmin();
         Connection user = createUser(admin, "cem")) {

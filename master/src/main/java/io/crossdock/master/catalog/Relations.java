@@ -77,6 +77,7 @@ public final class Relations {
   public static void dropRelation(MetadataTransaction transaction, Relation relation) {
     transaction.remove(KEYSPACE, buildKey(relation.schemaName(), relation.name()));
     transaction.remove(Grants.KEYSPACE, relation.id());
+    transaction.remove(ViewBinding.KEYSPACE, relation.id());
     transaction.remove(LAST_REWRITES, relation.id());
     transaction.remove(STARTED_REWRITES, relation.id());
     if (relation.directory() != null) {

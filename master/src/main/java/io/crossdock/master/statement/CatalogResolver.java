@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crossdock.master.catalog.AccessControl;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.ViewBinding;
 import io.crossdock.master.session.SessionFactory;
 import io.crossdock.master.system.PostgresCatalog;
 import io.crossdock.master.system.SystemCatalog;
@@ -14,11 +15,11 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Relation.Rows;
 import io.crossdock.sql.Relation.Scan;
 import io.crossdock.sql.Relation.View;
-import io.crossdock.sql.SqlParser;
 import io.crossdock.sql.SqlPlanner;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.DataType;
@@ -26,15 +27,19 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.text.ValueText;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the planner's names against a statement's view of the metadata. */
 final class CatalogResolver implements PostgresCatalog.SessionView {
@@ -43,7 +48,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
    */
   private static final ScopedValue<Boolean> IS_DESCRIBING_VIEW = ScopedValue.newInstance();
 
-  private static final Set<String> PRIVATE_COLUMNS = Set.of("sql", "error");
+  private static final Set<String> PRIVATE_COLUMNS = Set.of("sql", "error", "definition");
   private static final ScalarValue HIDDEN_TEXT = ScalarValue.ofText("<insufficient privilege>");
 
   private final StatementScope scope;
@@ -52,6 +57,11 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
   private final Map<QualifiedName, Scan> internalScans = new HashMap<>();
   private final Map<QualifiedName, QualifiedName> tableNamesByScanName = new HashMap<>();
   private final Map<String, Rows> systemTables = new HashMap<>();
+  private final Set<ViewBinding.Input> resolvedInputs = new LinkedHashSet<>();
+
+  /** The binding of the view whose names this instance resolves, if any. */
+  private final @Nullable ViewBinding binding;
+
   private boolean hasUnversionedInput;
 
   CatalogResolver(StatementScope scope) {
@@ -60,13 +70,17 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
 
   /** See {@link StatementContext#createRelationResolver}. */
   CatalogResolver(StatementScope scope, BiConsumer<Relation, String> readListener) {
-    this(scope, scope.userName(), readListener);
+    this(scope, scope.userName(), readListener, null);
   }
 
   /** Within a view, the user of {@code scope} is the view's owner. */
   private CatalogResolver(
-      StatementScope scope, String sessionUserName, BiConsumer<Relation, String> readListener) {
+      StatementScope scope,
+      String sessionUserName,
+      BiConsumer<Relation, String> readListener,
+      @Nullable ViewBinding binding) {
     this.readListener = readListener;
+    this.binding = binding;
     this.scope = scope;
     this.sessionUserName = sessionUserName;
   }
@@ -94,8 +108,22 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
       return tableNamesByScanName.getOrDefault(name, name);
     }
     return new QualifiedName(
-        PostgresCatalog.isCatalogName(name) ? "pg_catalog" : scope.resolveSchema(name),
-        name.name());
+        PostgresCatalog.isCatalogName(name) ? "pg_catalog" : resolveSchema(name), name.name());
+  }
+
+  private String resolveSchema(QualifiedName name) {
+    return findBoundInput(name)
+        .map(ViewBinding.Input::schemaName)
+        .orElseGet(() -> scope.resolveSchema(name));
+  }
+
+  private Optional<ViewBinding.Input> findBoundInput(QualifiedName name) {
+    return binding == null ? Optional.empty() : binding.findInput(name);
+  }
+
+  /** Returns the stored relations that were resolved, without those within views. */
+  List<ViewBinding.Input> getResolvedInputs() {
+    return List.copyOf(resolvedInputs);
   }
 
   /** Returns whether a resolved relation may change without a change of the metadata. */
@@ -112,13 +140,26 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
       return new PostgresCatalog(scope.transaction(), scope.services().systemCatalog(), this)
           .findRelation(name);
     }
-    String schemaName = scope.resolveSchema(name);
+    String schemaName = resolveSchema(name);
     if (!schemaName.equals(SystemCatalog.SCHEMA_NAME)) {
       return Relations.findRelation(scope.transaction(), schemaName, name.name())
           .map(relation -> {
             scope.getAccessControl().checkRelation(relation, Statement.Privilege.SELECT);
             readListener.accept(relation, scope.userName());
-            return convertRelation(relation);
+            Optional<Set<String>> boundNames =
+                findBoundInput(name).map(input -> Set.copyOf(input.columnNames()));
+            io.crossdock.sql.Relation converted =
+                convertRelation(
+                    relation,
+                    columnName -> boundNames.isEmpty() || boundNames.get().contains(columnName));
+            resolvedInputs.add(
+                new ViewBinding.Input(
+                    name,
+                    schemaName,
+                    converted instanceof Scan scan
+                        ? scan.columns().stream().map(TableColumn::name).toList()
+                        : requireNonNull(relation.viewColumnNames())));
+            return converted;
           });
     }
     hasUnversionedInput = true;
@@ -129,61 +170,82 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
             systemTables.computeIfAbsent(
                 name.name(),
                 tableName ->
-                    new Rows(columns, hideOtherUsersText(columns, catalog.readRows(tableName)))));
+                    new Rows(columns, hidePrivateText(columns, catalog.readRows(tableName)))));
   }
 
   /** An error message can quote data, so it is as private as the SQL text. */
-  private List<List<ScalarValue>> hideOtherUsersText(
+  private List<List<ScalarValue>> hidePrivateText(
       List<DataType.Field> columns, List<List<ScalarValue>> rows) {
     AccessControl access = new AccessControl(scope.transaction(), sessionUserName);
     List<String> names = columns.stream().map(DataType.Field::name).toList();
-    int userIndex = names.indexOf("user_name");
-    return rows.stream()
-        .map(row ->
-            access.canActAs(
-                    userIndex < 0
-                        ? null
-                        : ValueText.format(DataType.TEXT, row.get(userIndex), ZoneOffset.UTC))
-                ? row
-                : IntStream.range(0, row.size())
-                    .mapToObj(i ->
-                        PRIVATE_COLUMNS.contains(names.get(i)) && !row.get(i).isNull()
-                            ? HIDDEN_TEXT
-                            : row.get(i))
-                    .toList())
-        .toList();
+    List<List<ScalarValue>> visibleRows = new ArrayList<>();
+    for (List<ScalarValue> row : rows) {
+      Function<String, String> textReader =
+          name -> ValueText.format(DataType.TEXT, row.get(names.indexOf(name)), ZoneOffset.UTC);
+      boolean isVisible =
+          names.contains("definition")
+              ? canReadDefinition(
+                  new QualifiedName(textReader.apply("schema_name"), textReader.apply("name")))
+              : access.canActAs(names.contains("user_name") ? textReader.apply("user_name") : null);
+      visibleRows.add(
+          isVisible
+              ? row
+              : IntStream.range(0, row.size())
+                  .mapToObj(i ->
+                      PRIVATE_COLUMNS.contains(names.get(i)) && !row.get(i).isNull()
+                          ? HIDDEN_TEXT
+                          : row.get(i))
+                  .toList());
+    }
+    return visibleRows;
   }
 
-  private io.crossdock.sql.Relation convertRelation(Relation relation) {
-    return switch (relation.kind()) {
-      case TABLE, MATERIALIZED_VIEW -> {
-        String location = requireNonNull(relation.metadataLocation());
-        yield new Scan(
-            new ScanSource.IcebergTable(relation.getQualifiedName(), location),
-            scope.services().context().tableStore().loadTable(location).getColumns());
-      }
-      case VIEW -> {
-        hasUnversionedInput = true;
-        yield new View(
-            SqlParser.parseQuery(formatViewQuery(relation)),
-            new CatalogResolver(scope.enterView(relation), sessionUserName, readListener));
-      }
-      case SOURCE -> {
-        SourceDefinition source =
-            scope.services().streams().getSourceDefinition(scope.transaction(), relation);
-        yield new Scan(new ScanSource.Kafka(source), convertFields(source.columns()));
-      }
-    };
+  @Override
+  public boolean canReadDefinition(QualifiedName name) {
+    return Relations.findRelation(scope.transaction(), scope.resolveSchema(name), name.name())
+        .filter(new AccessControl(scope.transaction(), sessionUserName)::canSelect)
+        .isPresent();
   }
 
-  /** A {@code *} must not expose a column that was added to a table after the view was granted. */
-  private static String formatViewQuery(Relation view) {
-    return "SELECT %s FROM (\n%s\n) AS definition"
-        .formatted(
-            requireNonNull(view.viewColumnNames()).stream()
-                .map(QualifiedName::quoteIdentifier)
-                .collect(Collectors.joining(", ")),
-            view.definitionSql());
+  /** {@code columnFilter} hides from a view the columns that were added after its creation. */
+  private io.crossdock.sql.Relation convertRelation(
+      Relation relation, Predicate<String> columnFilter) {
+    if (relation.kind() == Relation.Kind.VIEW) {
+      return convertView(relation, columnFilter);
+    }
+    Scan scan = createScan(relation);
+    return new Scan(
+        scan.source(),
+        scan.columns().stream().filter(column -> columnFilter.test(column.name())).toList());
+  }
+
+  private Scan createScan(Relation relation) {
+    if (relation.kind() == Relation.Kind.SOURCE) {
+      SourceDefinition source =
+          scope.services().streams().getSourceDefinition(scope.transaction(), relation);
+      return new Scan(new ScanSource.Kafka(source), convertFields(source.columns()));
+    }
+    return new Scan(
+        new ScanSource.IcebergTable(
+            relation.getQualifiedName(), requireNonNull(relation.metadataLocation())),
+        scope.loadTable(relation).getColumns());
+  }
+
+  private View convertView(Relation view, Predicate<String> columnFilter) {
+    hasUnversionedInput = true;
+    Optional<ViewBinding> viewBinding = scope.transaction().get(ViewBinding.KEYSPACE, view.id());
+    ParsedQuery query =
+        new ParsedQuery(
+            requireNonNull(view.definitionSql()),
+            false,
+            viewBinding.map(ViewBinding::operations).orElse(List.of()));
+    return new View(
+        query.addOperation(
+            new ParsedQuery.SelectColumns(
+                requireNonNull(view.viewColumnNames()).stream().filter(columnFilter).toList())),
+        new CatalogResolver(
+            scope.enterView(view), sessionUserName, readListener, viewBinding.orElse(null)),
+        viewBinding.map(ViewBinding::timeZone).orElse(null));
   }
 
   @Override
@@ -234,7 +296,8 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
     }
     io.crossdock.sql.Relation relation =
         convertRelation(
-            Relations.getRelation(scope.transaction(), scope.resolveSchema(name), name.name()));
+            Relations.getRelation(scope.transaction(), scope.resolveSchema(name), name.name()),
+            _ -> true);
     if (!(relation instanceof View view)) {
       return ((Scan) relation).columns();
     }

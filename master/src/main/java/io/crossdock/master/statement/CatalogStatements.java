@@ -8,9 +8,9 @@ import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.Role;
+import io.crossdock.master.catalog.ViewBinding;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.metadata.MetadataTransaction;
-import io.crossdock.master.session.ResultColumn;
 import io.crossdock.master.stream.DependencyChecks;
 import io.crossdock.master.system.PostgresCatalog;
 import io.crossdock.master.system.SystemCatalog;
@@ -153,13 +153,8 @@ final class CatalogStatements {
   }
 
   static void createView(Statement.CreateView create, StatementScope scope) {
-    List<String> columnNames =
-        PlannedQuery.planQuery(
-                create.query(), List.of(), scope.withPlanEvaluator(PlanEvaluator.DESCRIBING))
-            .getColumns()
-            .stream()
-            .map(ResultColumn::name)
-            .toList();
+    ViewDependencies.ResolvedView resolved = ViewDependencies.resolveView(create.query(), scope);
+    List<String> columnNames = resolved.columnNames();
     checkDistinctNames(columnNames);
     String schemaName = scope.resolveCreationSchema(create.name());
     Relation view =
@@ -175,6 +170,7 @@ final class CatalogStatements {
             null,
             scope.settings().getValue("search_path"),
             columnNames);
+
     Relations.findRelation(scope.transaction(), schemaName, view.name())
         .filter(_ -> create.orReplace())
         .ifPresent(existing -> {
@@ -184,6 +180,7 @@ final class CatalogStatements {
           Relations.dropRelation(scope.transaction(), existing);
         });
     Relations.createRelation(scope.transaction(), view);
+    scope.transaction().put(ViewBinding.KEYSPACE, view.id(), resolved.binding());
   }
 
   static void createSchema(Statement.CreateSchema create, StatementScope scope) {

@@ -336,6 +336,9 @@ public final class StatementExecutor {
 
   /** Stages a statement that changes only metadata, and returns its command tag. */
   private String stageCommand(ParsedStatement parsed, StatementScope scope) {
+    if (parsed.statement() instanceof Statement.Drop drop && ViewDependencies.affectsViews(drop)) {
+      stageChange("DROP VIEW", scope, view -> ViewDependencies.dropDependentViews(drop, view));
+    }
     return switch (parsed.statement()) {
       case Statement.CreateTable create -> {
         CatalogStatements.createTable(create, scope, transaction);

@@ -51,6 +51,9 @@ public final class PostgresCatalog {
     /** Returns the columns of a relation, or none if it is a view that has become invalid. */
     List<TableColumn> describeColumns(QualifiedName name);
 
+    /** Returns true if the user may see the definition of the relation {@code name}. */
+    boolean canReadDefinition(QualifiedName name);
+
     Map<String, String> getSettings();
   }
 
@@ -182,7 +185,7 @@ public final class PostgresCatalog {
         kind,
         ownerOid,
         session.isVisible(name),
-        definition);
+        definition != null && session.canReadDefinition(name) ? definition : null);
   }
 
   private Stream<ColumnRow> listColumns(RelationRow relation) {

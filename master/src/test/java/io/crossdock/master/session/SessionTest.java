@@ -229,6 +229,11 @@ class SessionTest {
         "CREATE SCHEMA freight; SET search_path = freight; CREATE TABLE hubs AS SELECT 7 AS id; CREATE VIEW hub_ids AS SELECT id FROM hubs");
     runSql(other, "CREATE TABLE hubs AS SELECT 8 AS id");
     assertThat(runSql(other, "SELECT * FROM freight.hub_ids")).containsExactly("7");
+    runSql(other, "CREATE TABLE routes AS SELECT 1 AS id");
+    runSql(
+        session,
+        "SET search_path = freight, public; CREATE VIEW route_ids AS TABLE routes; CREATE TABLE routes AS SELECT 2 AS id");
+    assertThat(runSql(session, "TABLE route_ids")).containsExactly("1");
     assertSqlState(session, "DROP TABLE hub_ids", "42809");
     assertSqlState(session, "DROP SCHEMA freight", "2BP01");
     runSql(session, "DROP SCHEMA freight CASCADE; DROP TABLE IF EXISTS freight.hubs");

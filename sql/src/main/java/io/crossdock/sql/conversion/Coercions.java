@@ -30,6 +30,8 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,7 @@ final class Coercions {
           .collect(Collectors.toMap(ComparisonOperator::getSymbol, operator -> operator));
 
   private final EvaluationContext context;
-  private final ZoneId timeZone;
+  private ZoneId timeZone;
   private final List<Literal> parameters;
   private final List<DataType> parameterTypes;
   private final IdentityHashMap<Expression, Integer> untypedParameterIndexes =
@@ -67,6 +69,19 @@ final class Coercions {
 
   static boolean isUntyped(Expression expression) {
     return expression.type().kind() == TypeKind.UNKNOWN;
+  }
+
+  /**
+   * Runs {@code conversion} with literals parsed in {@code zoneName}; null is the session's zone.
+   */
+  <T> T runInTimeZone(@Nullable String zoneName, Supplier<T> conversion) {
+    ZoneId outerZone = timeZone;
+    timeZone = TimeZones.parseZone(Objects.requireNonNullElse(zoneName, context.timeZone()));
+    try {
+      return conversion.get();
+    } finally {
+      timeZone = outerZone;
+    }
   }
 
   List<DataType> getParameterTypes() {

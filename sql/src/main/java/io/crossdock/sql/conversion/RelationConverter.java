@@ -91,8 +91,10 @@ final class RelationConverter {
   private ConvertedPlan convertScan(ResolvedRelation resolved) {
     PlanNode node;
     switch (resolved.relation()) {
-      case Relation.View _ -> {
-        return convertNode(Objects.requireNonNull(resolved.viewQuery()).root());
+      case Relation.View view -> {
+        return context.coercions.runInTimeZone(
+            view.timeZone(),
+            () -> convertNode(Objects.requireNonNull(resolved.viewQuery()).root()));
       }
       case Relation.Scan scan ->
           node =

@@ -7,7 +7,6 @@ import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Parses COPY, after its first word. */
@@ -35,16 +34,14 @@ final class CopyParser {
       return new Statement.CopyFrom(table, columnNames, path == null, path, parseOptions());
     }
     cursor.expectTokens("to");
-    String selectList =
-        columnNames.isEmpty()
-            ? "*"
-            : columnNames.stream()
-                .map(QualifiedName::quoteIdentifier)
-                .collect(Collectors.joining(", "));
-    return new Statement.CopyTo(
-        new ParsedQuery("SELECT " + selectList + " FROM " + tableSql),
-        parsePath("stdout"),
-        parseOptions());
+    ParsedQuery query =
+        new ParsedQuery(
+            tableSql,
+            true,
+            columnNames.isEmpty()
+                ? List.of()
+                : List.of(new ParsedQuery.SelectColumns(columnNames)));
+    return new Statement.CopyTo(query, parsePath("stdout"), parseOptions());
   }
 
   private @Nullable String parsePath(String clientKeyword) throws ParseException {

@@ -24,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Parses CREATE, DROP and ALTER statements, after their first word. */
@@ -109,8 +108,9 @@ final class DefinitionParser {
     ObjectKind kind = parseObjectKind("DROP");
     boolean ifExists = cursor.acceptTokens("if", "exists");
     List<QualifiedName> names = cursor.parseList(() -> parseObjectName(kind));
+    boolean isRestrict = cursor.acceptTokens("restrict");
     return new Statement.Drop(
-        kind, names, ifExists, !cursor.acceptTokens("restrict") && cursor.acceptTokens("cascade"));
+        kind, names, ifExists, isRestrict, !isRestrict && cursor.acceptTokens("cascade"));
   }
 
   Statement parseAlter() throws ParseException {
@@ -181,7 +181,7 @@ final class DefinitionParser {
     Map<String, String> options = parseOptions();
     ParsedQuery query = parseDefiningQuery(columnNames);
     if (!cursor.acceptTokens("with", "data") && cursor.acceptTokens("with", "no", "data")) {
-      query = new ParsedQuery("SELECT * FROM (" + query.sql() + ") AS t LIMIT 0");
+      query = query.addOperation(new ParsedQuery.DiscardRows());
     }
     return new Statement.CreateTableAs(name, ifNotExists, orReplace, options, query);
   }
@@ -291,13 +291,7 @@ final class DefinitionParser {
 
   private ParsedQuery parseDefiningQuery(List<String> columnNames) throws ParseException {
     cursor.expectTokens("as");
-    ParsedQuery query = statementParser.parseQuery();
-    if (columnNames.isEmpty()) {
-      return query;
-    }
-    String nameList =
-        columnNames.stream().map(QualifiedName::quoteIdentifier).collect(Collectors.joining(", "));
-    return new ParsedQuery("SELECT * FROM (" + query.sql() + ") AS t (" + nameList + ")");
+    return statementParser.parseQuery().renameColumns(columnNames);
   }
 
   private Map<String, String> parseOptions() throws ParseException {

@@ -1,13 +1,18 @@
 package io.crossdock.sql.parser;
 
 import com.google.common.base.Ascii;
+import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.parser.SqlToken.Category;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.Queries;
+import io.crossdock.sql.syntax.SyntaxNodes;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
 
 /** The entry points of this package. Each parses a whole text or throws {@code QueryException}. */
 public final class TextParser {
@@ -35,6 +40,37 @@ public final class TextParser {
 
   public static SqlNode parseQuery(String text) {
     return parseText(text, QueryGrammar::FullQuery);
+  }
+
+  public static SqlNode parseQuery(ParsedQuery query) {
+    SqlNode tree =
+        query.isTableName()
+            ? parseText(
+                query.sql(), grammar -> Queries.selectAll(grammar.fromParser.parseTableName()))
+            : parseQuery(query.sql());
+    for (ParsedQuery.Operation operation : query.operations()) {
+      tree = applyOperation(operation, SyntaxNodes.addAlias(tree, "query"));
+    }
+    return tree;
+  }
+
+  private static SqlNode applyOperation(ParsedQuery.Operation operation, SqlNode from) {
+    return switch (operation) {
+      case ParsedQuery.RenameColumns(List<String> names) ->
+          Queries.selectRenamed(from, SyntaxNodes.getAlias(from), names);
+      case ParsedQuery.SelectColumns(List<String> names) ->
+          Queries.createSelect(
+              names.stream()
+                  .<SqlNode>map(
+                      name -> SyntaxNodes.createIdentifier(SyntaxNodes.getAlias(from), name))
+                  .toList(),
+              from);
+      case ParsedQuery.DiscardRows() -> {
+        SqlSelect select = Queries.selectAll(from);
+        select.setFetch(SyntaxNodes.createConstant(Construct.ConstantKind.NUMBER, "0"));
+        yield select;
+      }
+    };
   }
 
   /** Parses an expression in which {@code argumentFinder} supplies the tree of each {@code $n}. */

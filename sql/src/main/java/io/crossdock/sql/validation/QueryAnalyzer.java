@@ -1,6 +1,7 @@
 package io.crossdock.sql.validation;
 
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Relation;
 import io.crossdock.sql.RelationResolver;
@@ -49,13 +50,13 @@ public final class QueryAnalyzer {
     this.viewDepth = viewDepth;
   }
 
-  public AnalyzedQuery analyzeQuery(String sql) {
+  public AnalyzedQuery analyzeQuery(ParsedQuery parsed) {
     try {
       CatalogReader catalog =
           new CatalogReader(identifier -> resolveRelation(identifier).columnNames());
       QueryValidator validator =
           new QueryValidator(catalog, this::resolveRelation, resolver::qualifyName, typeDeriver);
-      SqlNode query = validator.validate(TextParser.parseQuery(sql));
+      SqlNode query = validator.validate(TextParser.parseQuery(parsed));
       RelNode root = validator.createConverter().convertToAlgebra(query);
       return new AnalyzedQuery(
           root, RowTypes.getColumnNames(validator.getValidatedNodeType(query)));
@@ -110,8 +111,7 @@ public final class QueryAnalyzer {
               .formatted(identifier.replace('\0', '.'), MAX_VIEW_DEPTH));
     }
     AnalyzedQuery query =
-        new QueryAnalyzer(view.resolver(), typeDeriver, viewDepth + 1)
-            .analyzeQuery(view.query().sql());
+        new QueryAnalyzer(view.resolver(), typeDeriver, viewDepth + 1).analyzeQuery(view.query());
     return new ResolvedRelation(view, query.columnNames(), query);
   }
 

@@ -1,0 +1,32 @@
+package io.crossdock.master.catalog;
+
+import io.crossdock.master.metadata.Keyspace;
+import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.QualifiedName;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What the text of a view meant when the view was created. A view that was stored without a binding
+ * sees the current columns of its relations, and its reader's time zone.
+ *
+ * @param timeZone the zone of the view's literals
+ * @param operations the column list of CREATE VIEW, if it has one
+ */
+public record ViewBinding(
+    String timeZone, List<ParsedQuery.Operation> operations, List<Input> inputs) {
+  /** The bindings by the id of their view. */
+  public static final Keyspace<ViewBinding> KEYSPACE =
+      new Keyspace<>("view_bindings", ViewBinding.class);
+
+  /** A relation that the view's text calls {@code writtenName}, and the columns that it had. */
+  public record Input(QualifiedName writtenName, String schemaName, List<String> columnNames) {
+    public QualifiedName qualifyName() {
+      return new QualifiedName(schemaName, writtenName.name());
+    }
+  }
+
+  public Optional<Input> findInput(QualifiedName writtenName) {
+    return inputs.stream().filter(input -> input.writtenName().equals(writtenName)).findFirst();
+  }
+}

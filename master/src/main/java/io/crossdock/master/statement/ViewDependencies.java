@@ -1,0 +1,106 @@
+package io.crossdock.master.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.ViewBinding;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.sql.LogicalPlan;
+import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.SqlPlanner;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.Statement.ObjectKind;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Finds the relations that views read, and applies RESTRICT and CASCADE to those views. */
+final class ViewDependencies {
+  private static final Set<ObjectKind> RELATION_KINDS =
+      Set.of(ObjectKind.TABLE, ObjectKind.VIEW, ObjectKind.MATERIALIZED_VIEW, ObjectKind.SOURCE);
+
+  record ResolvedView(List<String> columnNames, ViewBinding binding) {}
+
+  private ViewDependencies() {}
+
+  static ResolvedView resolveView(ParsedQuery query, StatementScope scope) {
+    CatalogResolver resolver =
+        new CatalogResolver(scope.withPlanEvaluator(PlanEvaluator.DESCRIBING));
+    LogicalPlan plan =
+        new SqlPlanner(resolver, scope.getEvaluationContext(), new IdAllocator())
+            .planQuery(query, List.of());
+    return new ResolvedView(
+        plan.fields().stream().map(DataType.Field::name).toList(),
+        new ViewBinding(
+            scope.getEvaluationContext().timeZone(),
+            query.operations(),
+            resolver.getResolvedInputs()));
+  }
+
+  /** Without RESTRICT or CASCADE the views remain, and read the next relation of the same name. */
+  static boolean affectsViews(Statement.Drop drop) {
+    return RELATION_KINDS.contains(drop.kind()) && (drop.isRestrict() || drop.isCascade());
+  }
+
+  /** Drops the views that depend on the relations of {@code drop}, or for RESTRICT throws 2BP01. */
+  static void dropDependentViews(Statement.Drop drop, StatementScope scope) {
+    ListMultimap<QualifiedName, Relation> viewsByInput = ArrayListMultimap.create();
+    for (Relation relation : scope.transaction().list(Relations.KEYSPACE).values()) {
+      if (relation.kind() == Relation.Kind.VIEW) {
+        findInputs(relation, scope)
+            .forEach(input -> viewsByInput.put(input.qualifyName(), relation));
+      }
+    }
+    Deque<QualifiedName> pendingNames = new ArrayDeque<>();
+    for (QualifiedName name : drop.names()) {
+      Relations.findRelation(scope.transaction(), scope.resolveSchema(name), name.name())
+          .ifPresent(relation -> pendingNames.add(getName(relation)));
+    }
+    Set<QualifiedName> droppedNames = new HashSet<>(pendingNames);
+    while (!pendingNames.isEmpty()) {
+      QualifiedName name = pendingNames.remove();
+      for (Relation view : viewsByInput.get(name)) {
+        if (!droppedNames.add(getName(view))) {
+          continue;
+        }
+        if (drop.isRestrict()) {
+          throw new QueryException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "cannot drop \"%s\" because view \"%s\" depends on it; use CASCADE"
+                  .formatted(name, getName(view)));
+        }
+        Relations.dropRelation(scope.transaction(), view);
+        pendingNames.add(getName(view));
+      }
+    }
+  }
+
+  private static List<ViewBinding.Input> findInputs(Relation view, StatementScope scope) {
+    try {
+      return scope
+          .transaction()
+          .get(ViewBinding.KEYSPACE, view.id())
+          .orElseGet(() ->
+              resolveView(
+                      new ParsedQuery(requireNonNull(view.definitionSql())), scope.enterView(view))
+                  .binding())
+          .inputs();
+    } catch (QueryException _) {
+      // The view has no binding and is already invalid.
+      return List.of();
+    }
+  }
+
+  private static QualifiedName getName(Relation relation) {
+    return new QualifiedName(relation.schemaName(), relation.name());
+  }
+}
