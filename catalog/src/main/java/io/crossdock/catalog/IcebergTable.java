@@ -84,6 +84,11 @@ public final class IcebergTable {
         metadata, columns, getRootDirectory() + "/data/" + writeId);
   }
 
+  /** Returns the {@code WITH} options that give a new table the layout of this one. */
+  public Map<String, String> getOptions() {
+    return TableOptions.formatOptions(metadata);
+  }
+
   /** Returns the data files, roughly from the oldest to the newest. */
   public List<DataFileInfo> listDataFiles() {
     List<DataFileInfo> files = new ArrayList<>();

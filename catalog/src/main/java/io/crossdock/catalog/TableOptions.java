@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.iceberg.NullOrder;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -100,6 +101,49 @@ final class TableOptions {
       }
     }
     return TableMetadata.newTableMetadata(schema, spec, sortOrder, rootDirectory, properties);
+  }
+
+  /** The inverse of {@link #createMetadata}, without the options that are not set. */
+  static Map<String, String> formatOptions(TableMetadata metadata) {
+    Map<String, String> options = new HashMap<>();
+    options.put(
+        "partitioning",
+        metadata.spec().fields().stream()
+            .filter(field -> !field.transform().isVoid())
+            .map(field ->
+                formatPartitionTerm(
+                    field.transform().toString(), quoteColumn(metadata, field.sourceId())))
+            .collect(Collectors.joining(", ")));
+    options.put(
+        "sorted_by",
+        metadata.sortOrder().fields().stream()
+            .takeWhile(field -> field.transform().isIdentity())
+            .map(field ->
+                "%s %s %s"
+                    .formatted(
+                        quoteColumn(metadata, field.sourceId()),
+                        field.direction(),
+                        field.nullOrder()))
+            .collect(Collectors.joining(", ")));
+    String codec = metadata.property(TableProperties.PARQUET_COMPRESSION, "zstd");
+    options.put("compression", CODECS.containsKey(codec) && !codec.equals("zstd") ? codec : "");
+    options.put(
+        "target_file_size_bytes",
+        metadata.property(TableProperties.WRITE_TARGET_FILE_SIZE_BYTES, ""));
+    options.values().removeIf(String::isEmpty);
+    return options;
+  }
+
+  private static String formatPartitionTerm(String transform, String column) {
+    Matcher name = TRANSFORM_NAME.matcher(transform);
+    if (name.matches() && name.group(2) != null) {
+      return "%s(%s, %s)".formatted(name.group(1), column, name.group(2));
+    }
+    return transform.equals("identity") ? column : "%s(%s)".formatted(transform, column);
+  }
+
+  private static String quoteColumn(TableMetadata metadata, int fieldId) {
+    return '"' + metadata.schema().findColumnName(fieldId).replace("\"", "\"\"") + '"';
   }
 
   private static String parseCodec(String value) {

@@ -51,6 +51,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -211,6 +212,7 @@ public final class MasterServer implements AutoCloseable {
             Role.KEYSPACE,
             config.adminUser(),
             new Role(
+                UUID.randomUUID().toString(),
                 config.adminUser(),
                 true,
                 true,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.master.MasterConfig.StartupMode;
 import io.crossdock.master.session.Session;
+import io.crossdock.master.session.SessionFactory;
 import io.crossdock.master.session.StatementResult;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.sql.ParsedStatement;
@@ -106,7 +107,13 @@ public final class InProcessCluster implements AutoCloseable {
   }
 
   public Session openSession(String masterName) {
-    return masters.get(masterName).getSessionFactory().openSession("admin", Map.of());
+    return openSession(masterName, "admin");
+  }
+
+  public Session openSession(String masterName, String userName) {
+    SessionFactory factory = masters.get(masterName).getSessionFactory();
+    return factory.openSession(
+        userName, factory.findScramVerifier(userName).orElseThrow(), Map.of());
   }
 
   /** Returns the number of Parquet files in the warehouse. */

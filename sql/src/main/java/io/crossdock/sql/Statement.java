@@ -200,7 +200,7 @@ public sealed interface Statement {
   /**
    * SET or RESET. SET TIME ZONE sets {@code timezone}.
    *
-   * @param name lower case; {@code all} for RESET ALL and DISCARD ALL
+   * @param name lower case; {@code all} for RESET ALL
    * @param value null for the default; a list is joined by ", "
    */
   record SetVariable(String name, @Nullable String value, boolean isLocal) implements Statement {}
@@ -208,7 +208,13 @@ public sealed interface Statement {
   /** {@code name} is lower case; {@code all} for SHOW ALL. */
   record ShowVariable(String name) implements Statement {}
 
-  record Begin(boolean isReadOnly) implements Statement {}
+  /** {@code modes} are the settings that the transaction modes stand for. */
+  record Begin(List<SetVariable> modes) implements Statement {}
+
+  /** SET TRANSACTION or SET SESSION CHARACTERISTICS, with modes as in {@link Begin}. */
+  record SetTransaction(List<SetVariable> modes) implements Statement {}
+
+  record DiscardAll() implements Statement {}
 
   record Commit() implements Statement {}
 

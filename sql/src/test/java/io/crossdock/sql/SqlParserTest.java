@@ -71,7 +71,11 @@ class SqlParserTest {
     assertThat(parseStatement("SET search_path TO a, \"B\""))
         .isEqualTo(new Statement.SetVariable("search_path", "a, B", false));
     assertThat(parseStatement("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY"))
-        .isEqualTo(new Statement.Begin(true));
+        .isEqualTo(
+            new Statement.Begin(
+                List.of(
+                    new Statement.SetVariable("transaction_isolation", "repeatable read", true),
+                    new Statement.SetVariable("transaction_read_only", "on", true))));
     assertThat(parseStatement("EXPLAIN (ANALYZE, COSTS off) (SELECT 1)"))
         .isEqualTo(new Statement.Explain(new Statement.Query(new ParsedQuery("(SELECT 1)")), true));
   }

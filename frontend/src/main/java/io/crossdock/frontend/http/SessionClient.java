@@ -59,11 +59,11 @@ final class SessionClient implements AutoCloseable {
       return sessionFactory
           .findScramVerifier(credentials[0])
           .filter(verifier -> credentials.length == 2 && matchesPassword(verifier, credentials[1]))
-          .map(_ ->
+          .map(verifier ->
               new SessionClient(
                   credentials[0],
                   sessionFactory.openSession(
-                      credentials[0], Map.of("application_name", "crossdock http"))));
+                      credentials[0], verifier, Map.of("application_name", "crossdock http"))));
     } catch (IllegalArgumentException exception) {
       return Optional.empty(); // The header is not Base64, or the password is empty.
     }

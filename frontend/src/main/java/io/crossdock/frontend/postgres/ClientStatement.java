@@ -37,9 +37,14 @@ final class ClientStatement {
     return parsedStatement == null;
   }
 
-  /** Removes from {@code statements} what this statement names, if it is a DEALLOCATE. */
+  /**
+   * Removes from {@code statements} what this statement names, if it is a DEALLOCATE or DISCARD
+   * ALL.
+   */
   void applyDeallocation(Map<String, ClientStatement> statements) {
-    if (parsedStatement != null
+    if (parsedStatement != null && parsedStatement.statement() instanceof Statement.DiscardAll) {
+      statements.clear();
+    } else if (parsedStatement != null
         && parsedStatement.statement() instanceof Statement.Deallocate(String name)) {
       if (name == null) {
         statements.clear();

@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -24,6 +25,7 @@ final class MessageReader {
   private final DataInputStream input;
   private final ReentrantLock inputLock = new ReentrantLock();
   private volatile long lastMessageNanos = System.nanoTime();
+  private long consumedByteCount;
 
   MessageReader(Socket socket) throws IOException {
     this.socket = socket;
@@ -37,11 +39,49 @@ final class MessageReader {
   }
 
   Message readMessage(int maxBodyBytes) throws IOException {
+    return readMessage(maxBodyBytes, Duration.ZERO);
+  }
+
+  /** Throws 25P03 unless a message starts within {@code idleTimeout}, of which zero is no limit. */
+  Message readMessage(int maxBodyBytes, Duration idleTimeout) throws IOException {
     inputLock.lock();
     try {
-      return new Message((char) input.readUnsignedByte(), readBody(maxBodyBytes));
+      char type = readType(idleTimeout);
+      byte[] body = readBody(maxBodyBytes);
+      consumedByteCount += HEADER_BYTES + body.length;
+      return new Message(type, body);
     } finally {
       lastMessageNanos = System.nanoTime();
+      inputLock.unlock();
+    }
+  }
+
+  private char readType(Duration idleTimeout) throws IOException {
+    socket.setSoTimeout(Math.clamp(idleTimeout.toMillis(), 0, Integer.MAX_VALUE));
+    try {
+      return (char) input.readUnsignedByte();
+    } catch (SocketTimeoutException exception) {
+      throw new QueryException(
+          SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+          "terminating the connection: its transaction was idle for longer than idle_in_transaction_session_timeout (%d ms)"
+              .formatted(idleTimeout.toMillis()),
+          exception);
+    } finally {
+      socket.setSoTimeout(0);
+    }
+  }
+
+  /** Returns the total size of the messages that {@link #readMessage} has returned. */
+  long getConsumedByteCount() {
+    return consumedByteCount;
+  }
+
+  /** Returns {@link #getConsumedByteCount} plus a lower bound of the bytes that wait to be read. */
+  long countArrivedBytes() throws IOException {
+    inputLock.lock();
+    try {
+      return consumedByteCount + input.available();
+    } finally {
       inputLock.unlock();
     }
   }

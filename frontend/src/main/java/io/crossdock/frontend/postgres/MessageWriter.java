@@ -6,15 +6,18 @@ import io.crossdock.vector.QueryException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
 
 /** Buffers messages to a client. Only complete messages are ever sent. */
 final class MessageWriter {
   private static final int FLUSH_THRESHOLD_BYTES = 64 << 10;
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int INITIAL_CAPACITY = 2 * FLUSH_THRESHOLD_BYTES;
 
   private final OutputStream output;
   private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_CAPACITY);
   private int completeLength;
+  private long firstMessageNanos;
 
   MessageWriter(OutputStream output) {
     this.output = output;
@@ -27,6 +30,9 @@ final class MessageWriter {
   }
 
   void endMessage() {
+    if (completeLength == 0) {
+      firstMessageNanos = System.nanoTime();
+    }
     buffer.putInt(completeLength + 1, buffer.position() - completeLength - 1);
     completeLength = buffer.position();
   }
@@ -104,6 +110,16 @@ final class MessageWriter {
   /** Blocks while the client does not read, which is the backpressure on a result. */
   void flushIfFull() throws IOException {
     if (completeLength >= FLUSH_THRESHOLD_BYTES) {
+      flush();
+    }
+  }
+
+  /**
+   * Sends messages that have waited for long. While pipelined input is pending, only a failed write
+   * reveals that the client has gone.
+   */
+  void flushIfDelayed() throws IOException {
+    if (completeLength > 0 && System.nanoTime() - firstMessageNanos > MAX_DELAY_NANOS) {
       flush();
     }
   }

@@ -1,5 +1,6 @@
 package io.crossdock.frontend.postgres;
 
+import io.crossdock.master.session.ScramVerifier;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.session.SessionFactory;
 import io.crossdock.vector.QueryException;
@@ -143,14 +144,14 @@ public final class PostgresServer implements AutoCloseable {
       throw new QueryException(
           SqlState.CANNOT_CONNECT_NOW, "this master is starting up or has no quorum");
     }
-    authenticator.authenticateUser(userName, reader, writer);
+    ScramVerifier verifier = authenticator.authenticateUser(userName, reader, writer);
     if (!sessionPermits.tryAcquire()) {
       throw new QueryException(
           SqlState.TOO_MANY_CONNECTIONS,
           "this master already has %d connections".formatted(maxSessionCount));
     }
     try {
-      return sessionFactory.openSession(userName, parameters);
+      return sessionFactory.openSession(userName, verifier, parameters);
     } catch (RuntimeException exception) {
       sessionPermits.release();
       throw exception;

@@ -35,6 +35,7 @@ final class QueryProcessor {
   private final Map<String, Portal> portals = new HashMap<>();
   private final Map<String, String> reportedSettings = new HashMap<>();
   private boolean isSkippingUntilSync;
+  private long arrivedBytesAtParse;
 
   QueryProcessor(Session session, MessageReader reader, MessageWriter writer) {
     this.session = session;
@@ -48,7 +49,9 @@ final class QueryProcessor {
     try {
       writeReadyForQuery();
       while (true) {
-        Message message = reader.readMessage(MessageReader.MAX_MESSAGE_BYTES);
+        Message message =
+            reader.readMessage(MessageReader.MAX_MESSAGE_BYTES, session.getIdleTimeout());
+        session.setPipelined(reader.getConsumedByteCount() <= arrivedBytesAtParse);
         char type = message.getType();
         if (type == 'X') {
           return;
@@ -164,6 +167,7 @@ final class QueryProcessor {
             && !statement.hasParameters()
             && reader.isUnnamedPortalMessageNext('B');
     if (!statement.isEmpty() && !isOneOffQuery) {
+      arrivedBytesAtParse = reader.countArrivedBytes();
       statement.resolveTypes();
     }
     statements.put(name, statement);
@@ -280,7 +284,8 @@ final class QueryProcessor {
     session.sync();
   }
 
-  private void writeCommandComplete(String commandTag) {
+  private void writeCommandComplete(String commandTag) throws IOException {
+    writer.flushIfDelayed();
     writeNotices();
     writer.beginMessage('C').putString(commandTag).endMessage();
   }

@@ -40,8 +40,11 @@ final class ScramAuthenticator {
     this.sessionFactory = sessionFactory;
   }
 
-  /** Runs the exchange up to, but without, AuthenticationOk. Throws 28P01 for a wrong password. */
-  void authenticateUser(String userName, MessageReader reader, MessageWriter writer)
+  /**
+   * Runs the exchange up to, but without, AuthenticationOk, and returns the verifier that it used.
+   * Throws 28P01 for a wrong password.
+   */
+  ScramVerifier authenticateUser(String userName, MessageReader reader, MessageWriter writer)
       throws IOException {
     writer
         .beginMessage('R')
@@ -90,6 +93,7 @@ final class ScramAuthenticator {
         .putInt(AUTHENTICATION_SASL_FINAL)
         .putBytes(serverFinal.getBytes(UTF_8))
         .endMessage();
+    return verifier;
   }
 
   /** An unknown user gets a stable salt and fails at the proof, as a wrong password does. */

@@ -44,7 +44,8 @@ class PostgresServerTest {
           }
 
           @Override
-          public Session openSession(String userName, Map<String, String> startupParameters) {
+          public Session openSession(
+              String userName, ScramVerifier verifier, Map<String, String> startupParameters) {
             throw new AssertionError("no session is permitted");
           }
 

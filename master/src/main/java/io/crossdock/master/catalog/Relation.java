@@ -1,5 +1,6 @@
 package io.crossdock.master.catalog;
 
+import io.crossdock.master.metadata.CatalogObject;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
@@ -28,7 +29,8 @@ public record Relation(
     @Nullable String definitionSql,
     @Nullable String jobId,
     @Nullable String searchPath,
-    @Nullable List<String> viewColumnNames) {
+    @Nullable List<String> viewColumnNames)
+    implements CatalogObject {
 
   /** Creates a relation that has no names of its own to resolve. */
   public Relation(
@@ -64,12 +66,20 @@ public record Relation(
   }
 
   public Relation withMetadataLocation(String location) {
+    return withOwnerAndLocation(ownerName, location);
+  }
+
+  public Relation withOwnerName(String newOwnerName) {
+    return withOwnerAndLocation(newOwnerName, metadataLocation);
+  }
+
+  private Relation withOwnerAndLocation(String newOwnerName, @Nullable String location) {
     return new Relation(
         id,
         schemaName,
         name,
         kind,
-        ownerName,
+        newOwnerName,
         directory,
         location,
         definitionSql,

@@ -1,18 +1,28 @@
 package io.crossdock.master.catalog;
 
+import io.crossdock.master.metadata.CatalogObject;
 import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and changes schemas and relations in the replicated metadata. */
 public final class Relations {
   public static final String DEFAULT_SCHEMA = "public";
 
   /** A namespace of relations. */
-  public record Schema(String name, String ownerName) {}
+  public record Schema(@Nullable String id, String name, String ownerName)
+      implements CatalogObject {
+    /** Creates a schema with a new id. */
+    public Schema(String name, String ownerName) {
+      this(UUID.randomUUID().toString(), name, ownerName);
+    }
+  }
 
   public static final Keyspace<Schema> SCHEMAS = new Keyspace<>("schemas", Schema.class);
   public static final Keyspace<Relation> KEYSPACE = new Keyspace<>("relations", Relation.class);
@@ -40,6 +50,14 @@ public final class Relations {
         .orElseThrow(() ->
             new QueryException(
                 SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name)));
+  }
+
+  /** Resolves each relation of the schemas by its name, which binds a staged change to it. */
+  public static List<Relation> listRelations(MetadataView view, List<String> schemaNames) {
+    return view.list(KEYSPACE).values().stream()
+        .filter(relation -> schemaNames.contains(relation.schemaName()))
+        .map(relation -> getRelation(view, relation.schemaName(), relation.name()))
+        .toList();
   }
 
   /** Throws 3F000 if the schema does not exist. */

@@ -1,11 +1,13 @@
 package io.crossdock.master.catalog;
 
+import io.crossdock.master.metadata.CatalogObject;
 import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.master.session.ScramVerifier;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +17,13 @@ import org.jspecify.annotations.Nullable;
  * @param groupNames the roles of which this one is a direct member
  */
 public record Role(
+    @Nullable String id,
     String name,
     boolean isSuperuser,
     boolean canLogin,
     @Nullable ScramVerifier verifier,
-    List<String> groupNames) {
+    List<String> groupNames)
+    implements CatalogObject {
   public static final Keyspace<Role> KEYSPACE = new Keyspace<>("roles", Role.class);
 
   /** The grantee that stands for every role. */
@@ -34,6 +38,15 @@ public record Role(
   }
 
   public Role withGroupNames(List<String> names) {
-    return new Role(name, isSuperuser, canLogin, verifier, names);
+    return new Role(id, name, isSuperuser, canLogin, verifier, names);
+  }
+
+  /** Throws 42501 if this role was dropped, even if another one has its name now. */
+  public void checkNotDropped(MetadataView view) {
+    if (view.get(KEYSPACE, name).filter(current -> Objects.equals(current.id, id)).isEmpty()) {
+      throw new QueryException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "role \"%s\" of this session was dropped".formatted(name));
+    }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.catalog.WriteIntent;
+import io.crossdock.master.metadata.CatalogObject;
 import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.query.StageLayout;
@@ -32,7 +33,8 @@ public record DurableJob(
     Instant createdAt,
     @Nullable CronSchedule schedule,
     @Nullable Instant nextDueTime,
-    List<JobRun> runs) {
+    List<JobRun> runs)
+    implements CatalogObject {
 
   /** Jobs by name. */
   public static final Keyspace<DurableJob> KEYSPACE =
@@ -42,6 +44,11 @@ public record DurableJob(
   static final Keyspace<StageLayout> LAYOUTS = new Keyspace<>("stage_layouts", StageLayout.class);
 
   private static final int RETAINED_RUN_COUNT = 100;
+
+  @Override
+  public String id() {
+    return jobId;
+  }
 
   /** Returns the job id under which workers, write intents and pins know a run. */
   public String getRunId(JobRun run) {

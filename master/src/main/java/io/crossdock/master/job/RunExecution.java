@@ -142,7 +142,7 @@ final class RunExecution {
   }
 
   private void executeOnce(boolean retriesIoError) {
-    SqlTransaction transaction = new SqlTransaction(services.context(), Instant.now());
+    SqlTransaction transaction = new SqlTransaction(services.context(), Instant.now(), null);
     try {
       cancellation.waitFor(ticket.getAdmission());
       executeStatement(transaction);
@@ -171,16 +171,17 @@ final class RunExecution {
 
   private void executeStatement(SqlTransaction transaction) {
     try (SnapshotPins.Pin pin = transaction.acquireStatementPin()) {
+      ParsedStatement parsed = SqlParser.parseStatements(job.sql()).getFirst();
+      log.readSnapshot();
       StatementScope scope =
           new StatementScope(
               services,
-              transaction.refreshView(),
+              transaction.startStatement(parsed.statement(), true),
               job.userName(),
               job.settings().withValue("workload_class", workloadClass.name()),
               transaction.getStartTime(),
               run.scheduledTime(),
               _ -> {});
-      ParsedStatement parsed = SqlParser.parseStatements(job.sql()).getFirst();
       if (!WritePlan.isTableWrite(parsed.statement())) {
         // A query asks for admission itself, and must not wait for this run's own permit.
         ticket.close();
@@ -287,6 +288,7 @@ final class RunExecution {
     transaction.stageChange(this::verifyOwnership);
     transaction.stageChange(
         plan.buildCommit(
+            transaction,
             services.context().tableStore(),
             files,
             isAdopted || started.getCounters().retriedTaskCount() > 0));

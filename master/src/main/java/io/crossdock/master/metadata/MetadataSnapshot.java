@@ -83,6 +83,25 @@ public final class MetadataSnapshot implements MetadataView {
     return entry == null ? 0 : entry.version;
   }
 
+  /** Returns a snapshot for reading only, in which {@code keyspace} is as in {@code older}. */
+  public MetadataSnapshot withKeyspaceOf(MetadataSnapshot older, Keyspace<?> keyspace) {
+    return withContents(keyspace, older.getContents(keyspace.name()));
+  }
+
+  /** Like {@link #withKeyspaceOf}, but only for the keys that this snapshot lacks. */
+  public MetadataSnapshot withRemovedEntriesOf(MetadataSnapshot older, Keyspace<?> keyspace) {
+    Contents current = getContents(keyspace.name());
+    SortedMap<String, Entry> entries = new TreeMap<>(older.getContents(keyspace.name()).entries());
+    entries.putAll(current.entries());
+    return withContents(keyspace, new Contents(current.version(), entries));
+  }
+
+  private MetadataSnapshot withContents(Keyspace<?> keyspace, Contents contents) {
+    Map<String, Contents> next = new HashMap<>(keyspaces);
+    next.put(keyspace.name(), contents);
+    return new MetadataSnapshot(index, next);
+  }
+
   MetadataSnapshot applyWrites(long logIndex, List<MetadataCommand.Write> writes) {
     Map<String, Contents> next = new HashMap<>(keyspaces);
     for (MetadataCommand.Write write : writes) {

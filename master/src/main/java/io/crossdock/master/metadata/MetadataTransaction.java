@@ -2,13 +2,16 @@ package io.crossdock.master.metadata;
 
 import io.crossdock.rpc.RecordCodec;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +24,19 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataTransaction implements MetadataView {
   private record Key(String keyspace, String key) {}
 
+  /** A key of the snapshot, and the id of the {@link CatalogObject} that it resolved to. */
+  public record Binding(String keyspace, String key, @Nullable String id) {
+    /** Returns whether {@code other} resolves the same key to another object. */
+    public boolean contradicts(Binding other) {
+      return keyspace.equals(other.keyspace) && key.equals(other.key) && !equals(other);
+    }
+  }
+
   private final MetadataSnapshot snapshot;
   private final Set<MetadataCommand.Condition> conditions = new LinkedHashSet<>();
   private final Map<Key, Optional<Object>> writes = new LinkedHashMap<>();
+
+  private @Nullable Set<Binding> bindings;
 
   public MetadataTransaction(MetadataSnapshot snapshot) {
     this.snapshot = snapshot;
@@ -40,7 +53,34 @@ public final class MetadataTransaction implements MetadataView {
       return writes.get(writeKey).map(keyspace.valueType()::cast);
     }
     addCondition(keyspace, key);
-    return snapshot.get(keyspace, key);
+    Optional<V> value = snapshot.get(keyspace, key);
+    if (bindings != null && value.orElse(null) instanceof CatalogObject object) {
+      bindings.add(new Binding(keyspace.name(), key, object.id()));
+    }
+    return value;
+  }
+
+  /**
+   * Applies {@code change}, and returns the committed objects that it resolved with {@link #get}.
+   */
+  public Set<Binding> applyChange(Consumer<MetadataTransaction> change) {
+    Set<Binding> resolved = new HashSet<>();
+    bindings = resolved;
+    try {
+      change.accept(this);
+      return resolved;
+    } finally {
+      bindings = null;
+    }
+  }
+
+  /** Returns the keys of {@code keyspace} that {@link #get} has read from the snapshot. */
+  public List<String> listReadKeys(Keyspace<?> keyspace) {
+    return conditions.stream()
+        .filter(condition -> condition.keyspace().equals(keyspace.name()))
+        .map(MetadataCommand.Condition::key)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   @Override

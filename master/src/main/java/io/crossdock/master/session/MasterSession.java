@@ -1,5 +1,6 @@
 package io.crossdock.master.session;
 
+import io.crossdock.master.catalog.Role;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.job.Cancellation;
 import io.crossdock.master.statement.MaterializedResult;
@@ -16,6 +17,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -38,27 +40,31 @@ final class MasterSession implements Session {
 
   /** The open implicit or explicit transaction. */
   private final class OpenTransaction {
-    final SqlTransaction changes = new SqlTransaction(services.context(), Instant.now());
+    final SqlTransaction changes = new SqlTransaction(services.context(), Instant.now(), user);
     final StatementExecutor executor = new StatementExecutor(services, changes, copyChannel);
     final SessionSettings settingsAfterRollback = settings;
     SessionSettings settingsAfterCommit = settings;
-    boolean isReadOnly = settings.getValue("default_transaction_read_only").equals("on");
   }
 
   private final StatementServices services;
-  private final String userName;
+  private final Role user;
   private final SessionSettings initialSettings;
   private final List<String> notices = new ArrayList<>();
   private final Set<OpenResult> openResults = ConcurrentHashMap.newKeySet();
   private SessionSettings settings;
   private @Nullable OpenTransaction transaction;
   private boolean isFailed;
+  private boolean isPipelined;
+
+  /** Whether the last call of {@link #prepare} has read from a quorum, and no execution since. */
+  private boolean hasUnusedQuorumRead;
+
   private @Nullable CopyChannel copyChannel;
   private volatile @Nullable Cancellation currentCancellation;
 
-  MasterSession(StatementServices services, String userName, SessionSettings settings) {
+  MasterSession(StatementServices services, Role user, SessionSettings settings) {
     this.services = services;
-    this.userName = userName;
+    this.user = user;
     this.settings = settings;
     initialSettings = settings;
   }
@@ -71,6 +77,7 @@ final class MasterSession implements Session {
   @Override
   public PreparedStatement prepare(
       ParsedStatement parsed, List<@Nullable DataType> parameterTypes) {
+    hasUnusedQuorumRead = false;
     return runOrFail(() -> {
       checkNotFailed(parsed.statement());
       List<DataType> types =
@@ -93,7 +100,9 @@ final class MasterSession implements Session {
 
   private PreparedStatement describeStatement(ParsedStatement parsed, List<DataType> types) {
     try (SnapshotPins.Pin _ = services.context().pins().acquirePin()) {
-      return getTransaction().executor.describe(parsed, types, createScope());
+      return getTransaction()
+          .executor
+          .describe(parsed, types, createScope(parsed.statement(), false));
     }
   }
 
@@ -121,18 +130,22 @@ final class MasterSession implements Session {
           notices.add("there is already a transaction in progress");
         }
         getTransaction().changes.markExplicit();
-        getTransaction().isReadOnly |= begin.isReadOnly();
+        begin.modes().forEach(this::setVariable);
         yield MaterializedResult.ofCommand("BEGIN");
       }
       case Statement.Commit _ -> endTransactionBlock(!isFailed);
       case Statement.Rollback _ -> endTransactionBlock(false);
       case Statement.SetVariable set -> {
-        OpenTransaction open = getTransaction();
-        settings = applySet(set, settings);
-        if (!set.isLocal()) {
-          open.settingsAfterCommit = applySet(set, open.settingsAfterCommit);
-        }
+        setVariable(set);
         yield MaterializedResult.ofCommand(set.value() == null ? "RESET" : "SET");
+      }
+      case Statement.SetTransaction set -> {
+        set.modes().forEach(this::setVariable);
+        yield MaterializedResult.ofCommand("SET");
+      }
+      case Statement.DiscardAll _ -> {
+        setVariable(new Statement.SetVariable("all", null, false));
+        yield MaterializedResult.ofCommand("DISCARD ALL");
       }
       case Statement.ShowVariable show ->
           MaterializedResult.ofRows(getShowColumns(show), getShowRows(show), "SHOW");
@@ -154,7 +167,7 @@ final class MasterSession implements Session {
       commitTransaction();
     }
     OpenTransaction open = getTransaction();
-    if (open.isReadOnly && !StatementExecutor.isReadOnly(parsed.statement())) {
+    if (settings.isReadOnly() && !StatementExecutor.isReadOnly(parsed.statement())) {
       throw new QueryException(
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute a write in a read-only transaction");
     }
@@ -163,31 +176,62 @@ final class MasterSession implements Session {
       // A wait reads no file, and must not hold back the deletion of files for hours.
       result.pin.close();
     }
-    result.delegate = open.executor.execute(parsed, parameters, createScope(), result.cancellation);
+    result.delegate =
+        open.executor.execute(
+            parsed, parameters, createScope(parsed.statement(), true), result.cancellation);
     if (result.getColumns() == null) {
       result.close();
     }
     return result;
   }
 
-  private StatementScope createScope() {
+  private StatementScope createScope(Statement statement, boolean isExecution) {
+    if (!(isExecution && isPipelined && hasUnusedQuorumRead)) {
+      services.context().log().readSnapshot();
+    }
+    hasUnusedQuorumRead = !isExecution;
     SqlTransaction changes = getTransaction().changes;
+    if (!changes.hasSnapshot()) {
+      changes.setRepeatableRead(settings.isRepeatableRead());
+    }
     return new StatementScope(
         services,
-        changes.refreshView(),
-        userName,
+        changes.startStatement(statement, isExecution),
+        user.name(),
         settings,
         changes.getStartTime(),
         changes.getStartTime(),
         notices::add);
   }
 
-  private SessionSettings applySet(Statement.SetVariable set, SessionSettings base) {
-    if (set.name().equals("all")) {
-      return initialSettings;
+  private void setVariable(Statement.SetVariable set) {
+    OpenTransaction open = getTransaction();
+    SessionSettings next = applySet(set, settings);
+    if (open.changes.hasSnapshot()
+        && (next.isRepeatableRead() != settings.isRepeatableRead()
+            || (settings.isReadOnly() && !next.isReadOnly()))) {
+      throw new QueryException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "%s must be set before the first query of the transaction".formatted(set.name()));
     }
-    return base.withValue(
-        set.name(), set.value() == null ? initialSettings.getValue(set.name()) : set.value());
+    settings = next;
+    if (!set.isLocal()
+        && !Set.of(SessionSettings.ISOLATION, SessionSettings.READ_ONLY).contains(set.name())) {
+      open.settingsAfterCommit = applySet(set, open.settingsAfterCommit);
+    } else if (!open.changes.isExplicit()) {
+      notices.add(
+          "%s is set only until the end of this implicit transaction; use BEGIN first"
+              .formatted(set.name()));
+    }
+  }
+
+  private SessionSettings applySet(Statement.SetVariable set, SessionSettings base) {
+    if (set.value() != null) {
+      return base.withValue(set.name(), set.value());
+    }
+    return set.name().equals("all")
+        ? initialSettings.withModesOf(base, "")
+        : base.withValueOf(initialSettings, set.name());
   }
 
   private static List<ResultColumn> getShowColumns(Statement.ShowVariable show) {
@@ -197,14 +241,14 @@ final class MasterSession implements Session {
   }
 
   private List<List<ScalarValue>> getShowRows(Statement.ShowVariable show) {
+    // The transaction modes get their values when a transaction opens.
+    getTransaction();
     return switch (show.name()) {
       case "all" ->
           settings.listValues(false).entrySet().stream()
               .map(entry ->
                   List.of(ScalarValue.ofText(entry.getKey()), ScalarValue.ofText(entry.getValue())))
               .toList();
-      case "transaction_read_only" ->
-          List.of(List.of(ScalarValue.ofText(getTransaction().isReadOnly ? "on" : "off")));
       default -> List.of(List.of(ScalarValue.ofText(settings.getValue(show.name()))));
     };
   }
@@ -226,6 +270,20 @@ final class MasterSession implements Session {
   @Override
   public void setCopyChannel(CopyChannel channel) {
     copyChannel = channel;
+  }
+
+  @Override
+  public void setPipelined(boolean hadArrived) {
+    isPipelined = hadArrived;
+  }
+
+  @Override
+  public Duration getIdleTimeout() {
+    if (transaction == null && !isFailed) {
+      return Duration.ZERO;
+    }
+    return settings.getIdleTimeout(
+        !openResults.isEmpty() || (transaction != null && transaction.changes.holdsResources()));
   }
 
   @Override
@@ -280,7 +338,7 @@ final class MasterSession implements Session {
                   SqlState.STATEMENT_TOO_COMPLEX, "the statement is nested too deeply")
               : QueryException.from(e);
       if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
-        LOGGER.error("A statement of user {} failed", userName, e);
+        LOGGER.error("A statement of user {} failed", user.name(), e);
       }
       failTransaction(error);
       throw error;
@@ -299,6 +357,7 @@ final class MasterSession implements Session {
   private OpenTransaction getTransaction() {
     if (transaction == null) {
       transaction = new OpenTransaction();
+      settings = settings.withModesOf(settings, "default_");
     }
     return transaction;
   }
@@ -334,7 +393,8 @@ final class MasterSession implements Session {
 
   @Override
   public List<String> drainNotices() {
-    List<String> drained = List.copyOf(notices);
+    List<String> drained =
+        notices.isEmpty() || !settings.sendsNotices() ? List.of() : List.copyOf(notices);
     notices.clear();
     return drained;
   }

@@ -6,6 +6,7 @@ import io.crossdock.master.statement.StatementServices;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -38,7 +39,8 @@ public final class MasterSessionFactory implements SessionFactory {
   }
 
   @Override
-  public Session openSession(String userName, Map<String, String> startupParameters) {
+  public Session openSession(
+      String userName, ScramVerifier verifier, Map<String, String> startupParameters) {
     String database = startupParameters.getOrDefault("database", DATABASE_NAME);
     if (!database.equals(DATABASE_NAME)) {
       throw new QueryException(
@@ -46,8 +48,22 @@ public final class MasterSessionFactory implements SessionFactory {
           "database \"%s\" does not exist; the only database is \"%s\""
               .formatted(database, DATABASE_NAME));
     }
+    Role user =
+        services
+            .context()
+            .log()
+            .getLocalSnapshot()
+            .get(Role.KEYSPACE, userName)
+            .filter(role ->
+                role.canLogin()
+                    && role.verifier() != null
+                    && Arrays.equals(role.verifier().storedKey(), verifier.storedKey()))
+            .orElseThrow(() ->
+                new QueryException(
+                    SqlState.INVALID_PASSWORD,
+                    "role \"%s\" was changed during the login".formatted(userName)));
     return new MasterSession(
-        services, userName, SessionSettings.fromStartupParameters(startupParameters));
+        services, user, SessionSettings.fromStartupParameters(startupParameters));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.crossdock.master.session;
 import io.crossdock.plan.Expression;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.vector.DataType;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,17 @@ public interface Session extends AutoCloseable {
    * Enables COPY FROM STDIN and COPY TO STDOUT, which use {@code channel} within {@code execute}.
    */
   void setCopyChannel(CopyChannel channel);
+
+  /**
+   * Declares whether the request that is processed next had arrived before the last call of {@link
+   * #prepare}. If so, its execution needs no other read from a quorum of masters.
+   */
+  void setPipelined(boolean hadArrived);
+
+  /**
+   * Returns how long the client may stay idle before the session must be closed; zero is no limit.
+   */
+  Duration getIdleTimeout();
 
   /** Commits the implicit transaction, if there is one. */
   void sync();

@@ -17,10 +17,12 @@ public interface SessionFactory {
   /**
    * Opens a session for an authenticated user.
    *
+   * @param verifier what the client was authenticated with; 28P01 if the role no longer has it
    * @param startupParameters settings from the startup message, such as {@code application_name};
    *     {@code user} and {@code database} may be among them
    */
-  Session openSession(String userName, Map<String, String> startupParameters);
+  Session openSession(
+      String userName, ScramVerifier verifier, Map<String, String> startupParameters);
 
   /** Returns the catalog for other engines, which the caller closes. */
   ExternalCatalog openExternalCatalog(Duration leaseDuration);

@@ -41,6 +41,10 @@ public record SessionSettings(Map<String, String> values) {
       boolean isReported,
       @Nullable UnaryOperator<String> normalizer) {}
 
+  static final String ISOLATION = "transaction_isolation";
+  static final String READ_ONLY = "transaction_read_only";
+  private static final String IDLE_TIMEOUT = "idle_in_transaction_session_timeout";
+
   private static final Pattern DURATION =
       Pattern.compile("\\s*([0-9]{1,10})\\s*(ms|s|min|h|d)?\\s*");
 
@@ -65,12 +69,16 @@ public record SessionSettings(Map<String, String> values) {
               false,
               allowAny("debug[1-5]?|log|info|notice|warning|error")),
           new Definition(
-              "DateStyle", "ISO, MDY", true, allowOnly("ISO, MDY", "iso(\\s*,\\s*(mdy|ymd))?")),
+              "DateStyle", "ISO, MDY", true, allowOnly("ISO, MDY", "iso(\\s*,\\s*mdy)?")),
           new Definition(
-              "default_transaction_isolation", "read committed", false, allowAny("read committed")),
+              "default_transaction_isolation",
+              "read committed",
+              false,
+              SessionSettings::normalizeIsolation),
           new Definition(
               "default_transaction_read_only", "off", true, SessionSettings::normalizeBoolean),
           new Definition("extra_float_digits", "1", false, allowAny("[1-3]")),
+          new Definition(IDLE_TIMEOUT, "10min", false, SessionSettings::normalizeDuration),
           new Definition("in_hot_standby", "off", true, null),
           new Definition("integer_datetimes", "on", true, null),
           new Definition("IntervalStyle", "postgres", true, allowAny("postgres")),
@@ -83,15 +91,10 @@ public record SessionSettings(Map<String, String> values) {
           new Definition("server_version_num", "160000", false, null),
           new Definition("size_estimate_factor", "1", false, allowAny("[1-9][0-9]{0,8}")),
           new Definition("standard_conforming_strings", "on", true, allowOnly("on", "on|true")),
-          new Definition(
-              "statement_timeout",
-              "0",
-              false,
-              value -> parseDuration(value).isZero() ? "0" : value.strip()),
+          new Definition("statement_timeout", "0", false, SessionSettings::normalizeDuration),
           new Definition("TimeZone", "UTC", true, SessionSettings::normalizeTimeZone),
-          new Definition(
-              "transaction_isolation", "read committed", false, allowAny("read committed")),
-          new Definition("transaction_read_only", "off", false, null),
+          new Definition(ISOLATION, "read committed", false, SessionSettings::normalizeIsolation),
+          new Definition(READ_ONLY, "off", false, SessionSettings::normalizeBoolean),
           new Definition("workload_class", "auto", false, allowAny("auto|interactive|batch")));
 
   public static final SessionSettings DEFAULTS = new SessionSettings(Map.of());
@@ -108,6 +111,8 @@ public record SessionSettings(Map<String, String> values) {
                 word.replaceAll("\\\\(.)", "$1").replaceFirst("^(--|-c)", "").split("=", 2);
             if (assignment.length == 2) {
               settings = settings.withValue(assignment[0].replace('-', '_'), assignment[1]);
+            } else if (!assignment[0].isEmpty()) {
+              throw QueryException.createUnsupported("the startup option \"%s\"".formatted(word));
             }
           }
         }
@@ -135,6 +140,45 @@ public record SessionSettings(Map<String, String> values) {
           e);
     }
     return new SessionSettings(Map.copyOf(next));
+  }
+
+  /** Returns these settings with {@code name} as it is in {@code source}: set or not set. */
+  SessionSettings withValueOf(SessionSettings source, String name) {
+    Map<String, String> next = new HashMap<>(withValue(name, source.getValue(name)).values);
+    next.compute(getCanonicalName(name), (key, _) -> source.values.get(key));
+    return new SessionSettings(Map.copyOf(next));
+  }
+
+  /**
+   * Sets each transaction mode to the value that {@code source} has for its name with {@code
+   * prefix}.
+   */
+  SessionSettings withModesOf(SessionSettings source, String prefix) {
+    SessionSettings result = this;
+    for (String name : List.of(ISOLATION, READ_ONLY)) {
+      String value = source.getValue(prefix + name);
+      result = value.equals(getValue(name)) ? result : result.withValue(name, value);
+    }
+    return result;
+  }
+
+  boolean isReadOnly() {
+    return getValue(READ_ONLY).equals("on");
+  }
+
+  boolean isRepeatableRead() {
+    return getValue(ISOLATION).equals("repeatable read");
+  }
+
+  boolean sendsNotices() {
+    return !Set.of("warning", "error").contains(getValue("client_min_messages"));
+  }
+
+  /** Zero means none. The default does not apply to a transaction that holds no resources. */
+  Duration getIdleTimeout(boolean holdsResources) {
+    return holdsResources || values.containsKey(IDLE_TIMEOUT)
+        ? parseDuration(getValue(IDLE_TIMEOUT))
+        : Duration.ZERO;
   }
 
   public String getValue(String name) {
@@ -239,6 +283,17 @@ public record SessionSettings(Map<String, String> values) {
     return allowAny("on|true|yes|1|off|false|no|0").apply(value).matches("on|true|yes|1")
         ? "on"
         : "off";
+  }
+
+  private static String normalizeIsolation(String value) {
+    if (value.strip().equalsIgnoreCase("serializable")) {
+      throw QueryException.createUnsupported("ISOLATION LEVEL SERIALIZABLE");
+    }
+    return allowAny("read committed|read uncommitted|repeatable read").apply(value);
+  }
+
+  private static String normalizeDuration(String value) {
+    return parseDuration(value).isZero() ? "0" : value.strip();
   }
 
   private static Duration parseDuration(String value) {

@@ -3,6 +3,7 @@ package io.crossdock.master.statement;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.TableChange;
+import io.crossdock.catalog.TableStore;
 import io.crossdock.master.MasterContext;
 import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relation;
@@ -12,6 +13,7 @@ import io.crossdock.master.catalog.ViewBinding;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.stream.DependencyChecks;
+import io.crossdock.master.stream.SinkTargets;
 import io.crossdock.master.system.PostgresCatalog;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.plan.table.TableColumn;
@@ -130,26 +132,29 @@ final class CatalogStatements {
   static void truncateTable(QualifiedName name, StatementScope scope, SqlTransaction transaction) {
     TableCommit commit =
         new TableCommit(
-            scope.services().context().tableStore(), TableChange.ofOverwrite(List.of()));
+            transaction,
+            scope.services().context().tableStore(),
+            TableChange.ofOverwrite(List.of()));
     transaction.stageChange(
         view -> commit.applyTo(view, scope.withTransaction(view).getWritableTable(name)));
   }
 
-  static void addColumn(Statement.AddColumn add, StatementScope scope) {
-    Relation table = scope.getWritableTable(add.name());
+  static void addColumn(Statement.AddColumn add, StatementScope scope, SqlTransaction transaction) {
     if (add.column().isNotNull()) {
       throw QueryException.createUnsupported("ADD COLUMN with NOT NULL");
     }
-    String location =
-        scope
-            .services()
-            .context()
-            .tableStore()
-            .addColumn(
-                requireNonNull(table.metadataLocation()),
-                TableColumn.of(add.column().name(), add.column().type())
-                    .withModifier(add.column().modifier()));
-    Relations.putRelation(scope.transaction(), table.withMetadataLocation(location));
+    TableStore store = scope.services().context().tableStore();
+    TableColumn column =
+        TableColumn.of(add.column().name(), add.column().type())
+            .withModifier(add.column().modifier());
+    TableCommit commit =
+        new TableCommit(
+            transaction,
+            store,
+            baseLocation ->
+                new TableStore.Expiry(store.addColumn(baseLocation, column), List.of()));
+    transaction.stageChange(
+        view -> commit.applyTo(view, scope.withTransaction(view).getWritableTable(add.name())));
   }
 
   static void createView(Statement.CreateView create, StatementScope scope) {
@@ -215,6 +220,7 @@ final class CatalogStatements {
               relation -> {
                 relation.checkKind(toRelationKind(drop.kind()));
                 relation.checkNotMaintained();
+                SinkTargets.checkNoSink(scope.transaction(), relation);
                 Relations.dropRelation(scope.transaction(), relation);
               },
               () ->
@@ -238,10 +244,7 @@ final class CatalogStatements {
             scope);
         continue;
       }
-      for (Relation relation : transaction.list(Relations.KEYSPACE).values()) {
-        if (!relation.schemaName().equals(name.name())) {
-          continue;
-        }
+      for (Relation relation : Relations.listRelations(transaction, List.of(name.name()))) {
         boolean isStreaming = relation.jobId() != null || relation.kind() == Relation.Kind.SOURCE;
         if (!drop.isCascade() || isStreaming) {
           throw new QueryException(
@@ -254,6 +257,7 @@ final class CatalogStatements {
                           ? "drop its sinks, materialized views and sources first"
                           : "use CASCADE"));
         }
+        SinkTargets.checkNoSink(transaction, relation);
         Relations.dropRelation(transaction, relation);
       }
       transaction.remove(Relations.SCHEMAS, name.name());

@@ -17,6 +17,7 @@ import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** Stages CREATE, ALTER and DROP ROLE, GRANT and REVOKE. */
@@ -34,7 +35,8 @@ final class RoleStatements {
     definition.groupNames().forEach(groupName -> Role.getRole(transaction, groupName));
     Role base =
         definition.isCreate()
-            ? new Role(name, false, false, null, definition.groupNames())
+            ? new Role(
+                UUID.randomUUID().toString(), name, false, false, null, definition.groupNames())
             : Role.getRole(transaction, name);
     ScramVerifier verifier = base.verifier();
     if (definition.password() != null) {
@@ -45,6 +47,7 @@ final class RoleStatements {
         Role.KEYSPACE,
         name,
         new Role(
+            base.id(),
             name,
             Objects.requireNonNullElse(definition.isSuperuser(), base.isSuperuser()),
             Objects.requireNonNullElse(definition.canLogin(), base.canLogin()),
@@ -161,10 +164,7 @@ final class RoleStatements {
               Relations.getRelation(scope.transaction(), scope.resolveSchema(name), name.name()))
           .toList();
     }
-    List<String> schemaNames = listSchemaNames(grant, scope);
-    return scope.transaction().list(Relations.KEYSPACE).values().stream()
-        .filter(relation -> schemaNames.contains(relation.schemaName()))
-        .toList();
+    return Relations.listRelations(scope.transaction(), listSchemaNames(grant, scope));
   }
 
   private static List<String> listSchemaNames(

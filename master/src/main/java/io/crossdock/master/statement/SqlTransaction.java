@@ -1,12 +1,20 @@
 package io.crossdock.master.statement;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.crossdock.master.MasterContext;
+import io.crossdock.master.catalog.Garbage;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Role;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.metadata.MetadataTransaction.Binding;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -15,6 +23,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,9 +32,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A SQL transaction: a list of staged metadata changes that commit as one log entry.
  *
- * <p>Each statement reads a new snapshot with the staged changes applied to it, which is READ
- * COMMITTED. A change is a function, so after a conflict it is applied again to the newer snapshot,
- * and fails only if it cannot be. Not thread-safe.
+ * <p>Each statement reads a snapshot with the staged changes applied to it. A change is a function,
+ * so after a conflict it is applied again to the newer snapshot. Once its statement has finished,
+ * it must resolve its names to the same objects. Not thread-safe.
  */
 public final class SqlTransaction {
   private static final Logger LOGGER = LoggerFactory.getLogger(SqlTransaction.class);
@@ -33,20 +42,56 @@ public final class SqlTransaction {
   /** A view this many log entries old is renewed before the commit, well within deduplication. */
   private static final int MAX_VIEW_AGE = 1000;
 
+  private static final int MAX_FILES_PER_LOG_ENTRY = 5000;
   private static final Duration COMMIT_TICKET_TIMEOUT = Duration.ofMinutes(1);
+
+  /**
+   * A change, and the objects that it resolved.
+   *
+   * @param toleratesCreation whether the statement is a CREATE with IF NOT EXISTS
+   */
+  private record StagedChange(
+      Consumer<MetadataTransaction> action, Set<Binding> bindings, boolean toleratesCreation) {
+    void checkBindings(Set<Binding> current) {
+      Set<Binding> changed =
+          toleratesCreation
+              ? Sets.filter(bindings, binding -> current.stream().anyMatch(binding::contradicts))
+              : Sets.symmetricDifference(bindings, current);
+      if (!changed.isEmpty()) {
+        throw new QueryException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access: another transaction created, dropped or renamed \"%s\""
+                .formatted(changed.iterator().next().key().replace('\0', '.')));
+      }
+    }
+  }
 
   private final MetadataLog log;
   private final SnapshotPins pins;
   private final CommitQueue commitQueue;
   private final Instant startTime;
-  private final List<Consumer<MetadataTransaction>> changes = new ArrayList<>();
+  private final @Nullable Role user;
+  private final TransactionReads reads = new TransactionReads();
+  private final List<StagedChange> changes = new ArrayList<>();
+  private final List<String> preparedFiles = new ArrayList<>();
   private final List<String> writeIds = new ArrayList<>();
   private final List<Consumer<Optional<QueryException>>> endListeners = new ArrayList<>();
   private @Nullable MetadataTransaction view;
   private SnapshotPins.@Nullable Pin statementPin;
   private boolean isExplicit;
+  private boolean isRepeatableRead;
 
-  public SqlTransaction(MasterContext context, Instant startTime) {
+  /** The view in which the current statement resolves the tables that it reads. */
+  private @Nullable MetadataTransaction statementView;
+
+  private boolean statementToleratesCreation;
+
+  /** How many of the changes belong to finished statements. */
+  private int boundChangeCount;
+
+  /** {@code user} is the role that logged in; null for a job, whose role cannot be dropped. */
+  public SqlTransaction(MasterContext context, Instant startTime, @Nullable Role user) {
+    this.user = user;
     log = context.log();
     pins = context.pins();
     commitQueue =
@@ -68,6 +113,21 @@ public final class SqlTransaction {
     return isExplicit;
   }
 
+  /** Selects the isolation level. Requires that {@link #hasSnapshot} is false. */
+  public void setRepeatableRead(boolean isEnabled) {
+    isRepeatableRead = isEnabled;
+  }
+
+  /** Returns whether a statement has read the metadata. */
+  public boolean hasSnapshot() {
+    return view != null;
+  }
+
+  /** Returns whether the transaction delays a compaction or the deletion of files. */
+  public boolean holdsResources() {
+    return !writeIds.isEmpty() || reads.hasFixedSnapshot();
+  }
+
   public boolean hasChanges() {
     return !changes.isEmpty();
   }
@@ -84,11 +144,58 @@ public final class SqlTransaction {
     return requireNonNull(statementPin);
   }
 
-  /** Returns the current metadata with the staged changes. The caller holds a snapshot pin. */
+  /**
+   * Returns the view for describing or executing {@code statement}. The caller holds a snapshot
+   * pin, and has called {@link MetadataLog#readSnapshot} since it received the statement.
+   */
+  public MetadataTransaction startStatement(Statement statement, boolean isExecution) {
+    if (statementView != null) {
+      reads.addStatement(statementView);
+    }
+    if (isRepeatableRead
+        && !reads.hasFixedSnapshot()
+        && !(statement instanceof Statement.WaitForJob)) {
+      reads.fixSnapshot(pins.acquirePin(), log.getLocalSnapshot());
+    }
+    boundChangeCount = changes.size();
+    statementToleratesCreation =
+        switch (statement) {
+          case Statement.CreateTable create -> create.ifNotExists();
+          case Statement.CreateTableAs create -> create.ifNotExists();
+          case Statement.CreateSchema create -> create.ifNotExists();
+          default -> false;
+        };
+    MetadataTransaction next = refreshView();
+    // The execution of a query can reuse the plan of its description.
+    statementView = isExecution || statement instanceof Statement.Query ? next : null;
+    return next;
+  }
+
+  /** Returns a later view for the current statement. The caller holds a snapshot pin. */
   public MetadataTransaction refreshView() {
-    MetadataTransaction next = new MetadataTransaction(log.readSnapshot());
+    return applyChanges(reads.selectSnapshot(log.getLocalSnapshot()));
+  }
+
+  private MetadataTransaction buildCommitAttempt() {
+    return applyChanges(log.readSnapshot());
+  }
+
+  private MetadataTransaction applyChanges(MetadataSnapshot snapshot) {
+    MetadataTransaction next = new MetadataTransaction(snapshot);
+    if (user != null) {
+      user.checkNotDropped(next);
+    }
     try {
-      changes.forEach(change -> change.accept(next));
+      for (int i = 0; i < changes.size(); i++) {
+        StagedChange change = changes.get(i);
+        Set<Binding> bindings = next.applyChange(change.action());
+        if (i < boundChangeCount) {
+          change.checkBindings(bindings);
+        } else {
+          // The client has no result yet, so the statement can be ordered after the other commit.
+          changes.set(i, new StagedChange(change.action(), bindings, change.toleratesCreation()));
+        }
+      }
     } catch (QueryException e) {
       if (isExplicit && e.getSqlState().getCode().startsWith("42")) {
         throw new QueryException(
@@ -104,14 +211,30 @@ public final class SqlTransaction {
 
   /** Applies {@code change} to the latest view and stages it. After a failure, roll back. */
   public void stageChange(Consumer<MetadataTransaction> change) {
-    change.accept(requireNonNull(view));
-    changes.add(change);
+    changes.add(
+        new StagedChange(
+            change, requireNonNull(view).applyChange(change), statementToleratesCreation));
+  }
+
+  /**
+   * Precedes a change that discards all rows of {@code table}, so that it cannot discard a row that
+   * an earlier statement, which may have copied the table, did not see.
+   */
+  void stageDiscardCheck(Relation table) {
+    stageChange(reads.buildDiscardCheck(table));
+  }
+
+  /** Registers metadata files that a rollback deletes. */
+  void addPreparedFiles(List<String> files) {
+    preparedFiles.addAll(files);
   }
 
   /** Logs a write's intent now, and aborts the write unless this transaction commits. */
   void beginWrite(String writeId, WriteIntent intent) {
     writeIds.add(writeId);
-    log.update(transaction -> intent.addTo(transaction, writeId));
+    MetadataTransaction entry = new MetadataTransaction(log.getLocalSnapshot());
+    intent.addTo(entry, writeId);
+    checkState(log.commit(entry), "the unconditional intent of write %s had a conflict", writeId);
   }
 
   /**
@@ -146,20 +269,44 @@ public final class SqlTransaction {
   public void commit() {
     if (hasChanges()) {
       try (SnapshotPins.Pin _ = pins.acquirePin()) {
-        MetadataTransaction attempt = requireNonNull(view);
-        if (log.getLocalSnapshot().getIndex() - attempt.getSnapshot().getIndex() > MAX_VIEW_AGE) {
-          attempt = refreshView();
+        if (isExplicit || reads.hasFixedSnapshot()) {
+          boundChangeCount = changes.size();
         }
-        commitQueue.commitInOrder(attempt, this::refreshView);
+        MetadataTransaction attempt = requireNonNull(view);
+        if (reads.hasFixedSnapshot()
+            || log.getLocalSnapshot().getIndex() - attempt.getSnapshot().getIndex()
+                > MAX_VIEW_AGE) {
+          attempt = buildCommitAttempt();
+        }
+        commitAttempt(attempt);
       }
     }
+    reads.close();
     endListeners.forEach(listener -> listener.accept(Optional.empty()));
+  }
+
+  /**
+   * Afterwards, a rollback deletes the prepared files only if the commit is known to have failed.
+   */
+  private void commitAttempt(MetadataTransaction attempt) {
+    boolean mayBeCommitted = true;
+    try {
+      commitQueue.commitInOrder(attempt, this::buildCommitAttempt);
+    } catch (QueryException e) {
+      mayBeCommitted = e.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
+      throw e;
+    } finally {
+      if (mayBeCommitted) {
+        preparedFiles.clear();
+      }
+    }
   }
 
   /** Discards the changes. Safe after a commit of unknown outcome: an abort needs the intent. */
   public void rollBack(QueryException reason) {
     endListeners.forEach(listener -> listener.accept(Optional.of(reason)));
-    if (writeIds.isEmpty()) {
+    reads.close();
+    if (writeIds.isEmpty() && preparedFiles.isEmpty()) {
       return;
     }
     // If this fails for lack of a quorum, the leader aborts the writes when this incarnation ends.
@@ -167,6 +314,9 @@ public final class SqlTransaction {
       try {
         log.update(transaction ->
             writeIds.forEach(writeId -> WriteIntent.abortWrite(transaction, writeId)));
+        for (List<String> files : Lists.partition(preparedFiles, MAX_FILES_PER_LOG_ENTRY)) {
+          log.update(transaction -> Garbage.addFiles(transaction, files));
+        }
       } catch (QueryException e) {
         LOGGER.warn("Could not abort writes {}: {}", writeIds, e.getMessage());
       }

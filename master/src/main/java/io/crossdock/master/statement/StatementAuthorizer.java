@@ -114,6 +114,8 @@ final class StatementAuthorizer {
           Statement.SetVariable _,
           Statement.ShowVariable _,
           Statement.Begin _,
+          Statement.SetTransaction _,
+          Statement.DiscardAll _,
           Statement.Commit _,
           Statement.Rollback _,
           Statement.Deallocate _ -> {}

@@ -104,6 +104,8 @@ public final class StatementExecutor {
       StatementScope scope,
       Cancellation cancellation) {
     StatementAuthorizer.authorizeStatement(parsed.statement(), scope);
+    TableReplacement.listDiscardedTables(parsed.statement(), scope)
+        .forEach(transaction::stageDiscardCheck);
     return switch (parsed.statement()) {
       case Statement.Query query ->
           executeQuery(parsed.sql(), query, parameters, scope, cancellation);
@@ -255,7 +257,10 @@ public final class StatementExecutor {
     try {
       transaction.stageChange(
           plan.buildCommit(
-              services.context().tableStore(), files, job.getCounters().retriedTaskCount() > 0));
+              transaction,
+              services.context().tableStore(),
+              files,
+              job.getCounters().retriedTaskCount() > 0));
     } catch (QueryException e) {
       tracked.finish(e);
       throw e;
@@ -367,8 +372,10 @@ public final class StatementExecutor {
       case Statement.Rename rename
           when rename.kind() == ObjectKind.SCHEMA || rename.kind() == ObjectKind.JOB ->
           throw QueryException.createUnsupported("ALTER " + rename.kind() + " ... RENAME");
-      case Statement.AddColumn add when add.kind() == ObjectKind.TABLE ->
-          stageChange("ALTER TABLE", scope, view -> CatalogStatements.addColumn(add, view));
+      case Statement.AddColumn add when add.kind() == ObjectKind.TABLE -> {
+        CatalogStatements.addColumn(add, scope, transaction);
+        yield "ALTER TABLE";
+      }
       case Statement.AddColumn add when add.kind() != ObjectKind.SOURCE ->
           throw QueryException.createUnsupported("ALTER " + add.kind() + " ... ADD COLUMN");
       case Statement.DefineRole role ->

@@ -25,17 +25,23 @@ final class TableCommit {
       List<String> addedFiles,
       List<String> unreferencedFiles) {}
 
+  private final SqlTransaction owner;
   private final TableStore tableStore;
   private final Function<String, TableStore.Expiry> preparation;
   private final List<String> filesOfLostAttempts = new ArrayList<>();
   private @Nullable Prepared prepared;
 
-  TableCommit(TableStore tableStore, TableChange change) {
-    this(tableStore, baseLocation -> tableStore.prepareCommitAndExpire(baseLocation, change));
+  TableCommit(SqlTransaction owner, TableStore tableStore, TableChange change) {
+    this(
+        owner, tableStore, baseLocation -> tableStore.prepareCommitAndExpire(baseLocation, change));
   }
 
   /** {@code preparation} writes the version that follows a base location. */
-  TableCommit(TableStore tableStore, Function<String, TableStore.Expiry> preparation) {
+  TableCommit(
+      SqlTransaction owner,
+      TableStore tableStore,
+      Function<String, TableStore.Expiry> preparation) {
+    this.owner = owner;
     this.tableStore = tableStore;
     this.preparation = preparation;
   }
@@ -55,6 +61,7 @@ final class TableCommit {
               location,
               tableStore.listCommitFiles(baseLocation, location),
               expiry.unreferencedFiles());
+      owner.addPreparedFiles(prepared.addedFiles());
     }
     Relations.putRelation(transaction, table.withMetadataLocation(prepared.location()));
     Garbage.addFiles(

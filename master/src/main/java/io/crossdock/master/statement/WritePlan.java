@@ -6,7 +6,6 @@ import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableStore;
-import io.crossdock.master.catalog.AccessControl;
 import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
@@ -43,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  *     in the catalog yet
  * @param fileDirectory holds the data files of this write only
  * @param readsTable whether the query reads the target
+ * @param replacedLocation for CREATE OR REPLACE, the version of the existing table at planning time
  * @param replacedFiles the data files that a REPLACE removes
  * @param lastRewrite for a REPLACE, the rewrite of the target that preceded planning
  * @param commandTag null if it counts the written rows
@@ -54,6 +54,7 @@ public record WritePlan(
     Relation table,
     String fileDirectory,
     boolean readsTable,
+    @Nullable String replacedLocation,
     List<String> replacedFiles,
     Relations.@Nullable Rewrite lastRewrite,
     @Nullable String commandTag,
@@ -157,8 +158,7 @@ public record WritePlan(
         query.logical().fields().stream()
             .map(field -> TableColumn.of(field.name(), field.type()))
             .toList();
-    Relation table =
-        CatalogStatements.createEmptyTable(create.name(), columns, create.options(), scope);
+    Relation table = TableReplacement.createEmptyTable(create, columns, scope);
     Mode mode =
         create.orReplace()
             ? Mode.CREATE_OR_REPLACE
@@ -188,12 +188,19 @@ public record WritePlan(
         scope.services().context().tableStore().loadTable(location).createWriteTarget(writeId);
     PlanNode input = query.logical().root();
     PlanEvaluator evaluator = scope.planEvaluator();
+    String replacedLocation =
+        mode == Mode.CREATE_OR_REPLACE
+            ? Relations.findRelation(scope.transaction(), table.schemaName(), table.name())
+                .map(Relation::metadataLocation)
+                .orElse(null)
+            : null;
+    String readLocation = Objects.requireNonNullElse(replacedLocation, location);
     boolean readsTable =
-        (evaluator != null && evaluator.hasScanned(location))
+        (evaluator != null && evaluator.hasScanned(readLocation))
             || input.findNodes(PlanNode.TableScan.class).stream()
                 .anyMatch(scan ->
                     scan.source() instanceof ScanSource.IcebergTable source
-                        && source.metadataLocation().equals(location));
+                        && source.metadataLocation().equals(readLocation));
     DistributedPlan plan =
         query.distribute(new PlanNode.TableWrite(input, target, input.getOutputColumns()), scope);
     JobPlan job = scope.resolveSplits(plan);
@@ -204,6 +211,7 @@ public record WritePlan(
         table,
         target.directory(),
         readsTable,
+        replacedLocation,
         replacement == null ? List.of() : List.copyOf(replacement.affectedFiles()),
         scope.transaction().get(Relations.LAST_REWRITES, table.id()).orElse(null),
         replacement == null ? null : replacement.commandTag(),
@@ -249,10 +257,15 @@ public record WritePlan(
    * @param mayHaveStrayFiles whether attempts that did not commit may have written files too
    */
   public Consumer<MetadataTransaction> buildCommit(
-      TableStore tableStore, List<WrittenFile> files, boolean mayHaveStrayFiles) {
+      SqlTransaction owner,
+      TableStore tableStore,
+      List<WrittenFile> files,
+      boolean mayHaveStrayFiles) {
     TableCommit commit =
         new TableCommit(
-            tableStore, new TableChange(files, replacedFiles, List.of(), mode == Mode.OVERWRITE));
+            owner,
+            tableStore,
+            new TableChange(files, replacedFiles, List.of(), mode == Mode.OVERWRITE));
     return transaction -> {
       if (transaction.get(WriteIntent.KEYSPACE, writeId).isEmpty()) {
         throw createConflict("its master lost contact with the others, which aborted the write");
@@ -263,16 +276,18 @@ public record WritePlan(
         WriteIntent.abortWrite(transaction, writeId);
         return;
       }
+      if (replacedLocation != null
+          && readsTable
+          && !current.map(Relation::metadataLocation).equals(Optional.of(replacedLocation))) {
+        throw createConflict("another write changed the rows that this write replaces");
+      }
+      Relation target = createsTable() ? table : checkTarget(current);
       if (mode == Mode.CREATE_OR_REPLACE && current.isPresent()) {
-        new AccessControl(transaction, table.ownerName()).checkOwner(current.get());
-        current.get().checkKind(Relation.Kind.TABLE);
-        current.get().checkNotMaintained();
-        Relations.dropRelation(transaction, current.get());
+        target = TableReplacement.replaceTable(transaction, current.get(), table);
       }
       if (createsTable()) {
         Relations.checkNameAvailable(transaction, table.schemaName(), table.name());
       }
-      Relation target = createsTable() ? table : checkTarget(current);
       if (mode == Mode.REPLACE) {
         recordRewrite(transaction, tableStore.loadTable(requireNonNull(target.metadataLocation())));
       }

@@ -10,11 +10,13 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -24,6 +26,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class SessionTest {
@@ -130,6 +135,196 @@ class SessionTest {
     runSql(other, "INSERT INTO contended VALUES (4)");
     assertSqlState(session, "COMMIT", "40001");
     assertThat(runSql(session, "SELECT sum(i) FROM contended")).containsExactly("7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE bound.t",
+        "TRUNCATE bound.t",
+        "GRANT SELECT ON bound.t TO public",
+        "REVOKE SELECT ON bound.t FROM public",
+        "GRANT SELECT ON ALL TABLES IN SCHEMA bound TO public",
+        "ALTER TABLE bound.t ADD COLUMN j int",
+        "ALTER TABLE bound.t RENAME TO u",
+        "CREATE OR REPLACE TABLE bound.t AS SELECT 3 AS i",
+        "CREATE TABLE bound.u (i int); DROP TABLE IF EXISTS bound.old",
+        "DROP SCHEMA bound CASCADE"
+      })
+  void stagedChangeIsNotAppliedToAnotherTableOfTheSameName(String statement) {
+    runSql(
+        session,
+        "DROP SCHEMA IF EXISTS bound CASCADE; CREATE SCHEMA bound; CREATE TABLE bound.t AS SELECT 1 AS i");
+    runSql(session, "BEGIN; " + statement);
+    runSql(other, "ALTER TABLE bound.t RENAME TO old; CREATE TABLE bound.t AS SELECT 2 AS i");
+    assertSqlState(session, "COMMIT", "40001");
+    assertThat(runSql(session, "SELECT * FROM bound.old, bound.t")).containsExactly("1|2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ROLE, ''", "SCHEMA, ''", "JOB, AS SELECT 1"})
+  void stagedDropIsNotAppliedToAnotherObjectOfTheSameName(String kind, String definition) {
+    String create = "CREATE %s recreated %s;".formatted(kind, definition);
+    String drop = "DROP %s recreated;".formatted(kind);
+    runSql(session, create);
+    runSql(session, "BEGIN;" + drop);
+    runSql(other, drop + create);
+    assertSqlState(session, "COMMIT", "40001");
+    runSql(session, drop);
+  }
+
+  @Test
+  void unrelatedChangesDoNotConflictWithStagedChanges() {
+    runSql(session, "CREATE TABLE extended (i int)");
+    runSql(
+        session,
+        "BEGIN; CREATE TABLE IF NOT EXISTS raced (i int); ALTER TABLE extended ADD COLUMN j int; INSERT INTO extended VALUES (1, 1); CREATE VIEW extended_view AS SELECT i FROM extended; GRANT SELECT ON extended_view TO public");
+    runSql(other, "CREATE TABLE raced AS SELECT 5 AS i; INSERT INTO extended VALUES (2)");
+    runSql(session, "COMMIT");
+    assertThat(runSql(other, "SELECT * FROM extended, raced ORDER BY 1"))
+        .containsExactly("1|1|5", "2|NULL|5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE TABLE copied AS SELECT i::bigint AS i FROM copied",
+        "CREATE TABLE archive AS SELECT * FROM copied; TRUNCATE copied",
+        "CREATE TABLE archive AS SELECT * FROM copied; INSERT OVERWRITE copied SELECT * FROM archive",
+        "CREATE TABLE archive AS SELECT * FROM copied; ALTER TABLE copied RENAME TO old; DROP TABLE old"
+      })
+  void discardingACopiedTableLosesNoConcurrentInsert(String statements) {
+    runSql(session, "DROP TABLE IF EXISTS copied; CREATE TABLE copied (i int)");
+    runSql(session, "BEGIN; " + statements);
+    runSql(other, "INSERT INTO copied VALUES (2)");
+    assertSqlState(session, "COMMIT", "40001");
+    assertThat(runSql(session, "SELECT i FROM copied")).containsExactly("2");
+  }
+
+  @Test
+  void sessionOfADroppedRoleHasNoRightsOfItsSuccessor() {
+    runSql(session, "CREATE USER temporary_user SUPERUSER PASSWORD 'x'");
+    try (Session idle = cluster.openSession("master-2", "temporary_user");
+        Session creating = cluster.openSession("master-3", "temporary_user")) {
+      runSql(creating, "BEGIN; CREATE TABLE ownerless AS SELECT 1 AS i");
+      runSql(
+          session, "DROP ROLE temporary_user; CREATE USER temporary_user SUPERUSER PASSWORD 'y'");
+      assertSqlState(idle, "ALTER USER temporary_user PASSWORD 'z'", "42501");
+      assertSqlState(creating, "COMMIT", "42501");
+    }
+    assertSqlState(session, "SELECT * FROM ownerless", "42P01");
+  }
+
+  @Test
+  void replacedTableKeepsItsOwnerGrantsAndOptions() throws IOException {
+    runSql(
+        session,
+        "CREATE USER loader PASSWORD 'x'; CREATE USER reader PASSWORD 'x'; GRANT CREATE ON SCHEMA public TO loader");
+    try (Session loader = cluster.openSession("master-2", "loader");
+        Session reader = cluster.openSession("master-3", "reader")) {
+      runSql(
+          loader,
+          "CREATE TABLE nightly WITH (partitioning = 'bucket(4, i), day(d), i', sorted_by = 'd DESC', compression = 'lz4') AS SELECT 1 AS i, current_date AS d; GRANT SELECT ON nightly TO reader");
+      runSql(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      runSql(session, "CREATE OR REPLACE TABLE nightly AS SELECT d, i + 1 AS i FROM nightly");
+      assertThat(runSql(reader, "SELECT i FROM nightly; COMMIT; SELECT i FROM nightly"))
+          .containsExactly("1", "COMMIT", "2");
+      assertThat(Files.readString(getMetadataFile("nightly")))
+          .contains("bucket[4]", "\"day\"", "\"desc\"", "lz4");
+      assertSqlState(loader, "CREATE OR REPLACE TABLE nightly AS SELECT 1 AS j", "42703");
+      runSql(
+          loader,
+          "CREATE OR REPLACE TABLE nightly WITH (partitioning = '', sorted_by = '') AS SELECT 1 AS j");
+
+      runSql(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT j FROM nightly");
+      runSql(loader, "REVOKE SELECT ON nightly FROM reader");
+      assertSqlState(reader, "SELECT j FROM nightly", "42501");
+    }
+  }
+
+  @Test
+  void repeatableReadKeepsOneSnapshotAndItsFiles() {
+    runSql(
+        session, "CREATE TABLE growing AS SELECT 1 AS i; CREATE TABLE vanishing AS SELECT 7 AS i");
+    Path metadataFile = getMetadataFile("vanishing");
+    runSql(session, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    runSql(other, "INSERT INTO growing VALUES (10); DROP TABLE vanishing");
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+    assertThat(metadataFile).exists();
+    runSql(session, "INSERT INTO growing SELECT i FROM vanishing; UPDATE growing SET i = i * 100");
+    assertThat(runSql(session, "SELECT sum(i) FROM growing; COMMIT; SELECT sum(i) FROM growing"))
+        .containsExactly("800", "COMMIT", "810");
+    waitUntil(() -> !Files.exists(metadataFile));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE balance SET i = 5",
+        "DELETE FROM balance",
+        "TRUNCATE balance",
+        "INSERT OVERWRITE balance VALUES (5)"
+      })
+  void repeatableReadLosesNoUpdate(String statement) {
+    runSql(session, "CREATE OR REPLACE TABLE balance AS SELECT 1 AS i");
+    runSql(session, "BEGIN; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    runSql(other, "UPDATE balance SET i = i + 1");
+    assertSqlState(session, statement + "; COMMIT", "40001");
+    assertThat(runSql(other, "SELECT i FROM balance")).containsExactly("2");
+  }
+
+  @Test
+  void appliesEveryTransactionMode() {
+    String write = "DROP TABLE IF EXISTS missing";
+    runSql(session, "SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY");
+    runSql(session, "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+    assertThat(
+            runSql(
+                session,
+                "SHOW transaction_isolation; SELECT current_setting('transaction_read_only')"))
+        .containsExactly("repeatable read", "on");
+    assertSqlState(session, write, "25006");
+    assertSqlState(session, "RESET ALL; " + write, "25006");
+    assertSqlState(session, "SELECT 1; SET TRANSACTION READ WRITE", "25001");
+    assertSqlState(session, "SELECT 1; SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "25001");
+    assertSqlState(session, "SET default_transaction_isolation = 'serializable'", "0A000");
+    runSql(session, "BEGIN READ WRITE; " + write + "; COMMIT; DISCARD ALL");
+    runSql(session, "SET client_min_messages = warning; " + write);
+    assertThat(session.drainNotices()).isEmpty();
+    assertSqlState(session, "BEGIN; SET TRANSACTION READ ONLY; " + write, "25006");
+  }
+
+  @Test
+  void onlyATransactionThatHoldsResourcesHasAnIdleTimeoutByDefault() {
+    runSql(session, "BEGIN; SELECT 1");
+    assertThat(session.getIdleTimeout()).isZero();
+    runSql(session, "CREATE TABLE abandoned AS SELECT 1 AS i");
+    assertThat(session.getIdleTimeout()).hasMinutes(10);
+    runSql(session, "ROLLBACK; SET idle_in_transaction_session_timeout = '2s'");
+    assertThat(session.getIdleTimeout()).isZero();
+    runSql(session, "BEGIN");
+    assertThat(session.getIdleTimeout()).hasSeconds(2);
+  }
+
+  @Test
+  void rollbackDeletesThePreparedMetadataFiles() {
+    runSql(session, "CREATE TABLE unchanged AS SELECT 1 AS i");
+    File metadataDirectory = getMetadataFile("unchanged").getParent().toFile();
+    Set<String> expectedNames = Set.of(metadataDirectory.list());
+    runSql(
+        session,
+        "BEGIN; INSERT INTO unchanged VALUES (2); ALTER TABLE unchanged ADD COLUMN j int; DELETE FROM unchanged WHERE i = 1; TRUNCATE unchanged; ROLLBACK");
+    waitUntil(() -> Set.of(metadataDirectory.list()).equals(expectedNames));
+    assertThat(runSql(other, "SELECT * FROM unchanged")).containsExactly("1");
+  }
+
+  private Path getMetadataFile(String tableName) {
+    return Path.of(
+        runSql(
+                session,
+                "SELECT metadata_location FROM system.tables WHERE name = '%s'"
+                    .formatted(tableName))
+            .getFirst());
   }
 
   @Test

@@ -226,7 +226,11 @@ final class StatementParser {
   private @Nullable Statement parseSessionCommand() throws ParseException {
     if (cursor.acceptTokens("set")) {
       return parseSet();
-    } else if (cursor.acceptTokens("reset") || cursor.acceptTokens("discard")) {
+    } else if (cursor.acceptTokens("discard", "all")) {
+      return new Statement.DiscardAll();
+    } else if (cursor.acceptTokens("discard")) {
+      throw QueryException.createUnsupported("DISCARD other than DISCARD ALL");
+    } else if (cursor.acceptTokens("reset")) {
       return new Statement.SetVariable(parseVariableName(), null, false);
     } else if (cursor.acceptTokens("show")) {
       return new Statement.ShowVariable(parseVariableName());
@@ -234,7 +238,7 @@ final class StatementParser {
       cursor.acceptTokens("prepare");
       return new Statement.Deallocate(cursor.acceptTokens("all") ? null : cursor.parseIdentifier());
     } else if (cursor.acceptTokens("start", "transaction") || acceptTransactionCommand("begin")) {
-      return new Statement.Begin(parseTransactionModes());
+      return new Statement.Begin(parseTransactionModes(true));
     } else if (acceptTransactionCommand("commit") || acceptTransactionCommand("end")) {
       return new Statement.Commit();
     } else if (acceptTransactionCommand("rollback") || acceptTransactionCommand("abort")) {
@@ -252,36 +256,43 @@ final class StatementParser {
         || cursor.acceptTokens(keyword);
   }
 
-  /**
-   * Returns true for READ ONLY. A transaction reads one snapshot, which satisfies the lower levels.
-   */
-  private boolean parseTransactionModes() throws ParseException {
-    boolean isReadOnly = false;
+  /** The modes apply to the current transaction if {@code isLocal}, and otherwise to later ones. */
+  private List<Statement.SetVariable> parseTransactionModes(boolean isLocal) throws ParseException {
+    String prefix = isLocal ? "transaction_" : "default_transaction_";
+    List<Statement.SetVariable> modes = new ArrayList<>();
     while (!cursor.isAtEnd()) {
       cursor.refuseTokens("isolation", "level", "serializable");
+      cursor.refuseTokens("snapshot");
       if (cursor.acceptTokens("read", "only")) {
-        isReadOnly = true;
+        modes.add(new Statement.SetVariable(prefix + "read_only", "on", isLocal));
+      } else if (cursor.acceptTokens("read", "write")) {
+        modes.add(new Statement.SetVariable(prefix + "read_only", "off", isLocal));
       } else if (!cursor.acceptTokens(",")
-          && !cursor.acceptTokens("read", "write")
+          // As in PostgreSQL, DEFERRABLE has no effect below SERIALIZABLE.
           && !cursor.acceptTokens("not", "deferrable")
           && !cursor.acceptTokens("deferrable")) {
-        cursor.expectTokens("isolation", "level");
-        if (!cursor.acceptTokens("read", "committed")
-            && !cursor.acceptTokens("read", "uncommitted")) {
-          cursor.expectTokens("repeatable", "read");
-        }
+        modes.add(new Statement.SetVariable(prefix + "isolation", parseIsolationLevel(), isLocal));
       }
     }
-    return isReadOnly;
+    return modes;
+  }
+
+  private String parseIsolationLevel() throws ParseException {
+    cursor.expectTokens("isolation", "level");
+    if (cursor.acceptTokens("read", "committed")) {
+      return "read committed";
+    } else if (cursor.acceptTokens("read", "uncommitted")) {
+      return "read uncommitted";
+    }
+    cursor.expectTokens("repeatable", "read");
+    return "repeatable read";
   }
 
   private Statement parseSet() throws ParseException {
     if (cursor.acceptTokens("session", "characteristics", "as", "transaction")) {
-      return new Statement.SetVariable(
-          "default_transaction_read_only", parseTransactionModes() ? "on" : "off", false);
+      return new Statement.SetTransaction(parseTransactionModes(false));
     } else if (cursor.acceptTokens("transaction")) {
-      return new Statement.SetVariable(
-          "transaction_read_only", parseTransactionModes() ? "on" : "off", true);
+      return new Statement.SetTransaction(parseTransactionModes(true));
     }
     boolean isLocal = !cursor.acceptTokens("session") && cursor.acceptTokens("local");
     cursor.refuseTokens("role");

@@ -1,0 +1,101 @@
+package io.crossdock.master.statement;
+
+import io.crossdock.master.catalog.AccessControl;
+import io.crossdock.master.catalog.Grants;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.stream.SinkTargets;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.Statement.ObjectKind;
+import io.crossdock.vector.QueryException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** What CREATE OR REPLACE TABLE keeps of a table, and which statements discard a table's rows. */
+final class TableReplacement {
+  private TableReplacement() {}
+
+  /** Returns the existing relations of which {@code statement} discards all rows. */
+  static List<Relation> listDiscardedTables(Statement statement, StatementScope scope) {
+    return switch (statement) {
+      case Statement.Explain explain when explain.isAnalyze() ->
+          listDiscardedTables(explain.statement(), scope);
+      case Statement.CreateTableAs create -> findReplacedTable(create, scope).stream().toList();
+      case Statement.Insert insert when insert.isOverwrite() ->
+          findRelations(List.of(insert.table()), scope);
+      case Statement.Truncate truncate -> findRelations(List.of(truncate.table()), scope);
+      case Statement.Drop drop when drop.kind() == ObjectKind.TABLE ->
+          findRelations(drop.names(), scope);
+      case Statement.Drop drop when drop.kind() == ObjectKind.SCHEMA ->
+          Relations.listRelations(
+              scope.transaction(), drop.names().stream().map(QualifiedName::name).toList());
+      default -> List.of();
+    };
+  }
+
+  private static List<Relation> findRelations(List<QualifiedName> names, StatementScope scope) {
+    return names.stream()
+        .flatMap(name ->
+            Relations.findRelation(scope.transaction(), scope.resolveSchema(name), name.name())
+                .stream())
+        .toList();
+  }
+
+  private static Optional<Relation> findReplacedTable(
+      Statement.CreateTableAs create, StatementScope scope) {
+    return create.orReplace()
+        ? Relations.findRelation(
+            scope.transaction(), scope.resolveCreationSchema(create.name()), create.name().name())
+        : Optional.empty();
+  }
+
+  /** Creates the empty table of {@code create}. Omitted options are those of the replaced table. */
+  static Relation createEmptyTable(
+      Statement.CreateTableAs create, List<TableColumn> columns, StatementScope scope) {
+    Map<String, String> keptOptions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    findReplacedTable(create, scope)
+        .ifPresent(replaced -> {
+          checkReplaceable(scope.transaction(), replaced);
+          keptOptions.putAll(scope.loadTable(replaced).getOptions());
+        });
+    create.options().keySet().forEach(keptOptions::remove);
+    Map<String, String> options = new TreeMap<>(create.options());
+    options.putAll(keptOptions);
+    try {
+      return CatalogStatements.createEmptyTable(create.name(), columns, options, scope);
+    } catch (QueryException e) {
+      throw keptOptions.isEmpty()
+          ? e
+          : new QueryException(
+              e.getSqlState(),
+              "%s; the table keeps the options %s unless WITH sets them"
+                  .formatted(e.getMessage(), keptOptions),
+              e);
+    }
+  }
+
+  /**
+   * Drops {@code replaced}, and returns {@code table} with its owner and grants. The owner of the
+   * argument {@code table} is the user of the statement.
+   */
+  static Relation replaceTable(MetadataTransaction transaction, Relation replaced, Relation table) {
+    new AccessControl(transaction, table.ownerName()).checkOwner(replaced);
+    checkReplaceable(transaction, replaced);
+    transaction
+        .get(Grants.KEYSPACE, replaced.id())
+        .ifPresent(grants -> transaction.put(Grants.KEYSPACE, table.id(), grants));
+    Relations.dropRelation(transaction, replaced);
+    return table.withOwnerName(replaced.ownerName());
+  }
+
+  private static void checkReplaceable(MetadataTransaction transaction, Relation table) {
+    table.checkKind(Relation.Kind.TABLE);
+    table.checkNotMaintained();
+    SinkTargets.checkNoSink(transaction, table);
+  }
+}
