@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentReader implements AutoCloseable {
   private final BlockFetcher fetcher;
   private final BlockDecoder decoder;
-  private int lastBlockBytes;
 
   SegmentReader(BlockFetcher fetcher, List<DataType> types) {
     this.fetcher = fetcher;
@@ -31,13 +30,8 @@ public final class SegmentReader implements AutoCloseable {
     if (block == null) {
       return null;
     }
-    lastBlockBytes = block.length();
-    return decoder.decode(block.bytes(), block.offset());
-  }
 
-  /** Returns the encoded size of the last batch. */
-  public int getLastBlockBytes() {
-    return lastBlockBytes;
+    return decoder.decode(block.bytes(), block.offset());
   }
 
   public boolean isFinished() {

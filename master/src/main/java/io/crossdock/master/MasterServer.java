@@ -236,6 +236,10 @@ public final class MasterServer implements AutoCloseable {
         workers.handleHeartbeat(heartbeat, context.getConnection());
         forwardToScheduler(heartbeat, context);
       }
+      case WorkerMessage.HeapExhausted report -> {
+        forwardToScheduler(report, context);
+        context.reply(report);
+      }
       case FindLiveJobs request ->
           Thread.startVirtualThread(() -> replyWithLiveJobs(request, context));
       default -> forwardToScheduler(message, context);

@@ -12,13 +12,25 @@ import java.util.Map;
  * @param firstPartition with {@code endPartition} (exclusive), the partitions that it reads from
  *     each input stage that is not replicated; in a stage with key ranges, the index of its range
  * @param producerRanges by input stage id, the part of the commit list to read; all of it if absent
+ * @param isIsolated whether the worker runs no other attempt at the same time
  */
 public record TaskAssignment(
     AttemptId attempt,
     Map<Integer, List<Split>> splits,
     int firstPartition,
     int endPartition,
-    Map<Integer, ProducerRange> producerRanges) {
+    Map<Integer, ProducerRange> producerRanges,
+    boolean isIsolated) {
+  /** Creates the assignment of an attempt that is not isolated. */
+  public TaskAssignment(
+      AttemptId attempt,
+      Map<Integer, List<Split>> splits,
+      int firstPartition,
+      int endPartition,
+      Map<Integer, ProducerRange> producerRanges) {
+    this(attempt, splits, firstPartition, endPartition, producerRanges, false);
+  }
+
   /** The indexes of a commit list from {@code first} to before {@code end}. */
   public record ProducerRange(int first, int end) {}
 }

@@ -70,6 +70,14 @@ public sealed interface WorkerMessage {
       TaskMetrics metrics)
       implements WorkerMessage {}
 
+  /**
+   * A request, answered by itself, from a worker that exits because its heap is exhausted.
+   *
+   * @param attempts the attempts of all masters that were running
+   * @param wasIsolated whether that was one isolated attempt
+   */
+  record HeapExhausted(List<AttemptId> attempts, boolean wasIsolated) implements WorkerMessage {}
+
   /** What a coordinator should do about a failure. */
   enum FailureKind {
     /** The statement or its data is at fault, so a retry fails too. */

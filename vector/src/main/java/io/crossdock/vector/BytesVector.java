@@ -1,5 +1,6 @@
 package io.crossdock.vector;
 
+import io.crossdock.vector.memory.HeapGuard;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -51,12 +52,17 @@ public final class BytesVector extends VariableWidthVector {
     // The padding lets a short value be copied with four 8-byte stores.
     long required = dataSize + byteCount + SHORT_VALUE_BYTES;
     if (required > data.length) {
-      ownedData = Arrays.copyOf(data, getGrownCapacity(data.length, required));
-      data = ownedData;
+      growData(getGrownCapacity(data.length, required));
     }
     int start = dataSize;
     dataSize += (int) byteCount;
     return start;
+  }
+
+  private void growData(int capacity) {
+    HeapGuard.checkGrowth(data.length, capacity);
+    ownedData = Arrays.copyOf(data, capacity);
+    data = ownedData;
   }
 
   /** Returns the last {@code byteCount} allocated bytes, which no row uses, to the buffer. */
@@ -86,12 +92,44 @@ public final class BytesVector extends VariableWidthVector {
 
   /** Returns a copy of the value. */
   public byte[] getBytes(int row) {
+    HeapGuard.checkAllocation(lengths[row]);
     return Arrays.copyOfRange(data, starts[row], starts[row] + lengths[row]);
   }
 
   @Override
   public String getString(int row) {
+    // Decoding to UTF-16 takes two bytes for each byte of UTF-8.
+    HeapGuard.checkAllocation(2L * lengths[row]);
     return new String(data, starts[row], lengths[row], StandardCharsets.UTF_8);
+  }
+
+  @Override
+  void borrowBuffer(VariableWidthVector source) {
+    borrowData(((BytesVector) source).data);
+  }
+
+  @Override
+  long getMaxRowBytesFrom(int firstRow) {
+    // The union of the bits is below twice the maximum, and the loop is vectorized.
+    int[] values = lengths;
+    int bits = 0;
+    for (int row = firstRow; row < size; row++) {
+      bits |= values[row];
+    }
+    return (long) fixedRowBytes + bits;
+  }
+
+  @Override
+  long getRangeBytes(int offset, int count) {
+    return super.getRangeBytes(offset, count) + sumLengths(offset, count);
+  }
+
+  private long sumLengths(int offset, int count) {
+    long byteCount = 0;
+    for (int i = 0; i < count; i++) {
+      byteCount += lengths[offset + i];
+    }
+    return byteCount;
   }
 
   @Override
@@ -103,10 +141,7 @@ public final class BytesVector extends VariableWidthVector {
   @Override
   void copyRange(FlatVector source, int offset, int count, int targetRow) {
     BytesVector input = (BytesVector) source;
-    long byteCount = 0;
-    for (int i = 0; i < count; i++) {
-      byteCount += input.lengths[offset + i];
-    }
+    long byteCount = input.sumLengths(offset, count);
     int position = allocateData(byteCount);
     if (count > 1 && input.isContiguous(offset, count)) {
       int shift = position - input.starts[offset];
@@ -187,6 +222,6 @@ public final class BytesVector extends VariableWidthVector {
 
   @Override
   long getValueBytes() {
-    return getRangeBytes() + ownedData.length;
+    return getRangeArrayBytes() + ownedData.length;
   }
 }

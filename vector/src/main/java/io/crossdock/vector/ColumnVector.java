@@ -79,6 +79,14 @@ public abstract sealed class ColumnVector permits FlatVector, DictionaryVector, 
     return copy;
   }
 
+  /** Returns the size of a flat copy of {@code row}. */
+  public long getRowBytes(int row) {
+    return getBase().getRangeBytes(getBaseIndex(row), 1);
+  }
+
+  /** Returns an upper bound of {@link #getRowBytes}, at a fraction of the cost of the sum. */
+  public abstract long getMaxRowBytes();
+
   /** Returns the size of the arrays that this vector references. */
   public abstract long getRetainedBytes();
 }

@@ -34,6 +34,11 @@ public final class ConstantVector extends ColumnVector {
   }
 
   @Override
+  public long getMaxRowBytes() {
+    return getRowBytes(0);
+  }
+
+  @Override
   public long getRetainedBytes() {
     return value.getRetainedBytes();
   }

@@ -43,6 +43,11 @@ public final class DictionaryVector extends ColumnVector {
   }
 
   @Override
+  public long getMaxRowBytes() {
+    return dictionary.getMaxEntryBytes();
+  }
+
+  @Override
   public long getRetainedBytes() {
     return (long) indexes.length * Integer.BYTES + dictionary.getRetainedBytes();
   }

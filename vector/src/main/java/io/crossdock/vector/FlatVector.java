@@ -1,5 +1,6 @@
 package io.crossdock.vector;
 
+import io.crossdock.vector.memory.HeapGuard;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,16 @@ public abstract sealed class FlatVector extends ColumnVector
         RowVector {
   private static final int MAX_CAPACITY = Integer.MAX_VALUE - 16;
 
+  /** The bound of the first {@code rowCount} rows, for the contents of {@code version}. */
+  private record EntryBound(long version, int rowCount, long maxBytes) {}
+
+  final int fixedRowBytes;
   private int capacity;
+  private long version;
+
+  /** Threads that share a dictionary may race to store equal values. */
+  private @Nullable EntryBound entryBound;
+
   // While hasNulls is true, nulls covers the capacity and is false at and after size.
   private boolean[] nulls = new boolean[0];
   private boolean hasNulls;
@@ -28,6 +38,7 @@ public abstract sealed class FlatVector extends ColumnVector
 
   FlatVector(DataType type, PhysicalType physicalType) {
     super(type);
+    fixedRowBytes = physicalType.fixedBytes;
     if (type.getPhysicalType() != physicalType) {
       throw new IllegalArgumentException(
           "type %s is not stored as %s".formatted(type, physicalType));
@@ -102,6 +113,7 @@ public abstract sealed class FlatVector extends ColumnVector
   public final void reset(int rowCount) {
     hasNulls = false;
     size = 0;
+    version++;
     resetValues();
     resize(rowCount);
   }
@@ -109,20 +121,33 @@ public abstract sealed class FlatVector extends ColumnVector
   /** Changes the row count and keeps the remaining rows. Added rows are non-NULL and arbitrary. */
   public final void resize(int rowCount) {
     ensureCapacity(rowCount);
-    if (hasNulls && rowCount < size) {
-      Arrays.fill(nulls, rowCount, size, false);
+    if (rowCount < size) {
+      version++;
+      if (hasNulls) {
+        Arrays.fill(nulls, rowCount, size, false);
+      }
     }
     size = rowCount;
   }
 
   public final void ensureCapacity(int rowCount) {
     if (rowCount > capacity) {
-      capacity = getGrownCapacity(capacity, rowCount);
-      growValues(capacity);
-      if (hasNulls) {
-        nulls = Arrays.copyOf(nulls, capacity);
-      }
+      growCapacity(getGrownCapacity(capacity, rowCount));
     }
+  }
+
+  private void growCapacity(int newCapacity) {
+    HeapGuard.checkGrowth((long) capacity * fixedRowBytes, (long) newCapacity * fixedRowBytes);
+    growValues(newCapacity);
+    if (hasNulls) {
+      nulls = Arrays.copyOf(nulls, newCapacity);
+    }
+    capacity = newCapacity;
+  }
+
+  /** Returns a number that changes whenever rows are removed, for caches of the contents. */
+  public final long getVersion() {
+    return version;
   }
 
   public final void appendNull() {
@@ -185,6 +210,47 @@ public abstract sealed class FlatVector extends ColumnVector
     appendFlatRows(source.getBase(), baseRows, 0, count);
   }
 
+  /**
+   * Replaces the contents with the first {@code count} of the {@code rows} of {@code source}, and
+   * returns this vector. String data and array elements are borrowed, so the rows are valid only
+   * until {@code source} changes, and none can be appended.
+   */
+  public final FlatVector selectRows(FlatVector source, int[] rows, int count) {
+    reset(count);
+    selectValues(source, rows, count);
+    copyNulls(source, rows, 0, count, 0);
+    return this;
+  }
+
+  @Override
+  public final long getMaxRowBytes() {
+    return getMaxRowBytesFrom(0);
+  }
+
+  /** Like {@link #getMaxRowBytes}, but reads each row only once. Rows must not be set after it. */
+  public final long getMaxEntryBytes() {
+    EntryBound bound = entryBound;
+    if (bound == null || bound.version() != version) {
+      bound = new EntryBound(version, 0, 0);
+    }
+    if (bound.rowCount() < size) {
+      bound =
+          new EntryBound(
+              version, size, Math.max(bound.maxBytes(), getMaxRowBytesFrom(bound.rowCount())));
+      entryBound = bound;
+    }
+    return bound.maxBytes();
+  }
+
+  long getMaxRowBytesFrom(int firstRow) {
+    return fixedRowBytes;
+  }
+
+  /** Returns the size of a flat copy of {@code count} consecutive rows. */
+  long getRangeBytes(int offset, int count) {
+    return (long) fixedRowBytes * count;
+  }
+
   @Override
   public final long getRetainedBytes() {
     return getValueBytes() + nulls.length + (long) indexScratch.length * Integer.BYTES;
@@ -194,6 +260,10 @@ public abstract sealed class FlatVector extends ColumnVector
     int targetRow = size;
     resize(size + count);
     copyRows(source, rows, offset, count, targetRow);
+    copyNulls(source, rows, offset, count, targetRow);
+  }
+
+  private void copyNulls(FlatVector source, int[] rows, int offset, int count, int targetRow) {
     if (source.hasNulls) {
       boolean[] input = source.nulls;
       boolean[] output = getMutableNulls();
@@ -233,6 +303,10 @@ public abstract sealed class FlatVector extends ColumnVector
   abstract void copyRows(FlatVector source, int[] rows, int offset, int count, int targetRow);
 
   abstract long getValueBytes();
+
+  void selectValues(FlatVector source, int[] rows, int count) {
+    copyRows(source, rows, 0, count, 0);
+  }
 
   /** Discards variable-width data and child rows. */
   void resetValues() {}

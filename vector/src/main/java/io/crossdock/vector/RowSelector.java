@@ -1,8 +1,12 @@
 package io.crossdock.vector;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** Applies a selection vector to a batch. Dictionary and constant columns keep their encoding. */
+/**
+ * Applies a selection vector to a batch. Dictionary and constant columns keep their encoding, and
+ * string data and array elements are not copied.
+ */
 public final class RowSelector {
   private final FlatVector[] flatColumns;
   private final DictionaryVector[] dictionaryColumns;
@@ -24,6 +28,13 @@ public final class RowSelector {
     return RowBatch.of(count, output);
   }
 
+  /** Like {@link #selectRows(RowBatch, int[], int)} for {@code count} consecutive rows. */
+  public RowBatch selectRange(RowBatch batch, int offset, int count) {
+    return count == batch.rowCount()
+        ? batch
+        : selectRows(batch, IntStream.range(offset, offset + count).toArray(), count);
+  }
+
   /** Selects rows of one column into the reused vectors of {@code columnIndex}. */
   public ColumnVector selectRows(int columnIndex, ColumnVector column, int[] rows, int count) {
     return switch (column) {
@@ -36,33 +47,7 @@ public final class RowSelector {
         }
         yield dictionaryColumns[columnIndex];
       }
-      case BytesVector bytes ->
-          selectRanges(bytes, rows, count, (BytesVector) flatColumns[columnIndex]);
-      case FlatVector flat -> {
-        FlatVector output = flatColumns[columnIndex];
-        output.clear();
-        output.appendRows(flat, rows, 0, count);
-        yield output;
-      }
+      case FlatVector flat -> flatColumns[columnIndex].selectRows(flat, rows, count);
     };
-  }
-
-  /** Selects strings without copying their bytes. */
-  private static BytesVector selectRanges(
-      BytesVector input, int[] rows, int count, BytesVector output) {
-    output.reset(count);
-    output.borrowData(input.getData());
-    for (int i = 0; i < count; i++) {
-      output.starts[i] = input.starts[rows[i]];
-      output.lengths[i] = input.lengths[rows[i]];
-    }
-    boolean[] nulls = input.getNulls();
-    if (nulls != null) {
-      boolean[] outputNulls = output.getMutableNulls();
-      for (int i = 0; i < count; i++) {
-        outputNulls[i] = nulls[rows[i]];
-      }
-    }
-    return output;
   }
 }

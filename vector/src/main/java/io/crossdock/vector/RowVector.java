@@ -49,6 +49,28 @@ public final class RowVector extends FlatVector {
   }
 
   @Override
+  void selectValues(FlatVector source, int[] rows, int count) {
+    for (int i = 0; i < fields.size(); i++) {
+      fields.get(i).selectRows(((RowVector) source).fields.get(i), rows, count);
+    }
+  }
+
+  @Override
+  long getMaxRowBytesFrom(int firstRow) {
+    return fixedRowBytes
+        + fields.stream().mapToLong(field -> field.getMaxRowBytesFrom(firstRow)).sum();
+  }
+
+  @Override
+  long getRangeBytes(int offset, int count) {
+    long byteCount = super.getRangeBytes(offset, count);
+    for (FlatVector field : fields) {
+      byteCount += field.getRangeBytes(offset, count);
+    }
+    return byteCount;
+  }
+
+  @Override
   long getValueBytes() {
     return fields.stream().mapToLong(FlatVector::getRetainedBytes).sum();
   }

@@ -1,5 +1,6 @@
 package io.crossdock.vector;
 
+import io.crossdock.vector.memory.HeapGuard;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,9 @@ import java.util.List;
  * {@link DataType} is held beside it.
  */
 public sealed interface ScalarValue {
+  /** About the heap size of a value without its data, and of a reference to it. */
+  int OBJECT_BYTES = 48;
+
   /** The NULL of any type. */
   record NullValue() implements ScalarValue {}
 
@@ -60,6 +64,7 @@ public sealed interface ScalarValue {
   }
 
   static ScalarValue ofText(String text) {
+    HeapGuard.checkAllocation((long) OBJECT_BYTES + text.length());
     return new BytesValue(text.getBytes(StandardCharsets.UTF_8));
   }
 
@@ -75,6 +80,7 @@ public sealed interface ScalarValue {
   }
 
   static ScalarValue readRow(ColumnVector vector, int row) {
+    HeapGuard.checkAllocation(OBJECT_BYTES);
     int index = vector.getBaseIndex(row);
     if (vector.getBase().isNull(index)) {
       return ofNull();

@@ -44,7 +44,24 @@ public abstract sealed class VariableWidthVector extends FlatVector
     Arrays.fill(lengths, offset, offset + count, 0);
   }
 
-  final long getRangeBytes() {
+  @Override
+  final void selectValues(FlatVector source, int[] rows, int count) {
+    VariableWidthVector input = (VariableWidthVector) source;
+    borrowBuffer(input);
+    int[] inputStarts = input.starts;
+    int[] inputLengths = input.lengths;
+    int[] outputStarts = starts;
+    int[] outputLengths = lengths;
+    for (int i = 0; i < count; i++) {
+      outputStarts[i] = inputStarts[rows[i]];
+      outputLengths[i] = inputLengths[rows[i]];
+    }
+  }
+
+  /** Makes the ranges refer to the buffer of {@code source} until the next reset. */
+  abstract void borrowBuffer(VariableWidthVector source);
+
+  final long getRangeArrayBytes() {
     return 2L * starts.length * Integer.BYTES;
   }
 }

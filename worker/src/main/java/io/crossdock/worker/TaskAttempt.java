@@ -48,6 +48,10 @@ final class TaskAttempt implements CooperativeTask {
     return assignment.attempt();
   }
 
+  boolean isIsolated() {
+    return assignment.isIsolated();
+  }
+
   WorkloadClass getWorkloadClass() {
     return stage.message.workloadClass();
   }

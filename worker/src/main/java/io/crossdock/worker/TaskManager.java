@@ -125,6 +125,9 @@ final class TaskManager {
         TaskAttempt attempt = new TaskAttempt(worker, stage, assignment);
         job.liveAttempts.put(id, attempt);
         queue.addTask(id.jobId(), attempt.getWorkloadClass(), attempt);
+        if (attempt.isIsolated()) {
+          queue.isolateTask(id.jobId(), attempt);
+        }
       }
     }
     startQueuedTasks();
@@ -310,6 +313,13 @@ final class TaskManager {
         .flatMap(job -> job.liveAttempts.values().stream())
         .filter(attempt -> attempt.getHandle() != null)
         .toList();
+  }
+
+  synchronized WorkerMessage.HeapExhausted createHeapExhaustedReport() {
+    List<TaskAttempt> running = queue.listRunningTasks();
+    return new WorkerMessage.HeapExhausted(
+        running.stream().map(TaskAttempt::getId).toList(),
+        running.stream().anyMatch(TaskAttempt::isIsolated));
   }
 
   synchronized int getTaskCount() {

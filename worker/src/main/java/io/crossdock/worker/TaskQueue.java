@@ -7,8 +7,10 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The next free slot of a class goes to the job with the fewest running tasks. A job with none
  * may exceed the class's slots, so a short query never waits for a task of a long one to end.
+ *
+ * <p>An isolated task starts when the running tasks have ended, and no other starts until it has.
  */
 final class TaskQueue<T> {
 
@@ -36,6 +40,9 @@ final class TaskQueue<T> {
   private final int[] runningByClass = new int[WorkloadClass.values().length];
   private final Map<String, Job<T>> jobs = new LinkedHashMap<>();
 
+  /** The queued isolated tasks and, as the first entry, the running one. */
+  private final SequencedMap<T, Job<T>> isolatedTasks = new LinkedHashMap<>();
+
   TaskQueue(int coreCount, long memoryBytes) {
     int memorySlots = WorkerInfo.countMemorySlots(memoryBytes);
     // The extra task keeps the cores busy while another waits for I/O.
@@ -49,8 +56,24 @@ final class TaskQueue<T> {
     jobs.computeIfAbsent(jobId, _ -> new Job<>(workloadClass)).queuedTasks.add(task);
   }
 
+  /** Makes a queued task isolated. */
+  void isolateTask(String jobId, T task) {
+    isolatedTasks.put(task, Objects.requireNonNull(jobs.get(jobId)));
+  }
+
+  /** Returns the tasks that occupy a slot. */
+  List<T> listRunningTasks() {
+    return jobs.values().stream().flatMap(job -> job.runningTasks.stream()).toList();
+  }
+
   /** Returns a task that may start, which now occupies a slot, or null if there is none. */
   @Nullable T pollTask() {
+    Map.Entry<T, Job<T>> isolated = isolatedTasks.firstEntry();
+    if (isolated != null) {
+      return listRunningTasks().isEmpty()
+          ? startTask(isolated.getValue(), isolated.getKey())
+          : null;
+    }
     Job<T> selected = null;
     for (Job<T> job : jobs.values()) {
       if (canStartTask(job)
@@ -58,12 +81,13 @@ final class TaskQueue<T> {
         selected = job;
       }
     }
-    if (selected == null) {
-      return null;
-    }
-    T task = selected.queuedTasks.remove();
-    selected.runningTasks.add(task);
-    runningByClass[selected.workloadClass.ordinal()]++;
+    return selected == null ? null : startTask(selected, selected.queuedTasks.getFirst());
+  }
+
+  private T startTask(Job<T> job, T task) {
+    job.queuedTasks.remove(task);
+    job.runningTasks.add(task);
+    runningByClass[job.workloadClass.ordinal()]++;
     return task;
   }
 
@@ -79,6 +103,7 @@ final class TaskQueue<T> {
   /** Removes a queued task, or frees the slot of a running one. */
   void removeTask(String jobId, T task) {
     Job<T> job = Objects.requireNonNull(jobs.get(jobId));
+    isolatedTasks.remove(task);
     if (job.runningTasks.remove(task)) {
       runningByClass[job.workloadClass.ordinal()]--;
     } else {

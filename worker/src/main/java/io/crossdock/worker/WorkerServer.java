@@ -20,6 +20,7 @@ import io.crossdock.protocol.MasterMessage.WorkerList;
 import io.crossdock.protocol.MasterMessage.WorkerListChange;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.WorkerInfo;
+import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
 import io.crossdock.rpc.Connection;
@@ -36,6 +37,7 @@ import io.crossdock.storage.Counter;
 import io.crossdock.storage.Defence;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.WorkloadClass;
+import io.crossdock.vector.memory.HeapGuard;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.worker.stream.StreamWorker;
@@ -62,6 +64,7 @@ public final class WorkerServer implements AutoCloseable {
   private static final long COLLECTION_INTERVAL_SECONDS = 10;
   private static final Duration WARM_UP_DURATION = Duration.ofSeconds(3);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration HEAP_REPORT_TIMEOUT = Duration.ofSeconds(3);
 
   /** Time for the masters to learn of a drain, during which tasks may still arrive. */
   private static final Duration DRAIN_NOTICE_PERIOD = Duration.ofMillis(500);
@@ -130,6 +133,7 @@ public final class WorkerServer implements AutoCloseable {
             .toList();
     store.setOrphanListener(this::reportOrphanCopy);
     transport.registerHandler(MasterMessage.class, this::handleMessage);
+    HeapGuard.addPool(memoryPool);
   }
 
   /** Starts a worker, which keeps trying to register with each master in the background. */
@@ -196,7 +200,11 @@ public final class WorkerServer implements AutoCloseable {
         () -> {
           try {
             action.run();
-          } catch (RuntimeException | OutOfMemoryError e) {
+          } catch (OutOfMemoryError e) {
+            Thread.currentThread()
+                .getUncaughtExceptionHandler()
+                .uncaughtException(Thread.currentThread(), e);
+          } catch (RuntimeException e) {
             LOG.warn("A periodic action failed", e);
           }
         },
@@ -277,6 +285,23 @@ public final class WorkerServer implements AutoCloseable {
   }
 
   /**
+   * Tells the masters which attempts were running when the heap was exhausted, and waits for them.
+   */
+  public void reportHeapExhaustion() {
+    WorkerMessage.HeapExhausted report = tasks.createHeapExhaustedReport();
+    CompletableFuture.allOf(
+            listMasters().stream()
+                .map(master ->
+                    master.request(
+                        Lane.CONTROL,
+                        report,
+                        WorkerMessage.HeapExhausted.class,
+                        HEAP_REPORT_TIMEOUT))
+                .toArray(CompletableFuture<?>[]::new))
+        .join();
+  }
+
+  /**
    * Prepares a planned stop: asks the masters for no new tasks, waits for the running ones and for
    * streams to move, and replicates their output. Returns after a minute at the latest; what
    * remains is recovered as after a crash.
@@ -308,6 +333,7 @@ public final class WorkerServer implements AutoCloseable {
     if (isClosed.getAndSet(true)) {
       return;
     }
+    HeapGuard.removePool(context.memoryPool());
     masterLinks.forEach(MasterLink::close);
     context.transport().close();
     timer.shutdownNow();

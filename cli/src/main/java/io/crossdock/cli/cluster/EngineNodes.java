@@ -80,6 +80,7 @@ final class EngineNodes {
                     "-Xms256m",
                     "-XX:+UseG1GC",
                     "-XX:MaxGCPauseMillis=20",
+                    "-XX:+ExitOnOutOfMemoryError",
                     "-XX:ActiveProcessorCount=" + processorCount),
                 MASTER_COMPILER_OPTIONS.stream())
             .toList());

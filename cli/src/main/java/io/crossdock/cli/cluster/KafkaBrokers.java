@@ -40,7 +40,12 @@ final class KafkaBrokers {
     processes.startProcess(
         node,
         Programs.buildJavaCommand(
-            List.of("-Xmx1g", "-Xms128m", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"),
+            List.of(
+                "-Xmx1g",
+                "-Xms128m",
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=20",
+                "-XX:+ExitOnOutOfMemoryError"),
             directory.getLibraryDirectory("broker"),
             "io.crossdock.broker.BrokerMain",
             directory.getConfigFile(node).toString(),

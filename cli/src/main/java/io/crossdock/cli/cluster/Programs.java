@@ -62,7 +62,7 @@ final class Programs {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
-    command.add("-XX:+ExitOnOutOfMemoryError");
+
     command.add("-Djava.net.preferIPv4Stack=true");
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", libraryDirectory + "/*", mainClass));

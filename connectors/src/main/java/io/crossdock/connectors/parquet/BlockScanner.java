@@ -45,6 +45,7 @@ final class BlockScanner {
 
   private boolean hasSelection;
   private int scannedBlockCount;
+  private int rowsPerBatch;
 
   BlockScanner(List<ScanColumn> columns, int[] outputIndexes, int stepCount) {
     for (ScanColumn column : columns) {
@@ -62,6 +63,7 @@ final class BlockScanner {
   void openRowGroup(RowGroupPlan plan) {
     try {
       plan.usedColumns.stream().forEach(index -> sources.get(index).openRowGroup(plan));
+      rowsPerBatch = plan.estimateRowsPerBatch();
     } catch (RuntimeException failure) {
       throw plan.file.describeFailure(failure);
     }
@@ -92,13 +94,21 @@ final class BlockScanner {
     }
   }
 
-  /** Returns the output rows of a block, valid until the next call, or null if it has none. */
-  @Nullable RowBatch scanBlock(RowGroupPlan plan, int blockIndex) {
+  /** Returns the most rows of the open row group that one {@link #scanBlock} should cover. */
+  int getRowsPerBatch() {
+    return rowsPerBatch;
+  }
+
+  /**
+   * Returns the output for the rows of a block from {@code startRow} to before {@code endRow},
+   * valid until the next call, or null if there is none.
+   */
+  @Nullable RowBatch scanBlock(RowGroupPlan plan, int blockIndex, int startRow, int endRow) {
     block = blockIndex;
     generation = 0;
     Arrays.fill(readVectors, null);
     Arrays.fill(hasVectors, false);
-    selectLiveRows(plan);
+    selectLiveRows(plan, startRow, endRow);
     for (int i = 0; i < plan.steps.size() && rowCount > 0; i++) {
       FilterStep step = plan.steps.get(i);
       Match match = evaluateBlockBounds(step);
@@ -124,24 +134,28 @@ final class BlockScanner {
         : Match.SOME;
   }
 
-  private void selectLiveRows(RowGroupPlan plan) {
-    rowCount = plan.getBlockRowCount(block);
+  private void selectLiveRows(RowGroupPlan plan, int startRow, int endRow) {
+    rowCount = endRow;
     hasSelection = false;
     long firstRow = plan.rowGroup.firstRow() + (long) block * RowBatch.MAX_ROW_COUNT;
-    if (plan.file.deletedRows.isEmpty() || firstRow >= 1L << Integer.SIZE) {
+    boolean hasDeletedRows =
+        !plan.file.deletedRows.isEmpty() && firstRow + startRow < 1L << Integer.SIZE;
+    if (!hasDeletedRows && startRow == 0) {
       return;
     }
     PeekableIntIterator deletedRows = plan.file.deletedRows.getIntIterator();
-    deletedRows.advanceIfNeeded((int) firstRow);
+    deletedRows.advanceIfNeeded((int) (firstRow + startRow));
     int liveCount = 0;
-    for (int row = 0; row < rowCount; row++) {
+    for (int row = startRow; row < endRow; row++) {
       long nextDeletedRow =
-          deletedRows.hasNext() ? Integer.toUnsignedLong(deletedRows.next()) - firstRow : rowCount;
-      for (; row < Math.min(nextDeletedRow, rowCount); row++) {
+          hasDeletedRows && deletedRows.hasNext()
+              ? Integer.toUnsignedLong(deletedRows.next()) - firstRow
+              : endRow;
+      for (; row < Math.min(nextDeletedRow, endRow); row++) {
         selection[liveCount++] = row;
       }
     }
-    hasSelection = liveCount < rowCount;
+    hasSelection = liveCount < endRow;
     rowCount = liveCount;
   }
 

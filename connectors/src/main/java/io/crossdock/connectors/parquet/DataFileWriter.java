@@ -14,6 +14,7 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.encoding.ByteSink;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,11 +30,14 @@ public final class DataFileWriter implements AutoCloseable {
   private final BlobStore blobStore;
   private final IoScheduler ioScheduler;
   private final IoClass ioClass;
-  private final ParquetEncoder encoder;
+
   private final AtomicLong queuedBytes = new AtomicLong();
   private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> previousWrite = lastWrite;
   private volatile boolean isClosed;
+
+  /** Null after {@link #finish}, so that a file that waits for its write holds only its bytes. */
+  private @Nullable ParquetEncoder encoder;
 
   /** Used only by the chain of writes. */
   private @Nullable BlobWriter blobWriter;
@@ -58,40 +62,44 @@ public final class DataFileWriter implements AutoCloseable {
 
   /** Returns the number of appended rows, which is the position of the next one. */
   public long getRowCount() {
-    return encoder.getRowCount();
+    return getEncoder().getRowCount();
   }
 
   /** Returns the size of the finished row groups. */
   public long getSizeBytes() {
-    return encoder.getOutputBytes();
+    return getEncoder().getOutputBytes();
   }
 
   public long getRetainedBytes() {
-    return encoder.getRetainedBytes() + queuedBytes.get();
+    return (encoder == null ? 0 : encoder.getRetainedBytes()) + queuedBytes.get();
+  }
+
+  private ParquetEncoder getEncoder() {
+    return Objects.requireNonNull(encoder, "the file is finished");
   }
 
   public void appendBatch(RowBatch batch) {
-    encoder.appendBatch(batch);
+    getEncoder().appendBatch(batch);
     writeOutput();
   }
 
   /** See {@link ParquetEncoder#bufferBatch}. */
   void bufferBatch(RowBatch batch) {
-    encoder.bufferBatch(batch);
+    getEncoder().bufferBatch(batch);
     writeOutput();
   }
 
   boolean hasPendingPart() {
-    return encoder.hasPendingPart();
+    return getEncoder().hasPendingPart();
   }
 
   void encodeNextPart() {
-    encoder.encodeNextPart();
+    getEncoder().encodeNextPart();
     writeOutput();
   }
 
   private void writeOutput() {
-    List<ByteSink> parts = encoder.takeOutput();
+    List<ByteSink> parts = getEncoder().takeOutput();
     if (!parts.isEmpty()) {
       queueWrite(parts, false);
     }
@@ -106,16 +114,17 @@ public final class DataFileWriter implements AutoCloseable {
 
   /** Ends the file. The future completes when the file is durable. */
   public CompletableFuture<WrittenFile> finish() {
-    encoder.finishFile();
-    queueWrite(encoder.takeOutput(), true);
+    getEncoder().finishFile();
+    queueWrite(getEncoder().takeOutput(), true);
     WrittenFile file =
         new WrittenFile(
             path,
-            encoder.getOutputBytes(),
-            encoder.getRowCount(),
+            getEncoder().getOutputBytes(),
+            getEncoder().getRowCount(),
             partitionValues,
-            encoder.getSplitOffsets(),
-            encoder.getColumnMetrics());
+            getEncoder().getSplitOffsets(),
+            getEncoder().getColumnMetrics());
+    encoder = null;
     return lastWrite.thenApply(_ -> file);
   }
 

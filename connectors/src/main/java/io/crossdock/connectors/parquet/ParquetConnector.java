@@ -74,10 +74,10 @@ public final class ParquetConnector {
   /** Returns an operator that passes its files to {@code fileConsumer} before it finishes. */
   public Operator createTableWrite(
       PlanNode.TableWrite write, OperatorContext context, Consumer<WrittenFile> fileConsumer) {
-    // The plan supplies the rows of each partition together, so one open file suffices.
+    // The plan supplies the rows of each partition together.
     return new TableWriteOperator(
         write,
-        new TableWriter(write.target(), blobStore, ioScheduler, getIoClass(context), 1),
+        new TableWriter(write.target(), blobStore, ioScheduler, getIoClass(context)),
         context,
         fileConsumer);
   }

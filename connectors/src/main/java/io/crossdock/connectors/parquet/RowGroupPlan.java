@@ -1,8 +1,10 @@
 package io.crossdock.connectors.parquet;
 
 import io.crossdock.parquet.format.LeafColumn;
+import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
 import io.crossdock.parquet.read.PageRun;
+import io.crossdock.parquet.read.RowSizes;
 import io.crossdock.storage.BlobCache.Blob;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
@@ -11,6 +13,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -53,6 +56,24 @@ final class RowGroupPlan {
     this.rowGroup = rowGroup;
     this.steps = steps;
     blocks.set(0, getBlockCount());
+  }
+
+  /** Returns how many rows of the columns that are not cached fit in a batch once decoded. */
+  int estimateRowsPerBatch() {
+    long rowBytes = 1;
+    for (int index : streamedColumns) {
+      ParquetField field = Objects.requireNonNull(file.findField(index));
+      for (LeafColumn leaf : field.getLeaves()) {
+        rowBytes +=
+            RowSizes.estimateMaxRowBytes(
+                leaf,
+                rowGroup.getChunk(leaf),
+                rowGroup.rowCount(),
+                pageRuns.getOrDefault(leaf, List.of()),
+                field.type().isNested());
+      }
+    }
+    return Math.clamp(RowBatch.MAX_BYTES / Math.max(1, rowBytes), 1, RowBatch.MAX_ROW_COUNT);
   }
 
   int getBlockCount() {

@@ -47,6 +47,10 @@ final class ScanOperator implements SourceOperator {
 
   private @Nullable RowGroupPlan plan;
   private int nextBlock;
+
+  /** The next row within {@link #nextBlock}. A block of wide rows is scanned in several parts. */
+  private int nextRow;
+
   private long scannedRowCount;
   private long cachedChunkCount;
   private long decodedChunkCount;
@@ -110,21 +114,23 @@ final class ScanOperator implements SourceOperator {
       cachedChunkCount += plan.cachedColumns.size();
       decodedChunkCount += plan.admittedColumns.size() + plan.streamedColumns.size();
     }
+    updateReservation();
+    return plan;
+  }
+
+  private void updateReservation() {
     reservation.forceResize(
         queue.getQueuedBytes() + (plan == null ? 0 : plan.readBytes) + scanner.getRetainedBytes());
-    return plan;
   }
 
   private @Nullable RowBatch scanBlocks(RowGroupPlan current) {
     for (int i = 0; i < MAX_BLOCKS_PER_POLL && plan != null; i++) {
-      scannedRowCount += current.getBlockRowCount(nextBlock);
-      RowBatch batch = scanner.scanBlock(current, nextBlock);
-      nextBlock = current.blocks.nextSetBit(nextBlock + 1);
-      plan = nextBlock < 0 ? null : current;
+      RowBatch batch = scanNextRows(current);
       if (batch == null) {
         continue;
       }
-      if (batch.rowCount() >= SMALL_BATCH_ROW_COUNT) {
+      if (batch.rowCount() >= SMALL_BATCH_ROW_COUNT
+          || batch.getMaxRowBytes() > RowBatch.MAX_BYTES / JOINED_BATCH_ROW_COUNT) {
         deferredBatch = smallBatches.getRowCount() == 0 ? null : batch;
         return deferredBatch == null ? batch : takeSmallBatches();
       }
@@ -134,6 +140,21 @@ final class ScanOperator implements SourceOperator {
       }
     }
     return null;
+  }
+
+  private @Nullable RowBatch scanNextRows(RowGroupPlan current) {
+    int blockRowCount = current.getBlockRowCount(nextBlock);
+    int endRow = Math.min(blockRowCount, nextRow + scanner.getRowsPerBatch());
+    RowBatch batch = scanner.scanBlock(current, nextBlock, nextRow, endRow);
+    scannedRowCount += endRow - nextRow;
+    nextRow = endRow % blockRowCount;
+    if (nextRow == 0) {
+      nextBlock = current.blocks.nextSetBit(nextBlock + 1);
+      plan = nextBlock < 0 ? null : current;
+    } else {
+      updateReservation();
+    }
+    return batch;
   }
 
   private @Nullable RowBatch takeSmallBatches() {

@@ -10,6 +10,7 @@ import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
+import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * target size. One thread calls it at a time, and no method blocks.
  */
 public final class TableWriter implements AutoCloseable {
-  private static final int DEFAULT_MAX_OPEN_FILE_COUNT = 32;
+  private static final int MAX_OPEN_FILE_COUNT = 32;
   private static final int MAX_FINISHING_FILE_COUNT = 4;
 
   private record FinishingFile(DataFileWriter writer, CompletableFuture<WrittenFile> result) {}
@@ -41,9 +43,10 @@ public final class TableWriter implements AutoCloseable {
   private final BlobStore blobStore;
   private final IoScheduler ioScheduler;
   private final IoClass ioClass;
-  private final int maxOpenFileCount;
+
   private final List<FlatVector> partitionColumns;
   private final RowSelector selector;
+  private final RowSelector remainderSelector;
 
   /** In the order of last use. */
   private final SequencedMap<List<ScalarValue>, DataFileWriter> openFiles =
@@ -53,24 +56,16 @@ public final class TableWriter implements AutoCloseable {
   private final List<CompletableFuture<WrittenFile>> results = new ArrayList<>();
   private @Nullable DataFileWriter pendingFile;
 
-  /** Creates a writer for rows whose partitions are interleaved. */
+  /** Whether the open files of {@link #appendInterleaved} have exceeded their memory. */
+  private boolean hasExceededMemory;
+
   public TableWriter(
       WriteTarget target, BlobStore blobStore, IoScheduler ioScheduler, IoClass ioClass) {
-    this(target, blobStore, ioScheduler, ioClass, DEFAULT_MAX_OPEN_FILE_COUNT);
-  }
-
-  /** Beyond {@code maxOpenFileCount} partitions, the least recently used file is finished. */
-  TableWriter(
-      WriteTarget target,
-      BlobStore blobStore,
-      IoScheduler ioScheduler,
-      IoClass ioClass,
-      int maxOpenFileCount) {
     this.target = target;
     this.blobStore = blobStore;
     this.ioScheduler = ioScheduler;
     this.ioClass = ioClass;
-    this.maxOpenFileCount = maxOpenFileCount;
+
     this.partitionColumns =
         target.partitionFields().stream()
             .map(field ->
@@ -78,9 +73,15 @@ public final class TableWriter implements AutoCloseable {
                     PartitionTransforms.getResultType(
                         field.transform(), target.columns().get(field.columnIndex()).type())))
             .toList();
-    this.selector = new RowSelector(target.columns().stream().map(TableColumn::type).toList());
+    List<DataType> types = target.columns().stream().map(TableColumn::type).toList();
+    this.selector = new RowSelector(types);
+    this.remainderSelector =
+        new RowSelector(
+            Stream.concat(types.stream(), partitionColumns.stream().map(FlatVector::getType))
+                .toList());
   }
 
+  /** Appends rows that arrive grouped by partition: a new partition ends the previous file. */
   public void appendBatch(RowBatch batch) {
     bufferBatch(batch);
     encodePendingRows();
@@ -96,12 +97,51 @@ public final class TableWriter implements AutoCloseable {
       return;
     }
     groupByPartition(batch)
-        .forEach((partition, rows) ->
-            appendToPartition(
-                partition,
-                rows.getSize() == batch.rowCount()
-                    ? batch
-                    : selector.selectRows(batch, rows.getValues(), rows.getSize())));
+        .forEach((partition, rows) -> {
+          if (!openFiles.containsKey(partition)) {
+            finishOpenFiles();
+          }
+          appendToPartition(partition, selectRows(batch, rows, selector));
+        });
+  }
+
+  /**
+   * Appends rows whose partitions are interleaved, to a bounded number of open files. Once several
+   * of those retain more than {@code maxBytes} together, they are finished and no other is opened.
+   *
+   * @return the rows without an open file, each followed by its partition values; valid until the
+   *     next call. The caller groups them by partition and passes them to {@link #appendBatch}
+   *     after its last call of this method
+   */
+  public RowBatch appendInterleaved(RowBatch batch, long maxBytes) {
+    if (partitionColumns.isEmpty()) {
+      appendBatch(batch);
+      return RowBatch.of(0);
+    }
+    IntVector remainingRows = new IntVector(DataType.INTEGER);
+    groupByPartition(batch)
+        .forEach((partition, rows) -> {
+          if (openFiles.containsKey(partition)
+              || (!hasExceededMemory && openFiles.size() < MAX_OPEN_FILE_COUNT)) {
+            appendToPartition(partition, selectRows(batch, rows, selector));
+            encodePendingRows();
+          } else {
+            remainingRows.appendRange(rows, 0, rows.getSize());
+          }
+        });
+    if (openFiles.size() > 1 && getOpenFileBytes() > maxBytes) {
+      hasExceededMemory = true;
+      finishOpenFiles();
+    }
+    List<ColumnVector> columns = new ArrayList<>(batch.columns());
+    columns.addAll(partitionColumns);
+    return selectRows(new RowBatch(columns, batch.rowCount()), remainingRows, remainderSelector);
+  }
+
+  private static RowBatch selectRows(RowBatch batch, IntVector rows, RowSelector selector) {
+    return rows.getSize() == batch.rowCount()
+        ? batch
+        : selector.selectRows(batch, rows.getValues(), rows.getSize());
   }
 
   /**
@@ -149,9 +189,7 @@ public final class TableWriter implements AutoCloseable {
     encodePendingRows();
     DataFileWriter writer = openFiles.get(partition);
     if (writer == null) {
-      if (openFiles.size() == maxOpenFileCount) {
-        finishFile(openFiles.pollFirstEntry().getValue());
-      }
+
       writer = new DataFileWriter(target, partition, blobStore, ioScheduler, ioClass);
       openFiles.put(partition, writer);
     }
@@ -184,6 +222,17 @@ public final class TableWriter implements AutoCloseable {
     }
   }
 
+  private long getOpenFileBytes() {
+    return openFiles.values().stream().mapToLong(DataFileWriter::getRetainedBytes).sum();
+  }
+
+  private void finishOpenFiles() {
+    encodePendingRows();
+    while (!openFiles.isEmpty()) {
+      finishFile(openFiles.pollFirstEntry().getValue());
+    }
+  }
+
   private void finishFile(DataFileWriter writer) {
     CompletableFuture<WrittenFile> result = writer.finish();
     finishingFiles.add(new FinishingFile(writer, result));
@@ -208,16 +257,13 @@ public final class TableWriter implements AutoCloseable {
   }
 
   public long getRetainedBytes() {
-    return openFiles.values().stream().mapToLong(DataFileWriter::getRetainedBytes).sum()
+    return getOpenFileBytes()
         + finishingFiles.stream().mapToLong(file -> file.writer().getRetainedBytes()).sum();
   }
 
   /** Ends all files. The future completes when they are durable. */
   public CompletableFuture<List<WrittenFile>> finish() {
-    encodePendingRows();
-    while (!openFiles.isEmpty()) {
-      finishFile(openFiles.pollFirstEntry().getValue());
-    }
+    finishOpenFiles();
     List<CompletableFuture<WrittenFile>> files = List.copyOf(results);
     return CompletableFuture.allOf(files.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> files.stream().map(CompletableFuture::resultNow).toList());

@@ -2,6 +2,7 @@ package io.crossdock.connectors.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Preconditions;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.OperatorContext;
@@ -139,7 +140,8 @@ final class ParquetFixture implements OperatorContext, AutoCloseable {
   List<WrittenFile> writeBatches(WriteTarget target, List<RowBatch> batches) {
     try (TableWriter writer = new TableWriter(target, blobStore, ioScheduler, IoClass.BATCH)) {
       for (RowBatch batch : batches) {
-        writer.appendBatch(batch);
+        RowBatch remainingRows = writer.appendInterleaved(batch, Long.MAX_VALUE);
+        Preconditions.checkState(remainingRows.rowCount() == 0, "too many partitions for one pass");
         awaitFuture(writer.getBlockedFuture());
       }
       return writer.finish().join();

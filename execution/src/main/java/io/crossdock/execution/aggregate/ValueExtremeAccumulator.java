@@ -4,6 +4,7 @@ import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ValueOrder;
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +41,8 @@ final class ValueExtremeAccumulator extends AbstractAccumulator {
         candidates.appendRow(values, row);
       }
     }
-    if (candidates.getSize() > MIN_COMPACTION_SIZE + 2L * getGroupCount()) {
+    long minSize = candidates.getRetainedBytes() > RowBatch.MAX_BYTES ? 1 : MIN_COMPACTION_SIZE;
+    if (candidates.getSize() > minSize + 2L * getGroupCount()) {
       compactCandidates();
     }
   }

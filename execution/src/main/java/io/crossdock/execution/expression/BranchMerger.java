@@ -1,6 +1,5 @@
 package io.crossdock.execution.expression;
 
-import io.crossdock.execution.function.NullPropagation;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
@@ -98,7 +97,7 @@ final class BranchMerger {
         valueIndexes[openPositions[i]] = valueIndex + i * step;
       }
     }
-    return NullPropagation.gatherRows(branchValues, valueIndexes, rowCount, result);
+    return result.selectRows(branchValues, valueIndexes, rowCount);
   }
 
   /** Returns the distance between the appended values of consecutive rows. */

@@ -1,6 +1,5 @@
 package io.crossdock.execution.expression;
 
-import io.crossdock.execution.function.NullPropagation;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
@@ -29,7 +28,7 @@ final class ColumnEvaluator implements Evaluator {
     }
     int[] selection = Selections.getRowsOrIdentity(rows, count);
     return column instanceof FlatVector flat
-        ? NullPropagation.gatherRows(flat, selection, count, scratch)
+        ? scratch.selectRows(flat, selection, count)
         : selector.selectRows(0, column, selection, count);
   }
 }

@@ -4,6 +4,7 @@ import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.memory.BatchBudget;
 import java.util.Collections;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class DictionaryCache<T> {
   private static final int MAX_ENTRY_COUNT = 1 << 17;
+
+  /** The results may take this multiple of the size of a batch and the largest entry. */
+  private static final int MAX_GROWTH_FACTOR = 6;
 
   private final int columnIndex;
   private final Function<RowBatch, T> computation;
@@ -49,9 +53,12 @@ final class DictionaryCache<T> {
         && !hasFailed
         && entries.getSize() <= Math.min(2 * seenRowCount, MAX_ENTRY_COUNT)) {
       try {
-        results =
-            computation.apply(
-                new RowBatch(Collections.nCopies(columnIndex + 1, entries), entries.getSize()));
+        RowBatch input =
+            new RowBatch(Collections.nCopies(columnIndex + 1, entries), entries.getSize());
+        hasFailed =
+            !BatchBudget.tryRun(
+                MAX_GROWTH_FACTOR * (RowBatch.MAX_BYTES + column.getMaxRowBytes()),
+                () -> results = computation.apply(input));
       } catch (QueryException _) {
         // The failing entry may belong to no selected row.
         hasFailed = true;

@@ -58,7 +58,8 @@ public final class ExpressionCompiler {
   }
 
   public RowFilter compileFilter(Expression predicate) {
-    return createFilter(ConstantFolder.foldConstants(predicate, context));
+    Expression folded = ConstantFolder.foldConstants(predicate, context);
+    return new BoundedFilter(() -> createFilter(folded));
   }
 
   /** Compiles without folding constants. */

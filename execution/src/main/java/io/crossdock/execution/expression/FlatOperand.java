@@ -1,12 +1,10 @@
 package io.crossdock.execution.expression;
 
-import io.crossdock.execution.function.NullPropagation;
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.VariableWidthVector;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the values of an expression as a flat vector, which is what kernels take. */
@@ -29,21 +27,9 @@ final class FlatOperand {
     return switch (evaluator.evaluate(batch, rows, count)) {
       case FlatVector flat -> flat;
       case DictionaryVector dictionary ->
-          NullPropagation.gatherRows(dictionary.getBase(), dictionary.getIndexes(), count, scratch);
-      case ConstantVector constant -> expandConstant(constant.getBase(), count);
+          scratch.selectRows(dictionary.getBase(), dictionary.getIndexes(), count);
+      case ConstantVector constant ->
+          scratch.selectRows(constant.getBase(), Selections.getZeros(count), count);
     };
-  }
-
-  private FlatVector expandConstant(FlatVector value, int count) {
-    scratch.clear();
-    if (scratch instanceof VariableWidthVector views && !value.isNull(0)) {
-      views.appendRow(value, 0);
-      for (int i = 1; i < count; i++) {
-        views.appendView(views.getStarts()[0], views.getLengths()[0]);
-      }
-    } else {
-      scratch.appendRepeated(value, 0, count);
-    }
-    return scratch;
   }
 }

@@ -10,7 +10,14 @@ import org.jspecify.annotations.Nullable;
 final class Selections {
   private static final int[] IDENTITY = IntStream.range(0, RowBatch.MAX_ROW_COUNT).toArray();
 
+  private static final int[] ZEROS = new int[RowBatch.MAX_ROW_COUNT];
+
   private Selections() {}
+
+  /** Returns a selection that repeats row 0 at least {@code count} times. Read-only. */
+  static int[] getZeros(int count) {
+    return count <= ZEROS.length ? ZEROS : new int[count];
+  }
 
   /** Returns {@code rows}, or the first {@code count} row indexes if it is null. Read-only. */
   static int[] getRowsOrIdentity(int @Nullable [] rows, int count) {

@@ -16,6 +16,7 @@ import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.ValueOrder;
+import io.crossdock.vector.memory.HeapGuard;
 import io.crossdock.vector.text.TextBuffer;
 import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
@@ -224,9 +225,9 @@ final class ArrayFunctions {
             .define(
                 operator.getSymbol() + " " + quantifier,
                 "Compares a value with " + quantifier + " of the elements.")
-            .addRowFunction(
+            .add(
                 "anyelement, anyarray -> boolean",
-                row -> compareElements(row, operator, quantifier.equals("any")),
+                _ -> new QuantifiedComparisonKernel(operator, quantifier.equals("any")),
                 ACCEPTS_NULL,
                 INFALLIBLE);
       }
@@ -355,24 +356,6 @@ final class ArrayFunctions {
         .count();
   }
 
-  private static @Nullable Object compareElements(
-      Arguments row, ComparisonOperator operator, boolean decisiveValue) {
-    if (row.isNull(1)) {
-      return null;
-    }
-    boolean hasNull = false;
-    for (int i = row.getStart(1); i < row.getEnd(1); i++) {
-      if (row.isNull(0) || row.getElementVector(1).isNull(i)) {
-        hasNull = true;
-      } else if (operator.matchesOrder(
-              ValueOrder.compareRows(row.getVector(0), row.getRow(), row.getElementVector(1), i))
-          == decisiveValue) {
-        return decisiveValue;
-      }
-    }
-    return hasNull ? null : !decisiveValue;
-  }
-
   private static @Nullable String joinElements(Arguments row) {
     if (row.isNull(0) || row.isNull(1)) {
       return null;
@@ -436,6 +419,7 @@ final class ArrayFunctions {
     if (direction == 0) {
       throw createInvalidArgument("step size cannot equal zero");
     }
+    HeapGuard.checkAllocation(ScalarValue.OBJECT_BYTES);
     if (values.size() > MAX_GENERATED_LENGTH) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

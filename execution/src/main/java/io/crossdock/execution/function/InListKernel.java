@@ -10,7 +10,9 @@ import io.crossdock.vector.LongVector;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ValueOrder;
 import io.crossdock.vector.VectorHasher;
+import io.crossdock.vector.memory.HeapGuard;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Tests membership in a list of constants with an open-addressing hash set. */
 final class InListKernel implements Kernel {
@@ -22,22 +24,43 @@ final class InListKernel implements Kernel {
   private final boolean isWordExact;
 
   InListKernel(DataType type, List<ScalarValue> list) {
-    values = FlatVector.create(type);
-    list.stream()
-        .filter(value -> !value.isNull())
-        .distinct()
-        .forEach(value -> value.appendTo(values));
-    hasNull = list.stream().anyMatch(ScalarValue::isNull);
+    this(toVector(type, list), 0, list.size());
+  }
+
+  /** The list is {@code count} rows of {@code values}, which must not change. */
+  InListKernel(FlatVector values, int offset, int count) {
+    this.values = values;
+    hasNull =
+        values.mayHaveNulls() && IntStream.range(offset, offset + count).anyMatch(values::isNull);
     isWordExact = values instanceof IntVector || values instanceof LongVector;
     // A sparse table makes the first probe of an absent value predictable.
-    slots = new int[Math.max(256, Integer.highestOneBit(values.getSize()) * 4)];
+    long slotCount = Math.max(256, Integer.highestOneBit(count) * 4L);
+    HeapGuard.checkAllocation(slotCount * (Integer.BYTES + Long.BYTES));
+    slots = new int[Math.toIntExact(slotCount)];
     slotWords = new long[slots.length];
-    for (int i = 0; i < values.getSize(); i++) {
-      long word = computeWord(values, i);
-      int slot = findSlot(word, values, i);
-      slots[slot] = i + 1;
-      slotWords[slot] = word;
+    for (int row = offset; row < offset + count; row++) {
+      if (!values.isNull(row)) {
+        long word = computeWord(values, row);
+        int slot = findSlot(word, values, row);
+        slots[slot] = row + 1;
+        slotWords[slot] = word;
+      }
     }
+  }
+
+  private static FlatVector toVector(DataType type, List<ScalarValue> list) {
+    FlatVector vector = FlatVector.create(type);
+    list.forEach(value -> value.appendTo(vector));
+    return vector;
+  }
+
+  boolean hasNull() {
+    return hasNull;
+  }
+
+  /** Requires that the row is not NULL. */
+  boolean containsRow(FlatVector input, int row) {
+    return slots[findSlot(computeWord(input, row), input, row)] != 0;
   }
 
   @Override
@@ -45,7 +68,7 @@ final class InListKernel implements Kernel {
     FlatVector input = arguments[0];
     boolean[] output = resetBooleans(result, rowCount);
     for (int i = 0; i < rowCount; i++) {
-      output[i] = slots[findSlot(computeWord(input, i), input, i)] != 0;
+      output[i] = containsRow(input, i);
     }
     if (hasNull) {
       boolean[] nulls = result.getMutableNulls();

@@ -3,7 +3,9 @@ package io.crossdock.execution.function;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.memory.HeapGuard;
 import io.crossdock.vector.text.JsonScanner;
 import io.crossdock.vector.text.NumberText;
 import io.crossdock.vector.text.TextBuffer;
@@ -177,6 +179,7 @@ record JsonValue(byte[] data, int start, int end) {
   }
 
   private static JsonValue readNext(JsonScanner scanner) {
+    HeapGuard.checkAllocation(ScalarValue.OBJECT_BYTES);
     scanner.peekToken();
     int start = scanner.getPosition();
     scanner.skipValue();

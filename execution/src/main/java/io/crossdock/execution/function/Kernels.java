@@ -34,18 +34,14 @@ final class Kernels {
     long apply(Arguments row);
   }
 
-  private static final long MAX_BATCH_BYTES = Runtime.getRuntime().maxMemory() / 8;
-
   private Kernels() {}
 
   static KernelFactory mapRows(RowFunction function) {
     return site -> {
       Arguments row = new Arguments(site);
       return (arguments, rowCount, result) -> {
-        long initialBytes = result.getRetainedBytes();
         for (int i = 0; i < rowCount; i++) {
           appendObject(function.apply(row.moveTo(arguments, i)), result);
-          checkGrowth(result, initialBytes);
         }
       };
     };
@@ -72,16 +68,6 @@ final class Kernels {
         }
       };
     };
-  }
-
-  /** Fails the query before the results of one batch can exhaust the heap of the process. */
-  static void checkGrowth(FlatVector result, long initialBytes) {
-    if (result.getRetainedBytes() - initialBytes > MAX_BATCH_BYTES) {
-      throw new QueryException(
-          SqlState.OUT_OF_MEMORY,
-          "the results of a function for %d rows exceed the limit of %d bytes"
-              .formatted(result.getSize(), MAX_BATCH_BYTES));
-    }
   }
 
   static KernelFactory copyFirstArgument() {

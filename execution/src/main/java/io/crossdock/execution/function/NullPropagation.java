@@ -3,7 +3,6 @@ package io.crossdock.execution.function;
 import static io.crossdock.execution.function.Trait.ACCEPTS_NULL;
 import static io.crossdock.execution.function.Trait.DENSE;
 
-import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
@@ -29,37 +28,6 @@ public final class NullPropagation {
     compactArguments = argumentTypes.stream().map(FlatVector::create).toArray(FlatVector[]::new);
     compactResult = FlatVector.create(resultType);
     result = FlatVector.create(resultType);
-  }
-
-  /**
-   * Refills {@code output} with {@code count} of the {@code rows} of {@code source}. Strings are
-   * not copied, so the output is valid only until the source changes.
-   */
-  public static FlatVector gatherRows(FlatVector source, int[] rows, int count, FlatVector output) {
-    if (!(source instanceof BytesVector input)) {
-      output.clear();
-      output.appendRows(source, rows, 0, count);
-      return output;
-    }
-    BytesVector views = (BytesVector) output;
-    views.reset(count);
-    views.borrowData(input.getData());
-    int[] inputStarts = input.getStarts();
-    int[] inputLengths = input.getLengths();
-    int[] starts = views.getStarts();
-    int[] lengths = views.getLengths();
-    for (int i = 0; i < count; i++) {
-      starts[i] = inputStarts[rows[i]];
-      lengths[i] = inputLengths[rows[i]];
-    }
-    boolean[] inputNulls = input.getNulls();
-    if (inputNulls != null) {
-      boolean[] nulls = views.getMutableNulls();
-      for (int i = 0; i < count; i++) {
-        nulls[i] = inputNulls[rows[i]];
-      }
-    }
-    return output;
   }
 
   /** Returns {@code rowCount} results, valid until the next call or until an argument changes. */
@@ -113,7 +81,7 @@ public final class NullPropagation {
     compactResult.clear();
     if (compactCount > 0) {
       for (int i = 0; i < arguments.length; i++) {
-        gatherRows(arguments[i], indexes, compactCount, compactArguments[i]);
+        compactArguments[i].selectRows(arguments[i], indexes, compactCount);
       }
       kernel.apply(compactArguments, compactCount, compactResult);
     }
@@ -122,7 +90,7 @@ public final class NullPropagation {
       indexes[i] = nullRows[i] ? compactCount : next;
       next += nullRows[i] ? 0 : 1;
     }
-    return gatherRows(compactResult, indexes, rowCount, result);
+    return result.selectRows(compactResult, indexes, rowCount);
   }
 
   private static void mergeNulls(boolean[] source, boolean[] target, int rowCount) {

@@ -170,9 +170,8 @@ final class StringFunctions {
       Arguments row = new Arguments(site);
       TextBuffer buffer = new TextBuffer();
       return (arguments, rowCount, result) -> {
-        long initialBytes = result.getRetainedBytes();
         for (int i = 0; i < rowCount; i++) {
-          Kernels.checkGrowth(result, initialBytes);
+
           buffer.clear();
           writer.accept(row.moveTo(arguments, i), buffer);
           ((BytesVector) result).appendBytes(buffer.getData(), 0, buffer.getSize());

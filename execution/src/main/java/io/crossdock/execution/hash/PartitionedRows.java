@@ -4,6 +4,7 @@ import io.crossdock.execution.operator.BatchSource;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.OperatorMemory;
 import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.operator.SlicingSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.operator.SpillFile;
 import io.crossdock.vector.DataType;
@@ -200,10 +201,11 @@ public final class PartitionedRows implements AutoCloseable {
   }
 
   /**
-   * Returns a source without output that adds all rows of {@code source}, of which it takes
+   * Returns a source without output that adds all rows of {@code input}, of which it takes
    * ownership.
    */
-  public SourceOperator createLoader(SourceOperator source) {
+  public SourceOperator createLoader(SourceOperator input) {
+    SourceOperator source = new SlicingSource(input, types);
     return new SourceOperator() {
       @Override
       public @Nullable RowBatch pollOutput() {

@@ -7,12 +7,15 @@ import io.crossdock.execution.operator.OperatorMemory;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,13 +114,16 @@ public final class JoinTableBuilder implements AutoCloseable {
   SourceOperator openRows() {
     List<FlatVector> slices =
         join.right().getOutputTypes().stream().map(FlatVector::create).toList();
+    List<DictionaryVector> dictionaries =
+        join.right().getOutputTypes().stream().map(DictionaryVector::new).toList();
     return BatchSource.ofRanges(
         rowCount,
         (offset, count) -> {
-          for (int i = 0; i < columns.length; i++) {
-            columns[i].readRange(offset, count, slices.get(i));
-          }
-          return new RowBatch(slices, count);
+          int[] rows = IntStream.range(offset, offset + count).toArray();
+          ColumnVector[] vectors = new ColumnVector[columns.length];
+          Arrays.setAll(
+              vectors, i -> columns[i].gatherRows(rows, count, slices.get(i), dictionaries.get(i)));
+          return RowBatch.of(count, vectors);
         });
   }
 

@@ -1,7 +1,7 @@
 package io.crossdock.execution.join;
 
-import io.crossdock.execution.expression.Evaluator;
 import io.crossdock.execution.expression.ExpressionCompiler;
+import io.crossdock.execution.expression.Projection;
 import io.crossdock.execution.expression.RowFilter;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
@@ -21,7 +21,7 @@ final class PairCondition {
   private final @Nullable RowFilter filter;
 
   /** Replaces the filter in a MARK join, which distinguishes NULL from false. */
-  private final @Nullable Evaluator evaluator;
+  private final @Nullable Projection projection;
 
   private final int[] selectedPairs = new int[RowBatch.MAX_ROW_COUNT];
 
@@ -31,7 +31,7 @@ final class PairCondition {
     gatherer = new PairGatherer(join, table, columns);
     ExpressionCompiler compiler = new ExpressionCompiler(columns, context);
     filter = join.type() == JoinType.MARK ? null : compiler.compileFilter(predicate);
-    evaluator = join.type() == JoinType.MARK ? compiler.compile(predicate) : null;
+    projection = join.type() == JoinType.MARK ? new Projection(compiler, List.of(predicate)) : null;
   }
 
   /**
@@ -45,13 +45,16 @@ final class PairCondition {
     if (filter != null) {
       selectedCount = filter.selectRows(pairs, selectedPairs);
     } else {
-      ColumnVector results = Objects.requireNonNull(evaluator).evaluate(pairs);
-      for (int i = 0; i < count; i++) {
-        if (results.isNull(i)) {
-          outcomes[cursor.probeRows[i]] =
-              (byte) Math.max(outcomes[cursor.probeRows[i]], PairCursor.UNKNOWN);
-        } else if (results.getBoolean(i)) {
-          selectedPairs[selectedCount++] = i;
+      for (int pair = 0; pair < count; ) {
+        RowBatch part = Objects.requireNonNull(projection).evaluatePrefix(pairs, null, pair, count);
+        ColumnVector results = part.getColumn(0);
+        for (int i = 0; i < part.rowCount(); i++, pair++) {
+          if (results.isNull(i)) {
+            outcomes[cursor.probeRows[pair]] =
+                (byte) Math.max(outcomes[cursor.probeRows[pair]], PairCursor.UNKNOWN);
+          } else if (results.getBoolean(i)) {
+            selectedPairs[selectedCount++] = pair;
+          }
         }
       }
     }

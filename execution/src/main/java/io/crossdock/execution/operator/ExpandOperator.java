@@ -1,31 +1,36 @@
 package io.crossdock.execution.operator;
 
+import io.crossdock.execution.expression.ExpressionCompiler;
+import io.crossdock.execution.expression.Projection;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.RowBatch;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Returns each input batch once per projection. */
 public final class ExpandOperator extends TransformOperator {
-  private final List<FilterProjectOperator> projections;
+  private final List<Projection> projections;
   private int projectionIndex;
+  private int nextRow;
 
   public ExpandOperator(PlanNode.Expand node, EvaluationContext context) {
+    ExpressionCompiler compiler = new ExpressionCompiler(node.input().getOutputColumns(), context);
     projections =
-        node.projections().stream()
-            .map(outputs ->
-                new FilterProjectOperator(node.input().getOutputColumns(), null, outputs, context))
-            .toList();
+        node.projections().stream().map(outputs -> new Projection(compiler, outputs)).toList();
   }
 
   @Override
-  protected @Nullable RowBatch transformBatch(RowBatch batch) {
-    FilterProjectOperator projection = projections.get(projectionIndex++);
-    if (projectionIndex == projections.size()) {
-      projectionIndex = 0;
-      releaseInput();
+  protected RowBatch transformBatch(RowBatch batch) {
+    RowBatch output =
+        projections.get(projectionIndex).evaluatePrefix(batch, null, nextRow, batch.rowCount());
+    nextRow += output.rowCount();
+    if (nextRow == batch.rowCount()) {
+      nextRow = 0;
+      if (++projectionIndex == projections.size()) {
+        projectionIndex = 0;
+        releaseInput();
+      }
     }
-    return projection.transformBatch(batch);
+    return output;
   }
 }

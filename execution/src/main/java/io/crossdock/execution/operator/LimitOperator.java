@@ -2,16 +2,16 @@ package io.crossdock.execution.operator;
 
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.RowBuffer;
+import io.crossdock.vector.RowSelector;
 
 /** Skips an offset and finishes after a row count. */
 public final class LimitOperator extends TransformOperator {
-  private final RowBuffer slice;
+  private final RowSelector selector;
   private long remainingOffset;
   private long remainingCount;
 
   public LimitOperator(PlanNode.Limit node) {
-    slice = new RowBuffer(node.getOutputTypes());
+    selector = new RowSelector(node.getOutputTypes());
     remainingOffset = node.offset();
     remainingCount = node.count();
   }
@@ -23,12 +23,7 @@ public final class LimitOperator extends TransformOperator {
     int count = (int) Math.min(remainingCount, batch.rowCount() - offset);
     remainingOffset -= offset;
     remainingCount -= count;
-    if (count == batch.rowCount()) {
-      return batch;
-    }
-    slice.clear();
-    slice.appendRange(batch, offset, count);
-    return slice.getBatch();
+    return selector.selectRange(batch, offset, count);
   }
 
   @Override

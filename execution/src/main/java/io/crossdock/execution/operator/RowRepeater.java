@@ -4,6 +4,7 @@ import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowSelector;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects rows of a batch, possibly many times each. Arrays and rows are returned as dictionaries
- * over one copy of their column, so repeating a large value costs an index.
+ * over one copy of their column, so that expressions are evaluated once per value, unless that copy
+ * would exceed the size of a batch.
  */
 public final class RowRepeater {
   private final RowSelector selector;
@@ -38,8 +40,13 @@ public final class RowRepeater {
     }
     FlatVector copy = copies[columnIndex];
     if (copy == null) {
-      copy = column.copy();
+      RowBatch values = RowBatch.of(column.getSize(), column);
+      boolean isCopied = values.countRowsWithin(0, RowBatch.MAX_BYTES) == values.rowCount();
+      copy = isCopied ? column.copy() : column.getBase();
       copies[columnIndex] = copy;
+    }
+    if (copy == column) {
+      return selector.selectRows(columnIndex, column, rows, count);
     }
     System.arraycopy(rows, 0, dictionaries[columnIndex].reset(copy, count), 0, count);
     return dictionaries[columnIndex];

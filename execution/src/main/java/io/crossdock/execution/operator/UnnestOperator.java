@@ -1,7 +1,7 @@
 package io.crossdock.execution.operator;
 
-import io.crossdock.execution.expression.Evaluator;
 import io.crossdock.execution.expression.ExpressionCompiler;
+import io.crossdock.execution.expression.Projection;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.ArrayVector;
@@ -16,19 +16,26 @@ import java.util.List;
 /** Returns each input row once per element of its longest array. */
 public final class UnnestOperator extends TransformOperator {
   private final PlanNode.Unnest node;
-  private final List<Evaluator> evaluators;
+  private final Projection projection;
   private final RowRepeater repeater;
   private final RowBuffer elements;
   private final LongVector ordinalities = new LongVector(DataType.BIGINT);
-  private final List<ColumnVector> arrays = new ArrayList<>();
+
   private final int[] rows = new int[RowBatch.MAX_ROW_COUNT];
+
+  // The arrays of the input rows from firstArrayRow to before endArrayRow.
+  private List<? extends ColumnVector> arrays = List.of();
+  private int firstArrayRow;
+  private int endArrayRow;
+  private int maxOutputRowCount;
+
   private int inputRow;
   private int elementIndex;
 
   public UnnestOperator(PlanNode.Unnest node, EvaluationContext context) {
     this.node = node;
     ExpressionCompiler compiler = new ExpressionCompiler(node.input().getOutputColumns(), context);
-    evaluators = node.arrays().stream().map(compiler::compile).toList();
+    projection = new Projection(compiler, node.arrays());
     repeater = new RowRepeater(node.input().getOutputTypes());
     elements = new RowBuffer(ColumnLayout.getTypes(node.elementColumns()));
   }
@@ -37,16 +44,18 @@ public final class UnnestOperator extends TransformOperator {
   protected RowBatch transformBatch(RowBatch batch) {
     if (inputRow == 0 && elementIndex == 0) {
       repeater.startBatch();
-      arrays.clear();
-      evaluators.forEach(evaluator -> arrays.add(evaluator.evaluate(batch)));
+    }
+    if (inputRow == endArrayRow) {
+      evaluateArrays(batch);
     }
     elements.clear();
     ordinalities.clear();
     int count = 0;
-    while (inputRow < batch.rowCount() && count < rows.length) {
+    while (inputRow < endArrayRow && count < maxOutputRowCount) {
       count += appendElements(count);
     }
     if (inputRow == batch.rowCount()) {
+      endArrayRow = 0;
       inputRow = 0;
       releaseInput();
     }
@@ -61,6 +70,18 @@ public final class UnnestOperator extends TransformOperator {
     return new RowBatch(columns, count);
   }
 
+  private void evaluateArrays(RowBatch batch) {
+    RowBatch values = projection.evaluatePrefix(batch, null, inputRow, batch.rowCount());
+    arrays = values.columns();
+    firstArrayRow = inputRow;
+    endArrayRow = inputRow + values.rowCount();
+    long maxElementBytes = 1;
+    for (ColumnVector array : arrays) {
+      maxElementBytes += ((ArrayVector) array.getBase()).getElements().getMaxEntryBytes();
+    }
+    maxOutputRowCount = Math.clamp(RowBatch.MAX_BYTES / maxElementBytes, 1, rows.length);
+  }
+
   /**
    * Appends as many output rows of the current input row as fit after {@code offset}, and returns
    * their count.
@@ -71,7 +92,7 @@ public final class UnnestOperator extends TransformOperator {
       longestLength = Math.max(longestLength, getLength(array));
     }
     int outputCount = Math.max(longestLength, node.isOuter() ? 1 : 0);
-    int count = Math.min(outputCount - elementIndex, rows.length - offset);
+    int count = Math.min(outputCount - elementIndex, maxOutputRowCount - offset);
     for (int i = 0; i < arrays.size(); i++) {
       ColumnVector array = arrays.get(i);
       int presentCount = Math.clamp((long) getLength(array) - elementIndex, 0, count);
@@ -81,7 +102,7 @@ public final class UnnestOperator extends TransformOperator {
             .getColumn(i)
             .appendRange(
                 base.getElements(),
-                base.getStarts()[array.getBaseIndex(inputRow)] + elementIndex,
+                base.getStarts()[array.getBaseIndex(inputRow - firstArrayRow)] + elementIndex,
                 presentCount);
       }
       if (presentCount < count) {
@@ -105,8 +126,9 @@ public final class UnnestOperator extends TransformOperator {
   }
 
   private int getLength(ColumnVector array) {
-    return array.isNull(inputRow)
+    return array.isNull(inputRow - firstArrayRow)
         ? 0
-        : ((ArrayVector) array.getBase()).getLengths()[array.getBaseIndex(inputRow)];
+        : ((ArrayVector) array.getBase())
+            .getLengths()[array.getBaseIndex(inputRow - firstArrayRow)];
   }
 }

@@ -9,6 +9,7 @@ import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.Pipeline;
 import io.crossdock.execution.operator.SequentialSource;
+import io.crossdock.execution.operator.SlicingSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.plan.PlanNode;
@@ -34,8 +35,9 @@ public final class PlanCompiler {
     this.context = context;
   }
 
+  /** Returns the rows of {@code node}, in batches that are small enough to copy. */
   public SourceOperator createSource(PlanNode node) {
-    return createSource(node, List.of());
+    return new SlicingSource(createSource(node, List.of()), node.getOutputTypes());
   }
 
   /**
@@ -78,16 +80,31 @@ public final class PlanCompiler {
                       index -> () -> createInput(union, index, filters))
                   .toList());
       case PlanNode.TableWrite write ->
-          appendOperator(createInput(write, 0, filters), () -> factory.createTableWrite(write));
+          appendOperator(
+              createSlicedInput(write, 0, filters), () -> factory.createTableWrite(write));
       case PlanNode.Project project when project.input() instanceof PlanNode.Filter filter ->
           appendOperator(
               createInput(filter, 0, RuntimeFilterPushdown.pushFilters(project, 0, filters)),
               () ->
                   Operators.createProjection(
                       project, filter.predicate(), context.getEvaluationContext()));
-      default ->
+      case PlanNode.Filter _,
+          PlanNode.Project _,
+          PlanNode.Expand _,
+          PlanNode.Limit _,
+          PlanNode.Unnest _ ->
           appendOperator(createInput(node, 0, filters), () -> Operators.create(node, context));
+      default ->
+          appendOperator(
+              createSlicedInput(node, 0, filters), () -> Operators.create(node, context));
     };
+  }
+
+  /** Returns an input for an operator that copies it. */
+  private SourceOperator createSlicedInput(
+      PlanNode node, int inputIndex, List<RuntimeFilter> filters) {
+    return new SlicingSource(
+        createInput(node, inputIndex, filters), node.getInputs().get(inputIndex).getOutputTypes());
   }
 
   private SourceOperator createInput(PlanNode node, int inputIndex, List<RuntimeFilter> filters) {
@@ -97,7 +114,7 @@ public final class PlanCompiler {
   }
 
   private SourceOperator createJoin(PlanNode.Join join, List<RuntimeFilter> filters) {
-    Supplier<SourceOperator> buildFactory = () -> createInput(join, 1, filters);
+    Supplier<SourceOperator> buildFactory = () -> createSlicedInput(join, 1, filters);
     HashJoinSource.ProbeFactory probeFactory =
         ownFilters -> {
           List<RuntimeFilter> probeFilters = new ArrayList<>(ownFilters);

@@ -1,5 +1,6 @@
 package io.crossdock.execution.scheduler;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.storage.Defence;
 import io.crossdock.vector.QueryException;
@@ -221,6 +222,12 @@ public final class CpuScheduler implements AutoCloseable {
     }
     if (isDone) {
       failure = closeTask(handle.task, failure);
+    }
+    if (failure != null && Throwables.getRootCause(failure) instanceof OutOfMemoryError error) {
+      // Allocations on other threads may have failed too, so the process decides whether to go on.
+      Thread.currentThread()
+          .getUncaughtExceptionHandler()
+          .uncaughtException(Thread.currentThread(), error);
     }
     long cpuNanos = THREAD_CLOCK.getCurrentThreadCpuTime() - startCpuNanos;
     handle.cpuNanos.addAndGet(cpuNanos);

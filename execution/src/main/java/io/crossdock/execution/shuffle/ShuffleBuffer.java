@@ -2,19 +2,13 @@ package io.crossdock.execution.shuffle;
 
 import io.crossdock.exchange.SegmentWriter;
 import io.crossdock.execution.hash.BucketSorter;
-import io.crossdock.vector.ArrayVector;
-import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DictionaryVector;
-import io.crossdock.vector.DoubleVector;
-import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.IntVector;
-import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
-import io.crossdock.vector.RowVector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -29,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShuffleBuffer {
   private static final int MAX_GROUP_COUNT = 64;
+  private static final int SAMPLED_ROWS_PER_BATCH = 16;
 
   /** Small blocks are encoded and read more slowly, and large buffers leave the CPU cache. */
   private static final int TARGET_BLOCK_ROWS = RowBatch.MAX_ROW_COUNT / 2;
@@ -90,10 +85,12 @@ final class ShuffleBuffer {
     addedRowCount += batch.rowCount();
     addedBytes += estimateBytes(batch);
     long rowLimit = getGroupRowLimit();
+    // The row limit assumes the mean size, which a few wide rows hardly change.
+    boolean hasWideRows = batch.getMaxRowBytes() > RowBatch.MAX_NARROW_ROW_BYTES;
     IntVector partitions = partitioner.computePartitions(batch);
     int[] rows =
         sorter.sortRows(partitions.getValues(), batch.rowCount(), 0, groupShift, groups.length);
-    RowBatch storedRows = convertToStoredRows(batch, partitions);
+    RowBatch storedRows = convertToStoredRows(batch, partitions, hasWideRows);
     for (int index = 0; index < groups.length; index++) {
       int count = sorter.getRowCount(index);
       if (count == 0) {
@@ -105,17 +102,17 @@ final class ShuffleBuffer {
         groups[index] = group;
       }
       group.appendRows(storedRows, rows, sorter.getStart(index), count);
-      if (group.getRowCount() >= rowLimit) {
+      if (group.getRowCount() >= rowLimit || (hasWideRows && isOversized(group))) {
         fullGroups.set(index);
       }
     }
   }
 
-  private RowBatch convertToStoredRows(RowBatch batch, IntVector partitions) {
+  private RowBatch convertToStoredRows(RowBatch batch, IntVector partitions, boolean hasWideRows) {
     List<ColumnVector> columns = new ArrayList<>(batch.columns());
     for (int i = 0; i < stringIds.length; i++) {
       StringIds ids = stringIds[i];
-      if (ids != null && ids.isFull()) {
+      if (ids != null && (hasWideRows || ids.isFull())) {
         flattenColumn(i, ids);
       } else if (ids != null) {
         columns.set(i, ids.internValues(batch.getColumn(i), batch.rowCount()));
@@ -206,38 +203,24 @@ final class ShuffleBuffer {
       }
     }
     group.clear();
-    if (group.getRetainedBytes() > 3 * limitBytes / groups.length) {
+    if (isOversized(group)) {
       // With a moving hot key, each group in turn would keep the vectors of a whole batch.
       groups[index] = null;
     }
   }
 
-  /** Estimates the flat size of a batch from a sample of its variable-width values. */
-  private static long estimateBytes(RowBatch batch) {
-    long byteCount = 0;
-    for (ColumnVector column : batch.columns()) {
-      long valueBytes =
-          switch (column.getBase()) {
-            case BooleanVector _ -> 1;
-            case IntVector _ -> Integer.BYTES;
-            case LongVector _, DoubleVector _ -> Long.BYTES;
-            case Int128Vector _ -> 2 * Long.BYTES;
-            case BytesVector strings -> Long.BYTES + sampleLength(column, strings);
-            case ArrayVector _, RowVector _ ->
-                column.getBase().getRetainedBytes() / Math.max(1, column.getBase().getSize());
-          };
-      byteCount += valueBytes * batch.rowCount();
-    }
-    return byteCount;
+  private boolean isOversized(RowBuffer group) {
+    return group.getRetainedBytes() > 3 * limitBytes / groups.length;
   }
 
-  private static long sampleLength(ColumnVector column, BytesVector strings) {
-    int step = Math.max(1, column.getSize() / 32);
-    long total = 0;
+  /** Estimates the flat size of a batch from a sample of its rows. */
+  private static long estimateBytes(RowBatch batch) {
+    int step = Math.max(1, batch.rowCount() / SAMPLED_ROWS_PER_BATCH);
+    long byteCount = 0;
     int sampleCount = 0;
-    for (int row = 0; row < column.getSize(); row += step, sampleCount++) {
-      total += strings.getLengths()[column.getBaseIndex(row)];
+    for (int row = 0; row < batch.rowCount(); row += step, sampleCount++) {
+      byteCount += batch.getRowBytes(row);
     }
-    return total / Math.max(1, sampleCount);
+    return byteCount * batch.rowCount() / Math.max(1, sampleCount);
   }
 }

@@ -21,7 +21,8 @@ public final class ShuffleReadOperator implements SourceOperator {
   /** A block of this size is returned without a copy, and keeps its dictionaries. */
   private static final int MIN_DIRECT_ROW_COUNT = RowBatch.MAX_ROW_COUNT / 8;
 
-  private static final int MAX_MERGED_BYTES = 1 << 20;
+  /** Compared with an upper bound of the flat size of the blocks. */
+  private static final int MAX_MERGED_BYTES = RowBatch.MAX_BYTES / 2;
 
   private final SegmentReader reader;
   private final MemoryReservation reservation;
@@ -59,7 +60,11 @@ public final class ShuffleReadOperator implements SourceOperator {
       if (block == null) {
         return reader.isFinished() ? returnMerged() : null;
       }
-      if (block.rowCount() >= MIN_DIRECT_ROW_COUNT) {
+      long blockBytes =
+          block.rowCount() < MIN_DIRECT_ROW_COUNT
+              ? block.getMaxRowBytes() * block.rowCount()
+              : MAX_MERGED_BYTES;
+      if (blockBytes >= MAX_MERGED_BYTES) {
         if (merged.getRowCount() == 0) {
           return block;
         }
@@ -67,7 +72,7 @@ public final class ShuffleReadOperator implements SourceOperator {
         break;
       }
       merged.appendBatch(block);
-      mergedBytes += reader.getLastBlockBytes();
+      mergedBytes += blockBytes;
     }
     return returnMerged();
   }

@@ -108,7 +108,8 @@ final class RunMerger implements SourceOperator {
 
   private void stageRound() {
     int totalCount = countRowsOfRound();
-    while (totalCount > 2 * roundRowCount && windowLength > 1) {
+    while (windowLength > 1
+        && (totalCount > 2 * roundRowCount || estimateRoundBytes() > RowBatch.MAX_BYTES)) {
       windowLength /= 2;
       totalCount = countRowsOfRound();
     }
@@ -163,6 +164,14 @@ final class RunMerger implements SourceOperator {
       totalCount += low;
     }
     return totalCount;
+  }
+
+  private long estimateRoundBytes() {
+    long byteCount = 0;
+    for (int i = 0; i < activeRuns.size(); i++) {
+      byteCount += activeRuns.get(i).estimateBytes(takenCounts[i]);
+    }
+    return byteCount;
   }
 
   private int getWindowLength(SortedRun run) {

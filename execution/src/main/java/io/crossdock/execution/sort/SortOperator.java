@@ -42,6 +42,7 @@ public sealed class SortOperator implements Operator permits TopNOperator {
   private RowBuffer buffer;
   private long memoryRunBytes;
   private long bytesPerBatch;
+  private long maxRowBytes;
   private boolean isInputFinished;
   // Writes to spillTarget if that is set, and otherwise produces the output.
   private @Nullable RunMerger merger;
@@ -147,6 +148,7 @@ public sealed class SortOperator implements Operator permits TopNOperator {
     }
     int[] rows = sorter.sortRows(buffer.getBatch(), limit);
     int keptCount = (int) Math.min(rowCount, limit);
+    maxRowBytes = Math.max(maxRowBytes, buffer.getBatch().getMaxRowBytes());
     bytesPerBatch =
         buffer.getRetainedBytes()
             * RowBatch.MAX_ROW_COUNT
@@ -175,7 +177,9 @@ public sealed class SortOperator implements Operator permits TopNOperator {
     }
     memory.setRevocable(false);
     int fanIn = Math.min(spilledRuns.size(), MAX_SPILLED_FAN_IN);
-    while (fanIn > 0 && !memory.tryReserve(2L * fanIn * bytesPerBatch) && fanIn > 4) {
+    // The reader of a run holds two blocks.
+    long blockBytes = Math.max(maxRowBytes, Math.min(bytesPerBatch, RowBatch.MAX_BYTES));
+    while (fanIn > 0 && !memory.tryReserve(2L * fanIn * blockBytes) && fanIn > 4) {
       fanIn /= 2;
     }
     if (spilledRuns.size() > fanIn) {

@@ -6,6 +6,7 @@ import io.crossdock.execution.operator.SpillFile;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A sorted sequence of rows, in memory or spilled, and a cursor over it. It is read once. */
@@ -19,12 +20,14 @@ final class SortedRun implements AutoCloseable {
   private int @Nullable [] rows;
   private int position;
   private int end;
+  private long maxRowBytes;
 
   SortedRun(RowBatch batch, int @Nullable [] rows, int rowCount) {
     file = null;
     this.batch = batch;
     this.rows = rows;
     end = rowCount;
+    maxRowBytes = batch.getMaxRowBytes();
   }
 
   /** Takes ownership of a sealed file. */
@@ -45,6 +48,13 @@ final class SortedRun implements AutoCloseable {
   /** Returns the index in {@link #getBatch} of the unread row at {@code offset}. */
   int getRow(int offset) {
     return rows == null ? position + offset : rows[position + offset];
+  }
+
+  /** Returns an upper bound of the size of the next {@code count} rows, exact if any is wide. */
+  long estimateBytes(int count) {
+    return maxRowBytes <= RowBatch.MAX_NARROW_ROW_BYTES
+        ? maxRowBytes * count
+        : IntStream.range(0, count).mapToLong(offset -> batch.getRowBytes(getRow(offset))).sum();
   }
 
   /** Copies the next {@code count} rows and advances past them. */
@@ -72,6 +82,7 @@ final class SortedRun implements AutoCloseable {
     batch = next;
     position = 0;
     end = next.rowCount();
+    maxRowBytes = next.getMaxRowBytes();
     return end > 0;
   }
 

@@ -11,7 +11,6 @@ import io.crossdock.vector.RowSelector;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +23,8 @@ public final class IsolatingPipeline implements AutoCloseable {
    * An input of several rows whose output exceeds this is bisected too, which bounds the buffer.
    */
   private static final int MAX_BUFFERED_ROW_COUNT = 16 * RowBatch.MAX_ROW_COUNT;
+
+  private static final int MAX_BUFFERED_BYTES = 4 * RowBatch.MAX_BYTES;
 
   /**
    * The SQLSTATE classes of failures that no row causes: connection, resources, intervention,
@@ -51,8 +52,8 @@ public final class IsolatingPipeline implements AutoCloseable {
    *
    * @param operatorFactory called again after each failure, which leaves operators in an undefined
    *     state
-   * @param canMultiplyRows false if the operators return at most one batch per input, which then
-   *     needs no buffer
+   * @param canMultiplyRows false if the operators return at most one row per input row, so that an
+   *     output of one batch needs no buffer
    */
   public IsolatingPipeline(
       Supplier<List<Operator>> operatorFactory,
@@ -86,7 +87,7 @@ public final class IsolatingPipeline implements AutoCloseable {
     }
     RowBatch output;
     try {
-      output = runChain(chain, sliceRows(batch, offset, count, inputSelector));
+      output = runChain(chain, inputSelector.selectRange(batch, offset, count));
     } catch (QueryException e) {
       if (ENVIRONMENT_ERROR_CLASSES.contains(e.getSqlState().getCode().substring(0, 2))) {
         throw e;
@@ -104,30 +105,31 @@ public final class IsolatingPipeline implements AutoCloseable {
       processRange(batch, offset + count / 2, count - count / 2, listener);
       return;
     }
-    for (int start = 0; start < output.rowCount(); start += RowBatch.MAX_ROW_COUNT) {
-      listener.onRows(
-          sliceRows(
-              output,
-              start,
-              Math.min(RowBatch.MAX_ROW_COUNT, output.rowCount() - start),
-              outputSelector));
+    for (int start = 0; start < output.rowCount(); ) {
+      int length = output.countRowsWithin(start, RowBatch.MAX_BYTES);
+      listener.onRows(outputSelector.selectRange(output, start, length));
+      start += length;
     }
   }
 
   /** Returns the whole output of {@code input}, or null if that is too large. */
   private @Nullable RowBatch runChain(Operator operators, RowBatch input) {
     buffer.clear();
+    long bufferedBytes = 0;
     operators.addInput(input);
     while (!operators.needsInput() && !operators.isFinished()) {
       RowBatch output = operators.pollOutput();
       if (output != null) {
-        if (!canMultiplyRows) {
+        if (!canMultiplyRows && buffer.getRowCount() == 0 && operators.needsInput()) {
           return output;
         }
-        buffer.appendBatch(output);
-        if (buffer.getRowCount() > MAX_BUFFERED_ROW_COUNT && input.rowCount() > 1) {
+
+        bufferedBytes += output.getMaxRowBytes() * output.rowCount();
+        if ((buffer.getRowCount() > MAX_BUFFERED_ROW_COUNT || bufferedBytes > MAX_BUFFERED_BYTES)
+            && input.rowCount() > 1) {
           return null;
         }
+        buffer.appendBatch(output);
       }
     }
     if (operators.isFinished()) {
@@ -135,11 +137,5 @@ public final class IsolatingPipeline implements AutoCloseable {
       close();
     }
     return buffer.getBatch();
-  }
-
-  private static RowBatch sliceRows(RowBatch batch, int offset, int count, RowSelector selector) {
-    return count == batch.rowCount()
-        ? batch
-        : selector.selectRows(batch, IntStream.range(offset, offset + count).toArray(), count);
   }
 }

@@ -15,6 +15,7 @@ final class BlockSummaries {
   private final Accumulator blocks;
   private final Accumulator total;
   private final List<FlatVector> states;
+  private int blockRowCount;
   private int blockCount;
 
   BlockSummaries(WindowCall call, AggregateSignature signature) {
@@ -24,18 +25,21 @@ final class BlockSummaries {
   }
 
   /** Adds the {@code rows} of a batch that starts at {@code firstRow} of the partition. */
-  void addRows(long firstRow, int batchRowCount, int[] rows, List<ColumnVector> arguments) {
+  void addRows(
+      int rowsPerBlock,
+      long firstRow,
+      int batchRowCount,
+      int[] rows,
+      List<ColumnVector> arguments) {
     if (firstRow == 0) {
       blocks.clear();
+      blockRowCount = rowsPerBlock;
     }
-    blockCount =
-        Math.toIntExact(Math.ceilDiv(firstRow + batchRowCount, SpilledPartition.BLOCK_ROWS));
+    blockCount = Math.toIntExact(Math.ceilDiv(firstRow + batchRowCount, blockRowCount));
     blocks.ensureGroupCount(blockCount);
     if (rows.length > 0) {
       blocks.addRows(
-          Arrays.stream(rows)
-              .map(row -> (int) ((firstRow + row) / SpilledPartition.BLOCK_ROWS))
-              .toArray(),
+          Arrays.stream(rows).map(row -> (int) ((firstRow + row) / blockRowCount)).toArray(),
           arguments,
           rows.length);
     }
@@ -45,8 +49,8 @@ final class BlockSummaries {
   List<FlatVector> mergeOutside(long start, long end) {
     int[] selected =
         IntStream.concat(
-                IntStream.range(0, (int) (start / SpilledPartition.BLOCK_ROWS)),
-                IntStream.range((int) Math.ceilDiv(end, SpilledPartition.BLOCK_ROWS), blockCount))
+                IntStream.range(0, (int) (start / blockRowCount)),
+                IntStream.range((int) Math.ceilDiv(end, blockRowCount), blockCount))
             .toArray();
     total.clear();
     total.ensureGroupCount(1);

@@ -8,6 +8,7 @@ import io.crossdock.plan.Expression;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.ConstantVector;
+import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
@@ -30,12 +31,14 @@ final class FrameAggregator implements WindowEvaluator {
 
   private final Partitions partitions;
   private final List<Evaluator> arguments;
+  private final ArgumentWidth width;
   private final FrameFinder frames;
   private final int filterIndex;
   private final AggregateSignature signature;
   private final Accumulator accumulator;
   private final RowBuffer states;
   private final FlatVector result;
+  private final DictionaryVector sharedResult;
   private final @Nullable BlockSummaries summaries;
   // Entry k holds the state of each aligned block of FAN_OUT^(k + 1) rows.
   private final List<RowBuffer> levels = new ArrayList<>();
@@ -45,7 +48,12 @@ final class FrameAggregator implements WindowEvaluator {
   private final int[] pendingNodes = new int[CAPACITY];
   private final int[] pendingGroups = new int[CAPACITY];
   private int pendingCount;
+  private int maxPendingCount;
   private long version;
+
+  // The frames whose results are the dictionary of sharedResult.
+  private int[] sharedRanges = new int[0];
+
   // The state of the rows that are in every frame but not in memory.
   private @Nullable List<FlatVector> outsideState;
 
@@ -53,10 +61,12 @@ final class FrameAggregator implements WindowEvaluator {
       WindowCall call,
       Partitions partitions,
       List<Evaluator> arguments,
+      ArgumentWidth width,
       FrameFinder frames,
       int filterIndex) {
     this.partitions = partitions;
     this.arguments = arguments;
+    this.width = width;
     this.frames = frames;
     this.filterIndex = filterIndex;
     signature =
@@ -65,10 +75,36 @@ final class FrameAggregator implements WindowEvaluator {
     accumulator = AggregateRegistry.createAccumulator(call.name(), call.arguments());
     states = new RowBuffer(signature.stateTypes());
     result = FlatVector.create(call.output().type());
+    sharedResult = new DictionaryVector(call.output().type());
     summaries =
         signature.isMergeable() && (frames.isStartUnbounded() || frames.isEndUnbounded())
             ? new BlockSummaries(call, signature)
             : null;
+  }
+
+  /** A group holds one value, or all values of its frame if the function is not mergeable. */
+  @Override
+  public int limitRowCount(int[] rows, int count) {
+    int maxValueCount = width.getRowsPerBatch();
+    if (signature.isMergeable() && count <= maxValueCount) {
+      return count;
+    }
+    int maxCount = frames.isWholePartition() ? count : Math.min(count, maxValueCount);
+    findDistinctFrames(rows, maxCount);
+    long valueCount = 0;
+    for (int i = 0; i < maxCount; i++) {
+      if (i == 0 || groupOfRow[i] != groupOfRow[i - 1]) {
+        int offset = groupOfRow[i] * FrameFinder.FRAME_LENGTH;
+        for (int range = offset; range < offset + FrameFinder.FRAME_LENGTH; range += 2) {
+          int length = ranges[range + 1] - ranges[range];
+          valueCount += signature.isMergeable() ? Math.min(1, length) : length;
+        }
+        if (i > 0 && valueCount > maxValueCount) {
+          return i;
+        }
+      }
+    }
+    return maxCount;
   }
 
   @Override
@@ -76,9 +112,32 @@ final class FrameAggregator implements WindowEvaluator {
     if (version != partitions.getVersion()) {
       version = partitions.getVersion();
       levels.clear();
+      sharedRanges = new int[0];
+      maxPendingCount = Math.min(CAPACITY, width.getRowsPerBatch());
       outsideState = summarizeOutside();
     }
-    int rangeCount = findDistinctFrames(rows, count) * FrameFinder.FRAME_LENGTH / 2;
+    int groupCount = findDistinctFrames(rows, count);
+    if (signature.isMergeable() && maxPendingCount == CAPACITY) {
+      aggregateFrames(groupCount, count);
+      accumulator.readResults(groupOfRow, count, result);
+      return result;
+    }
+    // A large result is computed once for all rows with its frame, also across batches.
+    int[] groupRanges = Arrays.copyOf(ranges, groupCount * FrameFinder.FRAME_LENGTH);
+    FlatVector values = sharedResult.getBase();
+    if (!Arrays.equals(groupRanges, sharedRanges)) {
+      aggregateFrames(groupCount, count);
+      values = FlatVector.create(result.getType());
+      accumulator.readResults(IntStream.range(0, groupCount).toArray(), groupCount, values);
+      sharedRanges = groupRanges;
+    }
+    System.arraycopy(groupOfRow, 0, sharedResult.reset(values, count), 0, count);
+    return sharedResult;
+  }
+
+  /** Aggregates the frames in {@link #ranges}, which it overwrites, for {@code count} rows. */
+  private void aggregateFrames(int groupCount, int count) {
+    int rangeCount = groupCount * FrameFinder.FRAME_LENGTH / 2;
     long totalLength = 0;
     int maxLength = 0;
     for (int i = 0; i < rangeCount; i++) {
@@ -93,7 +152,7 @@ final class FrameAggregator implements WindowEvaluator {
       buildLevel();
     }
     accumulator.clear();
-    int groupCount = groupOfRow[count - 1] + 1;
+
     accumulator.ensureGroupCount(groupCount);
     if (outsideState != null) {
       accumulator.mergeStates(
@@ -107,8 +166,6 @@ final class FrameAggregator implements WindowEvaluator {
       }
       flushNodes(level);
     }
-    accumulator.readResults(groupOfRow, count, result);
-    return result;
   }
 
   @Override
@@ -122,11 +179,12 @@ final class FrameAggregator implements WindowEvaluator {
   }
 
   @Override
-  public void summarizeRows(RowBatch batch, long firstRow) {
+  public void summarizeRows(RowBatch batch, long firstRow, int blockRowCount) {
     if (summaries != null) {
       int[] rows =
           IntStream.range(0, batch.rowCount()).filter(row -> passesFilter(batch, row)).toArray();
       summaries.addRows(
+          blockRowCount,
           firstRow,
           batch.rowCount(),
           rows,
@@ -193,8 +251,8 @@ final class FrameAggregator implements WindowEvaluator {
     int nodeCount = partitions.getBatch().rowCount() >> ((childLevel + 1) * FAN_OUT_BITS);
     RowBuffer level = new RowBuffer(signature.stateTypes());
     List<FlatVector> columns = signature.stateTypes().stream().map(FlatVector::create).toList();
-    for (int first = 0; first < nodeCount; first += CAPACITY) {
-      int count = Math.min(CAPACITY, nodeCount - first);
+    for (int first = 0; first < nodeCount; first += maxPendingCount) {
+      int count = Math.min(maxPendingCount, nodeCount - first);
       accumulator.clear();
       accumulator.ensureGroupCount(count);
       for (int child = 0; child < count * FAN_OUT; child++) {
@@ -213,7 +271,7 @@ final class FrameAggregator implements WindowEvaluator {
     }
     pendingNodes[pendingCount] = node;
     pendingGroups[pendingCount++] = group;
-    if (pendingCount == CAPACITY) {
+    if (pendingCount == maxPendingCount) {
       flushNodes(level);
     }
   }

@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  * only those that the calls still need.
  */
 final class SpilledPartition implements SourceOperator {
+  private static final int MAX_BLOCK_ROW_COUNT = 1024;
+
   /** The rows in memory start and end at multiples of this, like the summaries. */
-  static final int BLOCK_ROWS = 1024;
+  private final int blockRowCount;
 
   private final WindowCalls calls;
   private final SpillFile file;
@@ -38,7 +40,9 @@ final class SpilledPartition implements SourceOperator {
   private int nextRow;
   private int nextEvaluationSize;
 
-  SpilledPartition(WindowCalls calls, List<DataType> types, OperatorContext context) {
+  SpilledPartition(
+      WindowCalls calls, List<DataType> types, long meanRowBytes, OperatorContext context) {
+    blockRowCount = Math.clamp(RowBatch.MAX_BYTES / meanRowBytes, 1, MAX_BLOCK_ROW_COUNT);
     this.calls = calls;
     file = context.createSpillFile(types, 1);
     memory = new OperatorMemory(context);
@@ -48,12 +52,12 @@ final class SpilledPartition implements SourceOperator {
   /** Appends flat rows. Requires that the partition is not sealed. */
   void appendRows(RowBatch batch) {
     RowBuffer slice = new RowBuffer(batch.columns().stream().map(ColumnVector::getType).toList());
-    for (int start = 0; start < batch.rowCount(); start += RowBatch.MAX_ROW_COUNT) {
+    for (int start = 0; start < batch.rowCount(); start += slice.getRowCount()) {
       slice.clear();
-      slice.appendRange(batch, start, Math.min(RowBatch.MAX_ROW_COUNT, batch.rowCount() - start));
+      slice.appendRange(batch, start, batch.countRowsWithin(start, RowBatch.MAX_BYTES));
       file.append(0, slice.getBatch());
       calls.evaluators.forEach(
-          evaluator -> evaluator.summarizeRows(slice.getBatch(), totalRowCount));
+          evaluator -> evaluator.summarizeRows(slice.getBatch(), totalRowCount, blockRowCount));
       totalRowCount += slice.getRowCount();
     }
   }
@@ -113,7 +117,8 @@ final class SpilledPartition implements SourceOperator {
     rows.appendBatch(batch);
     memory.requireBytes(rows.getRequiredBytes());
     boolean isComplete = droppedRowCount + rows.getRowCount() == totalRowCount;
-    int count = isComplete ? rows.getRowCount() : rows.getRowCount() / BLOCK_ROWS * BLOCK_ROWS;
+    int count =
+        isComplete ? rows.getRowCount() : rows.getRowCount() / blockRowCount * blockRowCount;
     if (!isComplete && count <= nextEvaluationSize) {
       return;
     }
@@ -147,7 +152,7 @@ final class SpilledPartition implements SourceOperator {
             .mapToInt(evaluator -> evaluator.findInputStart(lastRow))
             .min()
             .orElse(lastRow);
-    int dropCount = Math.max(0, firstNeeded - 1) / BLOCK_ROWS * BLOCK_ROWS;
+    int dropCount = Math.max(0, firstNeeded - 1) / blockRowCount * blockRowCount;
     if (dropCount > 0) {
       droppedGroupCount = calls.partitions.countPrecedingGroups(dropCount);
       firstPeerPosition = calls.partitions.countRowsBeforePeers(dropCount);

@@ -1,7 +1,6 @@
 package io.crossdock.execution.window;
 
 import io.crossdock.execution.expression.Evaluator;
-import io.crossdock.execution.function.NullPropagation;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.ColumnVector;
@@ -21,6 +20,7 @@ final class ValueEvaluator implements WindowEvaluator {
   private final WindowCall call;
   private final Partitions partitions;
   private final List<Evaluator> arguments;
+  private final ArgumentWidth width;
   private final FrameFinder frames;
   private final boolean usesFrame;
   private final boolean isBackward;
@@ -45,10 +45,15 @@ final class ValueEvaluator implements WindowEvaluator {
   private long indexedVersion;
 
   ValueEvaluator(
-      WindowCall call, Partitions partitions, List<Evaluator> arguments, FrameFinder frames) {
+      WindowCall call,
+      Partitions partitions,
+      List<Evaluator> arguments,
+      ArgumentWidth width,
+      FrameFinder frames) {
     this.call = call;
     this.partitions = partitions;
     this.arguments = arguments;
+    this.width = width;
     this.frames = frames;
     usesFrame = call.name().endsWith("_value");
     isBackward = call.name().equals("lag") || call.name().equals("last_value");
@@ -63,6 +68,11 @@ final class ValueEvaluator implements WindowEvaluator {
     anchorValue = FlatVector.create(call.output().type());
     candidates = FlatVector.create(call.output().type());
     result = FlatVector.create(call.output().type());
+  }
+
+  @Override
+  public int limitRowCount(int[] rows, int count) {
+    return Math.min(count, width.getRowsPerBatch());
   }
 
   @Override
@@ -102,7 +112,7 @@ final class ValueEvaluator implements WindowEvaluator {
     }
     candidates.appendRange(
         arguments.getFirst().evaluate(batch, sourceRows, foundCount), 0, foundCount);
-    return NullPropagation.gatherRows(candidates, candidateIndexes, count, result);
+    return result.selectRows(candidates, candidateIndexes, count);
   }
 
   private ColumnVector evaluateAnchored(int[] rows, int count, long firstPosition) {
@@ -118,7 +128,7 @@ final class ValueEvaluator implements WindowEvaluator {
                   || anchorPosition < firstPosition + ranges[ranges.length - 1]);
       candidateIndexes[i] = isInFrame ? 1 : 0;
     }
-    return NullPropagation.gatherRows(candidates, candidateIndexes, count, result);
+    return result.selectRows(candidates, candidateIndexes, count);
   }
 
   @Override
@@ -165,7 +175,7 @@ final class ValueEvaluator implements WindowEvaluator {
   }
 
   @Override
-  public void summarizeRows(RowBatch batch, long firstRow) {
+  public void summarizeRows(RowBatch batch, long firstRow, int blockRowCount) {
     if (firstRow == 0) {
       anchorValue.clear();
       anchorPosition = NO_ROW;

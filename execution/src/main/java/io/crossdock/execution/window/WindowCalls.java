@@ -32,17 +32,19 @@ final class WindowCalls {
     for (WindowCall call : node.calls()) {
       List<Evaluator> arguments = call.arguments().stream().map(compiler::compile).toList();
       FrameFinder frames = new FrameFinder(call.frame(), node, partitions, context);
+      ArgumentWidth width = new ArgumentWidth(call, columns, partitions);
       evaluators.add(
           switch (call.name()) {
             case "row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile" ->
                 new RankingEvaluator(call, partitions, arguments);
             case "lag", "lead", "first_value", "last_value", "nth_value" ->
-                new ValueEvaluator(call, partitions, arguments, frames);
+                new ValueEvaluator(call, partitions, arguments, width, frames);
             default ->
                 new FrameAggregator(
                     call,
                     partitions,
                     arguments,
+                    width,
                     frames,
                     call.filter() == null ? -1 : ColumnLayout.getIndex(columns, call.filter()));
           });
@@ -55,10 +57,15 @@ final class WindowCalls {
     for (int i = 0; i < count; i++) {
       outputRows[i] = firstRow + i;
     }
+    for (WindowEvaluator evaluator : evaluators) {
+      count = evaluator.limitRowCount(outputRows, count);
+    }
     List<ColumnVector> columns =
         new ArrayList<>(
             outputSelector.selectRows(partitions.getBatch(), outputRows, count).columns());
-    evaluators.forEach(evaluator -> columns.add(evaluator.evaluateRows(outputRows, count)));
+    for (WindowEvaluator evaluator : evaluators) {
+      columns.add(evaluator.evaluateRows(outputRows, count));
+    }
     return new RowBatch(columns, count);
   }
 }

@@ -11,6 +11,11 @@ interface WindowEvaluator {
    */
   ColumnVector evaluateRows(int[] rows, int count);
 
+  /** Returns for how many of the first {@code count} of {@code rows} the results fit in a batch. */
+  default int limitRowCount(int[] rows, int count) {
+    return count;
+  }
+
   /**
    * Returns the first row that the result of {@code row} depends on. It never decreases with {@code
    * row}. A {@link SpilledPartition} keeps the row before it too, which shows that it is exact.
@@ -21,5 +26,5 @@ interface WindowEvaluator {
   int findInputEnd(int row);
 
   /** Sees each row of a spilled partition once, in order, before any is evaluated. */
-  default void summarizeRows(RowBatch batch, long firstRow) {}
+  default void summarizeRows(RowBatch batch, long firstRow, int blockRowCount) {}
 }

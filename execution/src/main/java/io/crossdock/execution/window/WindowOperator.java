@@ -154,7 +154,10 @@ public final class WindowOperator implements Operator {
     }
     markedCount = rowCount;
     boolean fits = memory.tryReserve(rows.getRequiredBytes());
-    if (spilled != null || (!fits && lastEnd == 0 && rowCount > RowBatch.MAX_ROW_COUNT)) {
+    boolean exceedsBatch =
+        rowCount > RowBatch.MAX_ROW_COUNT
+            || (rowCount > 1 && rows.getRequiredBytes() > RowBatch.MAX_BYTES);
+    if (spilled != null || (!fits && lastEnd == 0 && exceedsBatch)) {
       spillFirstPartition(firstEnd);
     } else if (lastEnd > 0) {
       completeCount = lastEnd;
@@ -166,7 +169,9 @@ public final class WindowOperator implements Operator {
   private void spillFirstPartition(int end) {
     boolean isNew = spilled == null;
     if (spilled == null) {
-      spilled = new SpilledPartition(calls, types, context);
+      spilled =
+          new SpilledPartition(
+              calls, types, Math.ceilDiv(rows.getRequiredBytes(), rows.getRowCount()), context);
     }
     // The last row stays, to be compared with the next.
     int count = end > 0 ? end : rows.getRowCount() - 1;

@@ -58,6 +58,14 @@ final class JobCoordinator {
   /** Bounds the result segments that wait for a slow client. */
   private static final int RESULT_TASKS_AHEAD_PER_CORE = 4;
 
+  private static final long RESULT_BYTES_AHEAD = 64 << 20;
+
+  /**
+   * 10 s. The first tasks start before the size of a result is known. Those beyond the window are
+   * discarded once the client has spent this long on one segment.
+   */
+  private static final int CLIENT_IDLE_TICK_COUNT = 100;
+
   private final JobSpec spec;
   private final Map<NodeAddress, WorkerSlots> workers;
   private final Consumer<Runnable> eventSink;
@@ -73,7 +81,8 @@ final class JobCoordinator {
   private @Nullable QueryException failure;
   private @Nullable SegmentRef lastDeliveredOutput;
   private int deliveredTaskCount;
-  private int resultWindow = 1;
+  private int maxResultWindow = 1;
+  private long clientIdleTickCount;
   private int taskLimit = NO_TASK_LIMIT;
   private Task.@Nullable Commit lastDeliveredCommit;
   private boolean mayHaveOrphanedReplicas;
@@ -310,7 +319,11 @@ final class JobCoordinator {
             yield ++task.lostInputCount >= MAX_LOST_INPUTS_PER_TASK;
           }
         };
-    task.avoidedWorkers.add(sender.getWorker().name());
+    if (report.kind() == FailureKind.LOST_INPUT) {
+      task.recordLostInput(sender);
+    } else {
+      task.recordWorkerFault(sender);
+    }
     stage.failAttempt(task, attempt);
     needsDispatch = true;
     if (isFinal) {
@@ -318,7 +331,26 @@ final class JobCoordinator {
     }
   }
 
+  /** The heap of {@code sender} was exhausted while {@code attempt} ran there. The worker exits. */
+  void handleHeapExhausted(AttemptId attempt, boolean wasIsolated, WorkerSlots sender) {
+    Task task = findRunningTask(attempt, sender);
+    if (task != null && wasIsolated) {
+      endJob(
+          new QueryException(
+              SqlState.OUT_OF_MEMORY,
+              "out of memory: task %d of stage %d exhausted the heap of worker %s, where no other task ran"
+                  .formatted(task.index, attempt.stageId(), sender.getWorker().name())),
+          true);
+    } else if (task != null) {
+      task.recordWorkerFault(sender);
+      stages.get(attempt.stageId()).markIsolated(task);
+    }
+  }
+
   void handleTick() {
+    if (!isWrite && outputRequest == null && ++clientIdleTickCount % CLIENT_IDLE_TICK_COUNT == 0) {
+      root.discardTasksFrom(deliveredTaskCount + getResultWindow());
+    }
     for (StageRun stage : runnableStages) {
       needsDispatch |= stage.getPendingTasks().handleTick();
     }
@@ -358,6 +390,7 @@ final class JobCoordinator {
       root.markDelivered(root.tasks.get(deliveredTaskCount++), requireNonNull(lastDeliveredCommit));
       needsDispatch = true;
     }
+    clientIdleTickCount = 0;
     outputRequest = new CompletableFuture<>();
     return outputRequest;
   }
@@ -406,7 +439,7 @@ final class JobCoordinator {
               .flatMap(task -> requireNonNull(task.committed).writtenFiles().stream())
               .toList());
     }
-    if (!isWrite && root.getCommittedCount() >= deliveredTaskCount + resultWindow) {
+    if (!isWrite && root.getCommittedCount() >= deliveredTaskCount + getResultWindow()) {
       firstClientWait.complete(true);
     }
     // Under a task limit, the end of a task on one worker lets a task start on any other.
@@ -469,7 +502,7 @@ final class JobCoordinator {
     }
     StageLayout layout =
         stage.chooseLayout(new TaskSizer(available, spec.plan().sizeFactor()), workers);
-    resultWindow =
+    maxResultWindow =
         RESULT_TASKS_AHEAD_PER_CORE * available.stream().mapToInt(LiveWorker::coreCount).sum();
     if (spec.durability() == null) {
       stage.createTasks(layout);
@@ -488,6 +521,19 @@ final class JobCoordinator {
                 endJob(QueryException.from(error), false);
               }
             }));
+  }
+
+  /**
+   * Returns how many undelivered tasks of the root stage may run or hold an output. At least one is
+   * computed while the client reads another, and a client that waits is served by all cores.
+   */
+  private int getResultWindow() {
+    if (outputRequest != null) {
+      return maxResultWindow;
+    }
+    long taskCount = RESULT_BYTES_AHEAD / Math.max(1, root.getMeanOutputBytes());
+
+    return (int) Math.min(maxResultWindow, Math.max(2, taskCount));
   }
 
   private void deliverOutput() {
@@ -526,15 +572,21 @@ final class JobCoordinator {
             || stages.stream().mapToInt(StageRun::getRunningAttemptCount).sum() < taskLimit;
     for (StageRun stage : runnableStages) {
       int endIndex =
-          stage.isRoot() && !isWrite ? deliveredTaskCount + resultWindow : Integer.MAX_VALUE;
+          stage.isRoot() && !isWrite ? deliveredTaskCount + getResultWindow() : Integer.MAX_VALUE;
       Task task = stage.pollStalledTask(worker);
-      if (task == null && isBelowLimit) {
+      if (task == null && stage.hasIsolatedTasks()) {
+        // The other tasks of the stage wait, because they could end further workers.
+        task =
+            isBelowLimit
+                ? stage.pollIsolatedTask(candidate -> isEligible(candidate, worker))
+                : null;
+      } else if (task == null && isBelowLimit) {
         task =
             preferredOnly
                 ? stage.getPendingTasks().pollPreferred(workerName, endIndex)
                 : stage
                     .getPendingTasks()
-                    .pollAny(endIndex, candidate -> isEligible(candidate, workerName));
+                    .pollAny(endIndex, candidate -> isEligible(candidate, worker));
       }
       if (task != null) {
         usedWorkers.add(worker);
@@ -545,12 +597,12 @@ final class JobCoordinator {
     return false;
   }
 
-  /** A task returns to a worker that it avoids only if it avoids all. */
-  private boolean isEligible(Task task, String workerName) {
-    return !task.avoidedWorkers.contains(workerName)
+  /** A task runs only on the available workers with its lowest penalty. */
+  private boolean isEligible(Task task, WorkerSlots worker) {
+    int penalty = task.getPenalty(worker);
+    return penalty == 0
         || workers.values().stream()
-            .allMatch(worker ->
-                !worker.isAvailable() || task.avoidedWorkers.contains(worker.getWorker().name()));
+            .noneMatch(other -> other.isAvailable() && task.getPenalty(other) < penalty);
   }
 
   /**

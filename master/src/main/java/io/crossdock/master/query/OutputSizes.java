@@ -37,6 +37,11 @@ final class OutputSizes {
             Arrays.stream(rowCounts).sum(), largest, bytes.length == 0 ? 0 : rowCounts[largest]));
   }
 
+  /** Returns 0 until a task has been added. */
+  long getMeanTaskBytes() {
+    return Arrays.stream(partitionBytes).sum() / Math.max(1, taskSizes.size());
+  }
+
   long getBytes(int partition) {
     return partitionBytes[partition];
   }

@@ -32,7 +32,7 @@ final class PendingTasks {
 
   void addTask(Task task) {
     String worker = task.input.preferredWorker();
-    if (worker == null || !task.avoidedWorkers.isEmpty()) {
+    if (worker == null || task.hasPenalties()) {
       withoutPreference.put(task.index, task);
       return;
     }
@@ -84,16 +84,27 @@ final class PendingTasks {
    * accepts, or else one from the longest queue whose wait has expired.
    */
   @Nullable Task pollAny(int endIndex, Predicate<Task> isEligible) {
-    for (Task task : withoutPreference.headMap(endIndex).values()) {
-      if (isEligible.test(task)) {
-        return withoutPreference.remove(task.index);
-      }
+    Task task = pollWithoutPreference(endIndex, isEligible);
+    if (task != null) {
+      return task;
     }
     return expiredQueues.entrySet().stream()
         .filter(entry -> entry.getValue().tasks.firstKey() < endIndex)
         .max(Comparator.comparingInt(entry -> entry.getValue().tasks.size()))
         .map(entry -> pollQueue(entry.getKey(), entry.getValue()))
         .orElse(null);
+  }
+
+  /**
+   * Like {@link #pollAny}, but leaves the tasks that prefer a worker. One with penalties does not.
+   */
+  @Nullable Task pollWithoutPreference(int endIndex, Predicate<Task> isEligible) {
+    for (Task task : withoutPreference.headMap(endIndex).values()) {
+      if (isEligible.test(task)) {
+        return withoutPreference.remove(task.index);
+      }
+    }
+    return null;
   }
 
   private Task pollQueue(String workerName, WorkerQueue queue) {

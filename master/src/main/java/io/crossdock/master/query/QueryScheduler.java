@@ -200,6 +200,13 @@ public final class QueryScheduler implements Membership.Listener {
       case SegmentReplicated report ->
           handleAttemptEvent(report.attempt(), null, job -> job.handleSegmentReplicated(report));
       case Heartbeat heartbeat -> handleHeartbeat(heartbeat, worker);
+      case WorkerMessage.HeapExhausted(List<AttemptId> attempts, boolean wasIsolated) -> {
+        worker.startDraining();
+        for (AttemptId attempt : attempts) {
+          handleAttemptEvent(
+              attempt, null, job -> job.handleHeapExhausted(attempt, wasIsolated, worker));
+        }
+      }
       default -> {}
     }
   }

@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,9 @@ final class StageRun {
 
   /** The tasks with an attempt that was reported as stalled. It may have resumed or ended since. */
   private final Set<Task> stalledTasks = new LinkedHashSet<>();
+
+  /** The uncommitted tasks that were running on a worker when its heap was exhausted. */
+  private final Set<Task> isolatedTasks = new LinkedHashSet<>();
 
   private final OutputSizes outputSizes;
 
@@ -153,6 +157,25 @@ final class StageRun {
     Task task = iterator.hasNext() ? iterator.next() : null;
     stalledTasks.remove(task);
     return task;
+  }
+
+  void markIsolated(Task task) {
+    isolatedTasks.add(task);
+  }
+
+  boolean hasIsolatedTasks() {
+    return !isolatedTasks.isEmpty();
+  }
+
+  /** Removes a pending isolated task, unless one runs: each could end the worker that runs it. */
+  @Nullable Task pollIsolatedTask(Predicate<Task> isEligible) {
+    return isolatedTasks.stream().allMatch(task -> task.attempts.isEmpty())
+        ? pending.pollWithoutPreference(Integer.MAX_VALUE, isEligible.and(isolatedTasks::contains))
+        : null;
+  }
+
+  long getMeanOutputBytes() {
+    return outputSizes.getMeanTaskBytes();
   }
 
   PendingTasks getPendingTasks() {
@@ -280,7 +303,8 @@ final class StageRun {
             splits,
             task.input.startPartition(),
             task.input.endPartition(),
-            getProducerRanges(task.input.producerSlice())));
+            getProducerRanges(task.input.producerSlice()),
+            isolatedTasks.contains(task)));
   }
 
   /** Ends an attempt without a result. The task is pending unless it has another attempt. */
@@ -295,7 +319,7 @@ final class StageRun {
   void commitAttempt(Task task, Task.Attempt attempt, TaskFinished report) {
     endAttempt(task, attempt);
     cancelAttempts(task);
-    task.producerName = attempt.worker().getWorker().name();
+    task.producer = attempt.worker();
     commitTask(task, report, List.of(attempt.worker().getWorker().address()));
   }
 
@@ -314,6 +338,7 @@ final class StageRun {
   private void recordCommit(Task task, Task.Commit commit) {
     checkState(task.committed == null, "task of %s is already committed", commit.attempt());
     task.committed = commit;
+    isolatedTasks.remove(task);
     committedCount++;
   }
 
@@ -336,7 +361,7 @@ final class StageRun {
         publishHolders(task);
       } else {
         // The producer may have a bad disk, or be cut off from its peers but not from this master.
-        Optional.ofNullable(task.producerName).ifPresent(task.avoidedWorkers::add);
+        Optional.ofNullable(task.producer).ifPresent(task::recordWorkerFault);
         lostOutputCount += countUnreplicated(task);
         discardOutput(task);
       }
@@ -376,6 +401,7 @@ final class StageRun {
 
   /** The client has read the output of {@code commit}, so the task never runs again. */
   void markDelivered(Task task, Task.Commit commit) {
+    deleteStoredOutput(task);
     if (task.committed == null) {
       // The output was declared lost while the client read it.
       cancelAttempts(task);
@@ -383,6 +409,30 @@ final class StageRun {
       rebuildPendingTasks();
     }
     forgetOutput(task);
+  }
+
+  /**
+   * Stops the tasks from {@code firstIndex} on and deletes their stored outputs, so that they run
+   * again when they are needed.
+   */
+  void discardTasksFrom(int firstIndex) {
+    for (Task task : tasks.subList(Math.min(firstIndex, tasks.size()), tasks.size())) {
+      if (task.hasStoredOutput()) {
+        deleteStoredOutput(task);
+        discardOutput(task);
+      } else if (!task.attempts.isEmpty() && !isolatedTasks.contains(task)) {
+        cancelAttempts(task);
+        pending.addTask(task);
+      }
+    }
+  }
+
+  /** The producer also deletes the replica. If it is lost, that stays until the job ends. */
+  private static void deleteStoredOutput(Task task) {
+    if (task.hasStoredOutput() && task.producer != null) {
+      task.producer.sendMessage(
+          new MasterMessage.CancelTask(requireNonNull(task.committed).attempt()));
+    }
   }
 
   private void forgetOutput(Task task) {

@@ -5,9 +5,9 @@ import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.rpc.NodeAddress;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,20 +25,23 @@ final class Task {
   /** What the coordinator keeps of a successful attempt's report. */
   record Commit(AttemptId attempt, long outputBytes, List<WrittenFile> writtenFiles) {}
 
+  /** A reader that finds no copy of an input is seldom the cause, so that counts much less. */
+  private static final int WORKER_FAULT_PENALTY = 16;
+
   final int index;
   final StageLayout.TaskInput input;
 
   /** The workers with a confirmed copy of the committed output. */
   final List<NodeAddress> holders = new ArrayList<>(2);
 
-  /** The workers on which an attempt failed, or from which its output could not be read. */
-  final Set<String> avoidedWorkers = new HashSet<>(0);
+  /** By worker name, the weighted count of the failures that the worker may have caused. */
+  private final Map<String, Integer> workerPenalties = new HashMap<>(0);
 
   /** The running attempts, oldest first, each on a different worker. */
   final List<Attempt> attempts = new ArrayList<>(1);
 
   /** The worker that produced the committed output. */
-  @Nullable String producerName;
+  @Nullable WorkerSlots producer;
 
   int workerErrorCount;
 
@@ -60,6 +63,24 @@ final class Task {
 
   @Nullable Attempt findAttemptOn(WorkerSlots worker) {
     return attempts.stream().filter(attempt -> attempt.worker() == worker).findAny().orElse(null);
+  }
+
+  /** An attempt failed on the worker, or the output that it stored could not be read. */
+  void recordWorkerFault(WorkerSlots worker) {
+    workerPenalties.merge(worker.getWorker().name(), WORKER_FAULT_PENALTY, Integer::sum);
+  }
+
+  /** An attempt on the worker could not read an input. The worker may be cut off from its peers. */
+  void recordLostInput(WorkerSlots worker) {
+    workerPenalties.merge(worker.getWorker().name(), 1, Integer::sum);
+  }
+
+  boolean hasPenalties() {
+    return !workerPenalties.isEmpty();
+  }
+
+  int getPenalty(WorkerSlots worker) {
+    return workerPenalties.getOrDefault(worker.getWorker().name(), 0);
   }
 
   /** Returns whether the committed output exists only on workers. */

@@ -2,6 +2,7 @@ package io.crossdock.parquet.format;
 
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.memory.HeapLimitException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -22,6 +23,7 @@ public final class ParquetFormatException extends RuntimeException {
       case QueryException error ->
           new QueryException(
               error.getSqlState(), "%s (in file %s)".formatted(error.getMessage(), path), error);
+      case HeapLimitException _ -> describeFailure(path, QueryException.from(failure));
       case NoSuchFileException _ ->
           new QueryException(
               SqlState.UNDEFINED_FILE, "file %s does not exist".formatted(path), failure);

@@ -8,6 +8,7 @@ import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.encoding.ByteSink;
+import io.crossdock.vector.memory.HeapGuard;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
@@ -338,7 +339,11 @@ final class PageReader {
   }
 
   private int[] ensureEntryCapacity(int[] array) {
-    return array.length >= entryCount ? array : new int[entryCount];
+    if (array.length >= entryCount) {
+      return array;
+    }
+    HeapGuard.checkAllocation((long) entryCount * Integer.BYTES);
+    return new int[entryCount];
   }
 
   private static int getBitWidth(int maxLevel) {
@@ -352,6 +357,18 @@ final class PageReader {
 
   int getEntryCount() {
     return entryCount;
+  }
+
+  /** Returns the larger of the mean value sizes of the current page and of the dictionary. */
+  int estimateEntryBytes() {
+    int entryBytes = Objects.requireNonNull(page).header().uncompressed_page_size / entryCount;
+    if (dictionaryPage == null) {
+      return entryBytes;
+    }
+    PageHeader header = dictionaryPage.header();
+    return Math.max(
+        entryBytes,
+        header.uncompressed_page_size / Math.max(1, header.dictionary_page_header.num_values));
   }
 
   boolean isDictionaryEncoded() {

@@ -2,6 +2,7 @@ package io.crossdock.vector.encoding;
 
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.memory.HeapGuard;
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -38,6 +39,7 @@ public final class ByteSink extends OutputStream {
   }
 
   public byte[] toByteArray() {
+    HeapGuard.checkAllocation(size);
     return Arrays.copyOf(bytes, size);
   }
 
@@ -61,8 +63,9 @@ public final class ByteSink extends OutputStream {
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "a block of %d bytes exceeds the limit of %d bytes".formatted(required, MAX_BYTES));
       }
-      bytes =
-          Arrays.copyOf(bytes, (int) Math.min(MAX_BYTES, Math.max(required, 2L * bytes.length)));
+      int capacity = (int) Math.min(MAX_BYTES, Math.max(required, 2L * bytes.length));
+      HeapGuard.checkAllocation(capacity);
+      bytes = Arrays.copyOf(bytes, capacity);
     }
     return bytes;
   }

@@ -74,6 +74,10 @@ public final class MemoryPool {
     evictors.add(evictor);
   }
 
+  void evictCaches() {
+    evictors.forEach(evictor -> evictor.evictBytes(capacityBytes));
+  }
+
   public long getCapacityBytes() {
     return capacityBytes;
   }

@@ -4,6 +4,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.memory.HeapGuard;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -99,7 +100,9 @@ public final class TextBuffer {
   private void reserveBytes(int byteCount) {
     if (byteCount > data.length - size) {
       checkValueSize((long) size + byteCount);
-      data = Arrays.copyOf(data, Math.max(size + byteCount, data.length * 2));
+      int capacity = Math.max(size + byteCount, Math.min(MAX_VALUE_BYTES, data.length * 2));
+      HeapGuard.checkAllocation(capacity);
+      data = Arrays.copyOf(data, capacity);
     }
   }
 }

@@ -15,6 +15,7 @@ import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
@@ -57,7 +58,7 @@ final class EventPipeline implements AutoCloseable {
   private long firstRetainedWindow;
 
   /** The files that one interval appends. */
-  private record IntervalFiles(FileAppender rows, ErrorAppender errors) {}
+  private record IntervalFiles(SinkAppender rows, ErrorAppender errors) {}
 
   EventPipeline(DeployedJob job, StreamCommand.OutputState output) {
     this.job = job;
@@ -119,11 +120,11 @@ final class EventPipeline implements AutoCloseable {
     firstRetainedWindow = spec.getFirstRetainedWindow(interval.nowMicros());
     files =
         new IntervalFiles(
-            new FileAppender(
+            new SinkAppender(
                 job.getWorker(),
                 spec.table()
-                    .withDirectory(
-                        spec.getSourceDirectory(spec.table().directory(), checkpointId))),
+                    .withDirectory(spec.getSourceDirectory(spec.table().directory(), checkpointId)),
+                context),
             new ErrorAppender(
                 job,
                 spec.errorTable()
@@ -159,7 +160,7 @@ final class EventPipeline implements AutoCloseable {
     if (sender != null) {
       sender.addFlushStepsIfFull(steps);
     }
-    output.rows().addWaitStep(steps);
+    output.rows().addFlushSteps(steps);
     output.errors().addWaitStep(steps);
   }
 
@@ -169,18 +170,16 @@ final class EventPipeline implements AutoCloseable {
    */
   CompletableFuture<StreamReport.OutputProgress> endInterval(StepQueue steps) {
     IntervalFiles output = requireNonNull(files);
-    files = null;
     if (sender != null) {
       sender.addBarrierSteps(checkpointId, steps);
     }
     SourceOffsets endOffsets = getOffsets();
-    return output
-        .rows()
-        .finish()
-        .thenCombine(
-            output.errors().finish(),
-            (dataFiles, errorFiles) ->
-                new StreamReport.OutputProgress(getOutputId(), endOffsets, dataFiles, errorFiles));
+    CompletableFuture<List<WrittenFile>> rowFiles = output.rows().addFinishSteps(steps);
+    steps.addAction(() -> files = null);
+    return rowFiles.thenCombine(
+        output.errors().finish(),
+        (dataFiles, errorFiles) ->
+            new StreamReport.OutputProgress(getOutputId(), endOffsets, dataFiles, errorFiles));
   }
 
   @Override

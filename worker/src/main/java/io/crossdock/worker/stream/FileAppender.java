@@ -30,20 +30,32 @@ final class FileAppender implements AutoCloseable {
     memory = worker.memoryPool().createReservation(MemoryClass.STREAM);
   }
 
+  /** See {@link TableWriter#appendBatch}. */
   void appendBatch(RowBatch batch) {
+    getWriter().appendBatch(batch);
+    memory.forceResize(getWriter().getRetainedBytes());
+  }
+
+  /** See {@link TableWriter#appendInterleaved}. */
+  RowBatch appendInterleaved(RowBatch batch, long maxBytes) {
+    RowBatch remainingRows = getWriter().appendInterleaved(batch, maxBytes);
+    memory.forceResize(getWriter().getRetainedBytes());
+    return remainingRows;
+  }
+
+  private TableWriter getWriter() {
     if (writer == null) {
       writer =
           new TableWriter(target, worker.blobStore(), worker.ioScheduler(), IoClass.CHECKPOINT);
     }
-    writer.appendBatch(batch);
-    memory.forceResize(writer.getRetainedBytes());
+    return writer;
   }
 
   /** Makes the following steps wait while the writer is behind. */
   void addWaitStep(StepQueue steps) {
-    CompletableFuture<?> future = writer == null ? null : writer.getBlockedFuture();
-    if (future != null) {
-      steps.addStep(Step.ofFuture(future));
+    TableWriter current = writer;
+    if (current != null && current.getBlockedFuture() != null) {
+      steps.addStep(Step.ofLoop(() -> true, current::getBlockedFuture));
     }
   }
 
