@@ -6,6 +6,7 @@ import static io.crossdock.execution.function.Kernels.mapToInteger;
 import static io.crossdock.execution.function.Trait.ACCEPTS_NULL;
 import static io.crossdock.execution.function.Trait.INFALLIBLE;
 
+import com.google.common.base.Splitter;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.DataType;
@@ -26,7 +27,6 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.StringJoiner;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -382,7 +382,7 @@ final class ArrayFunctions {
             ? text.codePoints().mapToObj(Character::toString)
             : row.getLength(1) == 0
                 ? Stream.of(text)
-                : Stream.of(text.split(Pattern.quote(row.getString(1)), -1));
+                : Splitter.on(row.getString(1)).splitToStream(text);
     String nullText = row.getCount() == 3 && !row.isNull(2) ? row.getString(2) : null;
     return fields
         .map(field -> field.equals(nullText) ? ScalarValue.ofNull() : ScalarValue.ofText(field))

@@ -5,6 +5,7 @@ import static io.crossdock.execution.function.Kernels.mapRows;
 
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.memory.HeapGuard;
 import io.crossdock.vector.text.TextBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -226,6 +227,8 @@ final class RegexFunctions {
 
   /** Finds the next match. After an empty match it advances by a whole code point. */
   private static boolean findNext(RegexMatcher matcher, String text) {
+    // Callers keep objects for each match.
+    HeapGuard.checkAllocation(ScalarValue.OBJECT_BYTES);
     int end = matcher.getEnd(0);
     if (end > matcher.getStart(0)) {
       return matcher.find(end);

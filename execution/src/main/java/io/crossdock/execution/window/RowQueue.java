@@ -1,5 +1,6 @@
 package io.crossdock.execution.window;
 
+import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
@@ -36,9 +37,15 @@ final class RowQueue {
     return new RowBatch(buffer.getBatch().columns(), count);
   }
 
-  /** Returns the memory that holding and evaluating the rows takes. */
+  /** Returns the memory that holding, extending and evaluating the rows takes. */
   long getRequiredBytes() {
+    long largestColumnBytes = 0;
+    for (ColumnVector column : buffer.getBatch().columns()) {
+      largestColumnBytes = Math.max(largestColumnBytes, column.getRetainedBytes());
+    }
+    // A column grows by half, and its old arrays exist until they are copied.
     return buffer.getRetainedBytes()
+        + largestColumnBytes * 3 / 2
         + spare.getRetainedBytes()
         + (long) getRowCount() * Partitions.BYTES_PER_ROW;
   }
