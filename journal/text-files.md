@@ -33,5 +33,10 @@ count of it took 5.4 s, and a `COPY FROM STDIN` with a Garage blob store 17.4 an
 - `read_json` dropped keys that were absent from its sample, and the time of a timestamp in a column inferred as `DATE`. Both
   are now errors. Sampling every file would double the reads and still miss late keys.
 - `28 km` was inferred as text and a serial date as a number, so `max` and comparisons changed silently. Converting them
-  would guess a unit or an epoch (1900 or 1904), so both are errors. A serial date is recognized by the column's name as well
-  as its range, because the range alone also holds postal codes and salaries.
+  would guess a unit or an epoch (1900 or 1904), so both are errors. Serial dates were first also recognized by the
+  column's name. That failed `start_depot` and accepted `start_hub` for the same values, so names no longer count, and a
+  column of only numbers is numeric.
+- Any short row above a full row of text was skipped as a title, so the header `hub,zone,` lost the first row of data.
+  Never skipping would load a real header as data. A title now needs an indication in the file, and the rest is an error.
+- Dates were rewritten only for top-level keys of JSON files, so nested values and events exchanged day and month. The
+  rewriting now is in the converter that files and sources share.

@@ -1,5 +1,6 @@
 package io.crossdock.plan;
 
+import java.util.Objects;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.nio.charset.Charset;
@@ -17,8 +18,7 @@ public record TextFormat(
     Kind kind,
     boolean isCopy,
     @Nullable String delimiter,
-    String quote,
-    String nullText,
+    String quote, String escape, String nullText,
     Header header,
     String encoding,
     @Nullable String decimalSeparator,
@@ -68,7 +68,12 @@ public record TextFormat(
     ERROR
   }
 
-  /** Validates {@code options}, whose names are in lower case. */
+  public TextFormat {
+// A stored plan can lack the component.
+escape = Objects.requireNonNullElse(escape, quote);
+}
+
+/** Validates {@code options}, whose names are in lower case. */
   public static TextFormat parseOptions(
       Map<String, String> options, Kind defaultKind, boolean isCopy) {
     for (String name : options.keySet()) {
@@ -82,11 +87,10 @@ public record TextFormat(
     }
     Kind kind = parseChoice(options, "format", defaultKind);
     String quote = options.getOrDefault("quote", "\"");
-    if (!options.getOrDefault("escape", quote).equals(quote)) {
-      throw QueryException.createUnsupported("an ESCAPE character other than the QUOTE character");
-    }
+    String escape = options.getOrDefault("escape", quote);
     String delimiter = options.getOrDefault("delimiter", kind == Kind.TEXT ? "\t" : null);
     checkOption(quote.matches("[^\r\n]") && quote.length() == 1, "quote", "one character");
+checkOption(escape.matches("[^\r\n]") && escape.length() == 1, "escape", "one character");
     checkOption(
         delimiter == null
             || (delimiter.matches("[^\r\n\\\\]")
@@ -105,8 +109,7 @@ public record TextFormat(
         kind,
         isCopy,
         delimiter,
-        quote,
-        nullText,
+        quote, escape, nullText,
         parseChoice(options, "header", isCopy ? Header.FALSE : Header.AUTO),
         parseEncoding(options.getOrDefault("encoding", "UTF8")),
         decimalSeparator,
@@ -116,7 +119,8 @@ public record TextFormat(
         parseChoice(options, "empty_rows", isCopy ? emptyRowsOfCopy : EmptyRows.SKIP));
   }
 
-  private static <E extends Enum<E>> E parseChoice(
+  /** Returns the constant that the option {@code name} spells in any letter case. */
+public static <E extends Enum<E>> E parseChoice(
       Map<String, String> options, String name, E defaultValue) {
     String text = options.getOrDefault(name, defaultValue.name()).toUpperCase(Locale.ROOT);
     String choiceName =
@@ -157,8 +161,7 @@ public record TextFormat(
         kind,
         isCopy,
         delimiter,
-        quote,
-        nullText,
+        quote, escape, nullText,
         newHeader,
         encoding,
         decimalSeparator,

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.json;
 
+import io.crossdock.vector.SqlState;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
@@ -26,10 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JsonDecoder {
   /** Why the record at {@code recordIndex} has no row. */
-  public record RecordError(int recordIndex, String reason) {}
+  public record RecordError(int recordIndex, SqlState sqlState, String reason) {}
 
   private static final int MAX_PREDICTED_MEMBERS = 256;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+/** A schema registry's serializer writes a zero byte and a schema id before the JSON. */
+private static final int SCHEMA_REGISTRY_PREFIX_BYTES = 1 + Integer.BYTES;
 
   private final FieldDecoder[] fields;
   private final FieldDecoder[] outputFields;
@@ -42,7 +46,7 @@ public final class JsonDecoder {
   private final List<RecordError> errors = new ArrayList<>();
   private int[] recordIndexes = new int[0];
   private FieldDecoder[] notNullFields = new FieldDecoder[0];
-  private boolean requiresDeclaredMember;
+  private boolean isSource;
   private boolean hasDeclaredMember;
   private boolean hasSkippedMember;
   private long recordNumber;
@@ -51,14 +55,13 @@ public final class JsonDecoder {
    * Creates a decoder that returns the columns at {@code outputColumnIndexes}.
    *
    * @param requiredColumnIndex the event time column, in which NULL is an error, or -1
-   * @param zone the zone of a TIMESTAMPTZ that has no offset
    */
   public JsonDecoder(
       List<DataType.Field> columns,
       int[] outputColumnIndexes,
       int requiredColumnIndex,
-      ZoneId zone) {
-    JsonValueConverter converter = new JsonValueConverter(zone);
+      JsonOptions options) {
+    JsonValueConverter converter = new JsonValueConverter(options);
     fields =
         columns.stream()
             .map(column -> new FieldDecoder(column, converter))
@@ -86,12 +89,12 @@ public final class JsonDecoder {
             source.columns(),
             columnNames.stream().mapToInt(declaredNames::indexOf).toArray(),
             source.eventTimeColumn() == null ? -1 : declaredNames.indexOf(source.eventTimeColumn()),
-            ZoneOffset.UTC);
+            JsonOptions.parseSourceOptions(source.options()));
     decoder.notNullFields =
         source.notNullColumns().stream()
             .map(columnName -> decoder.fields[declaredNames.indexOf(columnName)])
             .toArray(FieldDecoder[]::new);
-    decoder.requiresDeclaredMember = true;
+    decoder.isSource = true;
     return decoder;
   }
 
@@ -104,12 +107,9 @@ public final class JsonDecoder {
     }
     int rowCount = 0;
     for (int i = 0; i < payloads.getSize(); i++) {
-      String reason =
-          payloads.isNull(i)
-              ? "the record has no value"
-              : decodeRecord(payloads.getData(), payloads.getStarts()[i], payloads.getLengths()[i]);
-      if (reason != null) {
-        errors.add(new RecordError(i, reason));
+      RecordError error = payloads.isNull(i) ? createError(i, "the record has no value") : decodeRecord(i, payloads.getData(), payloads.getStarts()[i], payloads.getLengths()[i]);
+      if (error != null) {
+        errors.add(error);
         continue;
       }
       for (int column = 0; column < outputFields.length; column++) {
@@ -130,27 +130,31 @@ public final class JsonDecoder {
     return errors;
   }
 
+  private static RecordError createError(int recordIndex, String reason) {
+    return new RecordError(recordIndex, SqlState.INVALID_TEXT_REPRESENTATION, reason);
+  }
+
   /** Leaves the record's values in the fields, or returns the reason why it is invalid. */
-  private @Nullable String decodeRecord(byte[] data, int start, int length) {
+  private @Nullable RecordError decodeRecord(int recordIndex, byte[] data, int start, int length) {
     recordNumber++;
     hasDeclaredMember = false;
     hasSkippedMember = false;
     try {
       decodeMembers(data, start, start + length);
     } catch (QueryException e) {
-      return e.getMessage();
+      return new RecordError(recordIndex, e.getSqlState(), e.getMessage());
     }
-    if (requiresDeclaredMember && hasSkippedMember && !hasDeclaredMember) {
-      return "no field of the event is a column of the source";
+    if (isSource && hasSkippedMember && !hasDeclaredMember) {
+      return createError(recordIndex, "no field of the event is a column of the source");
     }
     for (FieldDecoder field : notNullFields) {
       if (!field.hasValue(recordNumber)) {
-        return "the NOT NULL column \"%s\" is missing or null".formatted(field.getName());
+        return createError(recordIndex, "the NOT NULL column \"%s\" is missing or null".formatted(field.getName()));
       }
     }
     return requiredField == null || requiredField.hasValue(recordNumber)
         ? null
-        : "the event time column \"%s\" is missing or null".formatted(requiredField.getName());
+        : createError(recordIndex, "the event time column \"%s\" is missing or null".formatted(requiredField.getName()));
   }
 
   private void decodeMembers(byte[] data, int start, int end) {
@@ -190,7 +194,10 @@ public final class JsonDecoder {
             && Arrays.equals(data, position, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length);
     scanner.setPosition(hasMark ? markEnd : position);
     if (isFirst) {
-      scanner.expectToken('{');
+if (isSource && end - position > SCHEMA_REGISTRY_PREFIX_BYTES && data[position] == 0) {
+scanner.setPosition(position + SCHEMA_REGISTRY_PREFIX_BYTES);
+}
+scanner.expectToken('{');
     }
     if (scanner.peekToken() == '}') {
       scanner.expectToken('}');

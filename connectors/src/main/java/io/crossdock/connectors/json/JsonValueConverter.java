@@ -1,5 +1,8 @@
 package io.crossdock.connectors.json;
 
+import io.crossdock.execution.text.DateSpelling;
+import java.util.LinkedHashMap;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
@@ -23,17 +26,19 @@ import java.util.Map;
 
 /**
  * Converts any JSON value to any SQL type. A string is read as the type's text input. A number with
- * a fraction is not an integer, and no number is a date or time, because its unit is unknown. A
+ * a fraction is not an integer, and a number is a timestamp only if the options give its unit. A
  * TIMESTAMP with a zone offset is converted to UTC.
  */
 final class JsonValueConverter {
-  private final ZoneId zone;
+  private final JsonOptions options;
+private final ZoneId zone;
   private final TextBuffer text = new TextBuffer();
   private final LongVector instant = new LongVector(DataType.TIMESTAMPTZ);
   private final Map<DataType, FieldNames> namesByRowType = new HashMap<>();
 
-  JsonValueConverter(ZoneId zone) {
-    this.zone = zone;
+  JsonValueConverter(JsonOptions options) {
+this.options = options;
+this.zone = options.zone();
   }
 
   ZoneId getZone() {
@@ -68,6 +73,16 @@ final class JsonValueConverter {
   }
 
   private void appendText(byte[] data, int length, FlatVector output) {
+    boolean isIsoDate = length > 7 && data[4] == '-' && data[7] == '-' && data[0] > ' ';
+    if (!isIsoDate && DateSpelling.isDateType(output.getType())) {
+      byte[] date = options.dates().normalizeDate(new String(data, 0, length, StandardCharsets.UTF_8).strip()).getBytes(StandardCharsets.UTF_8);
+      appendLiteral(date, date.length, output);
+    } else {
+      appendLiteral(data, length, output);
+    }
+  }
+
+  private void appendLiteral(byte[] data, int length, FlatVector output) {
     if (output.getType().kind() == TypeKind.TIMESTAMP) {
       instant.clear();
       ValueText.appendParsed(data, 0, length, ZoneOffset.UTC, instant);
@@ -85,6 +100,8 @@ final class JsonValueConverter {
       output.appendNull();
     } else if (type.kind() == TypeKind.TEXT || type.kind() == TypeKind.JSON) {
       ((BytesVector) output).appendBytes(data, start, length);
+    } else if (isNumber && options.epochUnit() != null && (type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ)) {
+      ((LongVector) output).appendLong(options.epochUnit().convertToMicros(NumberText.parseNumeric(new String(data, start, length, StandardCharsets.US_ASCII))));
     } else if (isNumber && type.isInteger()) {
       // Producers that have only floating-point numbers write 12.0 or 1.2e1.
       BigDecimal number =
@@ -108,18 +125,27 @@ final class JsonValueConverter {
     }
   }
 
+  /** The last value of a repeated key counts. */
   private void appendMap(JsonScanner scanner, ArrayVector output) {
     RowVector entries = (RowVector) output.getElements();
+    FlatVector keys = entries.getFields().get(0);
     int start = entries.getSize();
-    for (boolean hasMember = scanner.enterContainer('{');
-        hasMember;
-        hasMember = scanner.advanceMember('}')) {
+    Map<ScalarValue, Integer> valuePositions = new LinkedHashMap<>();
+    for (boolean hasMember = scanner.enterContainer('{'); hasMember; hasMember = scanner.advanceMember('}')) {
       scanner.readString(text);
-      appendText(text.getData(), text.getSize(), entries.getFields().get(0));
+      appendText(text.getData(), text.getSize(), keys);
       scanner.expectToken(':');
+      valuePositions.put(ScalarValue.readRow(keys, keys.getSize() - 1), scanner.getPosition());
+      truncateRows(keys, start + valuePositions.size());
+      scanner.skipValue();
+    }
+    int end = scanner.getPosition();
+    for (int position : valuePositions.values()) {
+      scanner.setPosition(position);
       appendValue(scanner, entries.getFields().get(1));
       entries.resize(entries.getSize() + 1);
     }
+    scanner.setPosition(end);
     output.appendView(start, entries.getSize() - start);
   }
 

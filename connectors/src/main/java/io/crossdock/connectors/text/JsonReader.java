@@ -1,5 +1,7 @@
 package io.crossdock.connectors.text;
 
+import io.crossdock.execution.text.DateSpelling;
+import io.crossdock.connectors.json.JsonOptions;
 import io.crossdock.connectors.json.JsonDecoder;
 import io.crossdock.execution.text.BatchReader;
 import io.crossdock.execution.text.JsonRecords;
@@ -27,15 +29,14 @@ final class JsonReader implements BatchReader {
     this.input = input;
     records =
         new JsonRecords(
-            input, columns, format.dateOrder(), format.header() == TextFormat.Header.MATCH);
+            input, columns, format.header() == TextFormat.Header.MATCH);
     decoder =
         new JsonDecoder(
             columns.stream()
                 .map(column -> new DataType.Field(column.name(), column.type()))
                 .toList(),
             IntStream.range(0, columns.size()).toArray(),
-            -1,
-            zone);
+            -1, new JsonOptions(zone, new DateSpelling(format.dateOrder(), format.isCopy(), records.listSampleDates()), null));
   }
 
   @Override
@@ -53,7 +54,7 @@ final class JsonReader implements BatchReader {
     if (!decoder.getErrors().isEmpty()) {
       JsonDecoder.RecordError error = decoder.getErrors().getFirst();
       throw input.createError(
-          SqlState.INVALID_TEXT_REPRESENTATION, lines[error.recordIndex()], error.reason());
+          error.sqlState(), lines[error.recordIndex()], error.reason());
     }
     return batch.rowCount() == 0 ? null : batch;
   }

@@ -1,5 +1,7 @@
 package io.crossdock.connectors.json;
 
+import java.util.Map;
+import io.crossdock.plan.SourceDefinition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.vector.BytesVector;
@@ -39,7 +41,8 @@ class JsonDecoderTest {
               "tags",
               DataType.ofArray(
                   DataType.ofRow(List.of(new DataType.Field("on", DataType.BOOLEAN))))));
-  private static final DataType ROW_TYPE = DataType.ofRow(COLUMNS);
+  private static final JsonOptions DEFAULT_OPTIONS = JsonOptions.parseSourceOptions(Map.of());
+private static final DataType ROW_TYPE = DataType.ofRow(COLUMNS);
   private static final int[] ALL_COLUMNS = IntStream.range(0, COLUMNS.size()).toArray();
 
   @ParameterizedTest
@@ -66,7 +69,7 @@ class JsonDecoderTest {
           [1]                                                 | invalid JSON at byte 0: expected '{'
           """)
   void decodesARecordOrGivesTheReason(String json, String expected) {
-    JsonDecoder decoder = new JsonDecoder(COLUMNS, ALL_COLUMNS, -1, ZoneOffset.UTC);
+    JsonDecoder decoder = new JsonDecoder(COLUMNS, ALL_COLUMNS, -1, DEFAULT_OPTIONS);
     RowBatch batch = decoder.decodeRecords(createPayloads(json));
     String actual =
         batch.rowCount() == 0
@@ -75,6 +78,39 @@ class JsonDecoderTest {
                 .map(column -> column.isNull(0) ? "" : ValueText.format(column, 0, ZoneOffset.UTC))
                 .collect(Collectors.joining(","));
     assertThat(actual).isEqualTo(expected);
+  }
+
+  private static String decodeEvent(DataType type, Map<String, String> options, String event) {
+    JsonDecoder decoder = JsonDecoder.forSource(new SourceDefinition("s", List.of(new DataType.Field("v", type)), null, 0, options), List.of("v"));
+    RowBatch batch = decoder.decodeRecords(createPayloads(event.replace('\'', '"')));
+    return batch.rowCount() == 0 ? decoder.getErrors().getFirst().reason() : ValueText.format(batch.getColumn(0), 0, ZoneOffset.UTC);
+  }
+
+  @Test
+  void neverGuessesTheOrderOfDayAndMonth() {
+    DataType type = DataType.ofArray(DataType.DATE);
+    assertThat(decodeEvent(type, Map.of(), "{'v':['03.04.2026','15/04/2026','4-16-2026']}")).isEqualTo("{2026-04-03,2026-04-15,2026-04-16}");
+    assertThat(decodeEvent(type, Map.of(), "{'v':['03/04/2026']}")).contains("date_order");
+    assertThat(decodeEvent(type, Map.of("date_order", "mdy"), "{'v':['03/04/2026']}")).isEqualTo("{2026-03-04}");
+  }
+
+  @Test
+  void readsEpochTimestampsInTheDeclaredUnit() {
+    Map.of("seconds", "1773568805.123", "milliseconds", "1773568805123", "nanoseconds", "1773568805123000000")
+        .forEach((unit, number) -> assertThat(decodeEvent(DataType.TIMESTAMP, Map.of("timestamp_unit", unit), "{'v':%s}".formatted(number))).isEqualTo("2026-03-15 10:00:05.123"));
+    assertThat(decodeEvent(DataType.TIMESTAMP, Map.of("timestamp_unit", "seconds"), "{'v':1773568805123}")).contains("timestamp_unit");
+    assertThat(decodeEvent(DataType.TIMESTAMP, Map.of("timestamp_unit", "seconds"), "{'v':1e-999999999}")).isEqualTo("1970-01-01 00:00:00");
+  }
+
+  @Test
+  void keepsTheLastValueOfRepeatedMapKey() {
+    DataType type = DataType.ofMap(DataType.TEXT, DataType.INTEGER);
+    assertThat(decodeEvent(type, Map.of(), "{'v':{'a':1,'b':3,'a':2,'c':4}}")).isEqualTo(decodeEvent(type, Map.of(), "{'v':{'a':2,'b':3,'c':4}}")).contains("2", "3", "4");
+  }
+
+  @Test
+  void skipsSchemaRegistryPrefix() {
+    assertThat(decodeEvent(DataType.INTEGER, Map.of(), "\0\0\0\0\7{'v':1}")).isEqualTo("1");
   }
 
   @Test
@@ -88,7 +124,7 @@ class JsonDecoderTest {
             "{" + time + ",\"x\":" + "[".repeat(1_000_000),
             "");
     payloads.appendNull();
-    JsonDecoder decoder = new JsonDecoder(COLUMNS, new int[] {0}, 1, ZoneOffset.UTC);
+    JsonDecoder decoder = new JsonDecoder(COLUMNS, new int[] {0}, 1, DEFAULT_OPTIONS);
     RowBatch batch = decoder.decodeRecords(payloads);
     assertThat(batch.rowCount()).isEqualTo(1);
     assertThat(batch.getColumn(0).getLong(0)).isEqualTo(2);
@@ -106,7 +142,7 @@ class JsonDecoderTest {
    */
   @Test
   void agreesWithTheGeneralConverterOnMutatedRecords() {
-    JsonDecoder decoder = new JsonDecoder(COLUMNS, ALL_COLUMNS, -1, ZoneOffset.UTC);
+    JsonDecoder decoder = new JsonDecoder(COLUMNS, ALL_COLUMNS, -1, DEFAULT_OPTIONS);
     int validCount = 0;
     for (int seed = 0; seed < Integer.getInteger("fuzz.rounds", 200); seed++) {
       Random random = new Random(seed);
@@ -141,7 +177,7 @@ class JsonDecoderTest {
     try {
       JsonScanner scanner = new JsonScanner().reset(json, 0, json.length);
       FlatVector row = FlatVector.create(ROW_TYPE);
-      new JsonValueConverter(ZoneOffset.UTC).appendValue(scanner, row);
+      new JsonValueConverter(DEFAULT_OPTIONS).appendValue(scanner, row);
       scanner.expectEnd();
       return row.isNull(0) ? null : ScalarValue.readRow(row, 0);
     } catch (QueryException _) {

@@ -10,7 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Rejects a CSV column whose inferred type probably differs from its type in the spreadsheet,
+ * Rejects a column whose inferred type probably differs from its type in the spreadsheet,
  * because of a cell format or a few stray values. The option {@code columns} bypasses these checks.
  */
 final class AmbiguousColumns {
@@ -25,21 +25,12 @@ final class AmbiguousColumns {
           "[(\u2212+-]?(?:(?:%s)\\h?)?[(\u2212+-]?([\\d.,](?:[\\d.,'\u2019\\h]*\\d)?)[)-]?(?:\\h?(?:%s|%s))?\\)?"
               .formatted(CURRENCY, CURRENCY, UNIT));
 
-  /** The days from 1899-12-30, which spreadsheets count, for the years 1954 to 2091. */
-  private static final Pattern SERIAL_DATE = Pattern.compile("[2-6]\\d{4}(?:[.,]\\d+)?");
-
-  private static final Pattern DATE_NAME =
-      Pattern.compile(
-          "(?:date|datum|timestamp|time)(?:_|$)|(?:^|_)(?:date|fecha|(?:day|ts|dt|due|eta|etd|valid|effective|until|since|start|end|expiry|expires|deadline|departure|arrival|created|updated|modified|shipped|delivered)(?:_|$))|_(?:at|on)$");
-  private static final Pattern NUMBER_NAME =
-      Pattern.compile(
-          "(?:^|_)(?:id|key|sk|no|number|code|zip|postcode|hub|count|amount|cost|price|km|odometer|ms|s|sec|seconds|minutes)$");
-
-  private record Value(long line, String text) {}
+  record Value(long line, String text) {}
 
   private AmbiguousColumns() {}
 
-  static void checkColumn(TextInput input, FileLayout layout, int columnIndex, DataType type) {
+  /** Checks a CSV column whose inferred type is TEXT. */
+static void checkColumn(TextInput input, FileLayout layout, int columnIndex) {
     String name = FileLayout.getColumnName(layout.header(), columnIndex);
     List<Value> values =
         layout.sampleRows().stream()
@@ -48,16 +39,20 @@ final class AmbiguousColumns {
                     row.line(), Objects.requireNonNullElse(row.findField(columnIndex), "").strip()))
             .filter(value -> !value.text().isEmpty())
             .toList();
-    if (type.kind() == TypeKind.TEXT) {
-      checkTextColumn(input, name, values);
-    } else if (DATE_NAME.matcher(name).find()
-        && !NUMBER_NAME.matcher(name).find()
-        && filterValues(values, SERIAL_DATE.asMatchPredicate()).size() * 2 > values.size()) {
-      rejectFirst(
-          input,
-          filterValues(values, SERIAL_DATE.asMatchPredicate()),
-          name,
-          "can be a number or a spreadsheet's serial date; save the column as dates, or set the option columns");
+    checkTextColumn(input, name, values);
+  }
+
+  /**
+   * Checks a JSON key whose inferred type is TEXT. JSON tells numbers from strings, so any string
+   * among numbers or Booleans is an error.
+   */
+  static void checkJsonColumn(TextInput input, String name, List<Value> strings, boolean hasOtherValues) {
+    if (hasOtherValues) {
+      rejectFirst(input, strings, name, "is a string among numbers or Booleans; correct the value, or set the option columns");
+    }
+    List<Value> texts = filterValues(strings, text -> ColumnInference.inferStringType(text).kind() == TypeKind.TEXT);
+    if (texts.size() * 3 <= strings.size()) {
+      rejectFirst(input, texts, name, "is text among mostly dates; correct the value, or set the option columns");
     }
   }
 
@@ -96,7 +91,7 @@ final class AmbiguousColumns {
     return matcher.matches() && ValueSpelling.isNumber(matcher.group(1));
   }
 
-  private static boolean isPlainText(String text) {
+  static boolean isPlainText(String text) {
     return !ValueSpelling.isNumber(text) && ColumnInference.inferType(text).kind() == TypeKind.TEXT;
   }
 

@@ -1,5 +1,7 @@
 package io.crossdock.execution.text;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
@@ -67,7 +69,9 @@ public final class ColumnInference {
           layout.listSampleValues(i).stream()
               .map(ColumnInference::inferType)
               .reduce(DataType.UNKNOWN, ColumnInference::mergeTypes);
-      AmbiguousColumns.checkColumn(input, layout, i, type);
+      if (type.kind() == TypeKind.TEXT) {
+AmbiguousColumns.checkColumn(input, layout, i);
+}
       if (types.put(name, type) != null) {
         throw input.createError(
             SqlState.DUPLICATE_COLUMN,
@@ -132,7 +136,9 @@ public final class ColumnInference {
 
   private static Map<String, DataType> inferJsonTypes(TextInput input) {
     Map<String, DataType> types = new LinkedHashMap<>();
-    JsonRecords records = new JsonRecords(input, List.of(), null, false);
+    JsonRecords records = new JsonRecords(input, List.of(), false);
+Map<String, List<AmbiguousColumns.Value>> strings = new LinkedHashMap<>();
+Set<String> keysWithOtherValues = new HashSet<>();
     long byteCount = 0;
     for (int count = 0; count < JSON_SAMPLE_OBJECTS && byteCount < JSON_SAMPLE_BYTES; count++) {
       byte[] object = records.readObject();
@@ -140,15 +146,22 @@ public final class ColumnInference {
         break;
       }
       byteCount += object.length;
-      JsonRecords.MAPPER
-          .readTree(object)
-          .properties()
-          .forEach(member ->
-              types.merge(
-                  member.getKey().toLowerCase(Locale.ROOT),
-                  inferJsonType(member.getValue()),
-                  ColumnInference::mergeJsonTypes));
+      for (Map.Entry<String, JsonNode> member : JsonRecords.MAPPER.readTree(object).properties()) {
+        String name = member.getKey().toLowerCase(Locale.ROOT);
+        JsonNode value = member.getValue();
+        types.merge(name, inferJsonType(value), ColumnInference::mergeJsonTypes);
+        if (value.isString()) {
+          strings.computeIfAbsent(name, _ -> new ArrayList<>()).add(new AmbiguousColumns.Value(records.getLine(), value.asString()));
+        } else if (!value.isNull()) {
+          keysWithOtherValues.add(name);
+        }
+      }
     }
+    strings.forEach((name, values) -> {
+      if (DataType.TEXT.equals(types.get(name))) {
+        AmbiguousColumns.checkJsonColumn(input, name, values, keysWithOtherValues.contains(name));
+      }
+    });
     return types;
   }
 
@@ -159,13 +172,15 @@ public final class ColumnInference {
   }
 
   /** A string without a four-digit year, such as the version 1.2.10, is never a date. */
-  private static DataType inferJsonType(JsonNode value) {
+  static DataType inferStringType(String value) {
+return FULL_YEAR.matcher(value).find() ? inferDateType(value) : DataType.TEXT;
+}
+
+private static DataType inferJsonType(JsonNode value) {
     if (value.isNull()) {
       return DataType.UNKNOWN;
     } else if (value.isString()) {
-      return FULL_YEAR.matcher(value.asString()).find()
-          ? inferDateType(value.asString())
-          : DataType.TEXT;
+      return inferStringType(value.asString());
     }
     if (value.isContainer()) {
       return DataType.JSON;

@@ -85,7 +85,7 @@ public final class DelimitedReader implements BatchReader {
       throw input.createError(
           SqlState.BAD_COPY_FILE_FORMAT,
           line,
-          "invalid quoting or escape: " + failure.getMessage());
+          "invalid quoting or escape; check the options quote and escape: " + failure.getMessage());
     }
     throw input.createError(SqlState.BAD_COPY_FILE_FORMAT, line, "data follows the end marker");
   }

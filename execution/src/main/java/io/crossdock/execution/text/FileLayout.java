@@ -31,8 +31,6 @@ record FileLayout(
 
   private static final int LAYOUT_RECORD_COUNT = 200;
   private static final int SAMPLE_RECORD_COUNT = 20_000;
-  private static final int MAX_TITLE_RECORDS = 10;
-  private static final int MAX_TITLE_VALUES = 2;
   private static final Pattern COMMA_OUTSIDE_NUMBER = Pattern.compile("(?<!\\d),|,(?!\\d)");
 
   /** {@code columnNames} is empty if the columns are to be inferred. */
@@ -50,7 +48,10 @@ record FileLayout(
       return new FileLayout(delimiter, ignoresSpaces, columnCount, null, records);
     }
     List<String> names = columnNames.stream().map(TextRecord::normalizeName).toList();
-    TextRecord header = records.get(findHeader(records, columnCount, names));
+    TextRecord header = records.get(HeaderFinder.findHeader(input, format, records, columnCount, names));
+if (names.isEmpty()) {
+columnCount = Math.min(columnCount, header.fields().size());
+}
     checkHeader(input, format, header, names);
     if (format.delimiter() == null && hasSpaceAfterDelimiters(header)) {
       ignoresSpaces = true;
@@ -129,40 +130,12 @@ record FileLayout(
         mostFrequent, records.stream().mapToInt(TextRecord::getTrimmedSize).max().orElse(0));
   }
 
-  /**
-   * Returns the index of the first record that is not a title, or 0 if that record is no header.
-   */
-  private static int findHeader(List<TextRecord> records, int columnCount, List<String> names) {
-    List<TextRecord> candidates =
-        records.subList(0, Math.min(records.size(), MAX_TITLE_RECORDS + 1));
-    for (int index = 0; index < candidates.size(); index++) {
-      if (Set.copyOf(candidates.get(index).getNames()).equals(Set.copyOf(names))) {
-        return index;
-      } else if (candidates.get(index).countValues() > MAX_TITLE_VALUES) {
-        break;
-      }
-    }
-    for (int index = 0; index < candidates.size(); index++) {
-      TextRecord record = candidates.get(index);
-      if (record.countValues() > MAX_TITLE_VALUES
-          || (record.countValues() == columnCount && record.hasColumnCount(columnCount))) {
-        return hasDataValue(record) ? 0 : index;
-      }
-    }
-    return 0;
-  }
-
   private static boolean hasSpaceAfterDelimiters(TextRecord header) {
     return header.fields().size() > 1
         && header.fields().stream().skip(1).allMatch(name -> name != null && name.startsWith(" "));
   }
 
-  private static boolean hasDataValue(TextRecord record) {
-    return record.fields().stream()
-        .anyMatch(field ->
-            field != null
-                && (ValueSpelling.isNumber(field.strip()) || ValueSpelling.isDate(field.strip())));
-  }
+  
 
   private static void checkHeader(
       TextInput input, TextFormat format, TextRecord header, List<String> names) {
@@ -183,7 +156,7 @@ record FileLayout(
           header.line(),
           "the header has the columns %s, but %s are expected; columns are read by position"
               .formatted(actual, names));
-    } else if (format.header() == Header.AUTO && hasDataValue(header)) {
+    } else if (format.header() == Header.AUTO && header.hasDataValue()) {
       throw input.createError(
           SqlState.BAD_COPY_FILE_FORMAT,
           header.line(),
@@ -191,14 +164,9 @@ record FileLayout(
     }
   }
 
-  /**
-   * Returns the values of one column in the sample that are not blank, without surrounding spaces.
-   */
+  
   List<String> listSampleValues(int columnIndex) {
-    return sampleRows.stream()
-        .map(record -> Objects.requireNonNullElse(record.findField(columnIndex), "").strip())
-        .filter(value -> !value.isEmpty())
-        .toList();
+    return TextRecord.listValues(sampleRows, columnIndex);
   }
 
   /** Returns the header's name of a column, or one such as column1 if it has none. */

@@ -1,5 +1,7 @@
 package io.crossdock.execution.text;
 
+import java.util.ArrayList;
+import tools.jackson.core.TokenStreamContext;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
@@ -30,21 +32,18 @@ public final class JsonRecords {
   private final Map<String, DataType> typesByName = new HashMap<>();
   private final Set<String> objectKeys = new HashSet<>();
   private final boolean hasInferredColumns;
-  private final TextFormat.@Nullable DateOrder dateOrder;
   private long line = 1;
 
   /**
-   * Rewrites the dates of {@code columns} whose year is last, which need {@code dateOrder} if
-   * ambiguous.
+   * Creates a reader of the objects of {@code input}.
    *
    * @param hasInferredColumns whether a member that {@code columns} cannot hold is an error
    */
   public JsonRecords(
       TextInput input,
       List<TableColumn> columns,
-      TextFormat.@Nullable DateOrder dateOrder,
+      
       boolean hasInferredColumns) {
-    this.dateOrder = dateOrder;
     this.hasInferredColumns = hasInferredColumns;
     columns.forEach(
         column -> typesByName.putIfAbsent(column.name().toLowerCase(Locale.ROOT), column.type()));
@@ -95,30 +94,22 @@ public final class JsonRecords {
     objectKeys.clear();
     do {
       JsonToken token = parser.currentToken();
-      DataType type =
-          generator.streamWriteContext().getNestingDepth() == 1
-                  && (token.isScalarValue() || token.isStructStart())
-              ? findMemberType()
-              : null;
+      if (hasInferredColumns && generator.streamWriteContext().getNestingDepth() == 1 && (token.isScalarValue() || token.isStructStart())) {
+checkMember();
+}
       if (token.isNumeric()) {
         generator.writeNumber(parser.getString());
-      } else if (token == JsonToken.VALUE_STRING
-          && type != null
-          && ValueSpelling.isDateType(type)) {
-        generator.writeString(normalizeDate(parser.getString()));
-      } else {
+} else {
         generator.copyCurrentEvent(parser);
       }
     } while (!generator.streamWriteContext().inRoot() && parser.nextToken() != null);
   }
 
-  /** Returns the type of the column of the current value, or null if it has no column. */
-  private @Nullable DataType findMemberType() {
+  /** Fails unless an inferred column can hold the current value. */
+private void checkMember() {
     String name = parser.currentName().toLowerCase(Locale.ROOT);
     DataType type = typesByName.get(name);
-    if (!hasInferredColumns) {
-      return type;
-    } else if (type == null) {
+    if (type == null) {
       throw createMemberError("is absent from the sample from which the columns were inferred");
     } else if (!objectKeys.add(name)) {
       throw createMemberError("occurs twice in the object, ignoring letter case");
@@ -128,8 +119,7 @@ public final class JsonRecords {
           "has the value %s, which the inferred type %s cannot hold"
               .formatted(parser.getString(), type));
     }
-    return type;
-  }
+}
 
   private QueryException createMemberError(String cause) {
     return input.createError(
@@ -138,11 +128,35 @@ public final class JsonRecords {
         "the key \"%s\" %s; set the option columns".formatted(parser.currentName(), cause));
   }
 
-  private String normalizeDate(String value) {
-    try {
-      return ValueSpelling.normalizeDate(value.strip(), dateOrder, dateOrder != null);
-    } catch (QueryException failure) {
-      throw input.createError(failure.getSqlState(), line, failure.getMessage());
+  /** Returns the strings of the sample, at any depth, that are read as dates or timestamps. */
+  public List<String> listSampleDates() {
+    List<String> dates = new ArrayList<>();
+    try (JsonParser sample = MAPPER.createParser(input.getSample())) {
+      for (JsonToken token = sample.nextToken(); token != null; token = sample.nextToken()) {
+        if (token == JsonToken.VALUE_STRING && DateSpelling.isDateType(getValueType(sample.streamReadContext()))) {
+          dates.add(sample.getString().strip());
+        }
+      }
+    } catch (JacksonException _) {
+      // The sample ends within a value, or the full read reports the error.
     }
+    return dates;
+  }
+
+  /** Returns the type of the current value of {@code context}, or UNKNOWN if no column has it. */
+  private DataType getValueType(TokenStreamContext context) {
+    if (context.inRoot()) {
+      return DataType.UNKNOWN;
+    }
+    TokenStreamContext parent = context.getParent();
+    if (context.inObject() && (parent.inRoot() || (parent.inArray() && parent.getParent().inRoot()))) {
+      return typesByName.getOrDefault(context.currentName().toLowerCase(Locale.ROOT), DataType.UNKNOWN);
+    }
+    DataType container = getValueType(parent);
+    return switch (container.kind()) {
+      case ARRAY -> container.getElementType();
+      case MAP -> container.getElementType().fields().getLast().type();
+      default -> container.fields().stream().filter(field -> field.name().equalsIgnoreCase(context.currentName())).map(DataType.Field::type).findFirst().orElse(DataType.UNKNOWN);
+    };
   }
 }

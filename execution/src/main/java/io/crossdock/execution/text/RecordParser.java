@@ -77,7 +77,7 @@ interface RecordParser {
               .setQuoteMode(QuoteMode.ALL_NON_NULL)
               .setIgnoreSurroundingSpaces(ignoresSpaces)
               .get()
-              .parse(reader);
+              .parse(format.escape().equals(format.quote()) ? reader : new QuoteEscapeReader(reader, format, delimiter));
       records = parser.iterator();
     }
 

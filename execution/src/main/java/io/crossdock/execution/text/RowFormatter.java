@@ -97,7 +97,12 @@ public final class RowFormatter {
               || text.contains(quote)
               || text.contains("\n")
               || text.contains("\r");
-      return needsQuotes ? quote + text.replace(quote, quote + quote) + quote : text;
+      if (!needsQuotes) {
+        return text;
+      }
+      String escape = format.escape();
+      String content = escape.equals(quote) ? text : text.replace(escape, escape + escape);
+      return quote + content.replace(quote, escape + quote) + quote;
     }
     StringBuilder escaped = new StringBuilder(text.length());
     for (int i = 0; i < text.length(); i++) {

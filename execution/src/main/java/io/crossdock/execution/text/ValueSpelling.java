@@ -1,5 +1,6 @@
 package io.crossdock.execution.text;
 
+import java.util.ArrayList;
 import com.google.common.base.CharMatcher;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.DateOrder;
@@ -29,38 +30,33 @@ final class ValueSpelling {
   // One or two zeros, because 1.000 can be a thousand.
   private static final Pattern ZERO_FRACTION = Pattern.compile("\\.00?$");
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
-  private static final Pattern YEAR_LAST_DATE =
-      Pattern.compile("(\\d{1,2})([./-]) ?(\\d{1,2})\\2 ?(\\d{4}|\\d{2})((?:[ T,].*)?)");
+  
   private static final Pattern OTHER_DATE =
       Pattern.compile(
           "(?i)(?:\\d{4}([./-])\\d{1,2}\\1\\d{1,2}|\\d{1,2}[ -][a-z]{3,9}[ -]\\d{2,4}|[a-z]{3,9} \\d{1,2},? \\d{4})(?:[ T,].*)?");
 
-  private final boolean hasDateOption;
+  
 
   /** A value of only these needs no rewriting. */
   private final CharMatcher plainNumberCharacters;
 
   private final boolean isPointAssumed;
   private final @Nullable String decimalSeparator;
-  private final @Nullable DateOrder dateOrder;
+  private final DateSpelling dates;
 
   ValueSpelling(TextFormat format, FileLayout layout, List<TableColumn> columns) {
     Set<String> separators = new HashSet<>();
-    Set<DateOrder> orders = new HashSet<>();
+    List<String> sampleDates = new ArrayList<>();
     for (int i = 0; i < columns.size(); i++) {
       DataType type = columns.get(i).type();
       if (isNumberType(type)) {
         layout
             .listSampleValues(i)
             .forEach(value -> findSeparator(value).ifPresent(separators::add));
-      } else if (isDateType(type)) {
-        layout.listSampleValues(i).stream()
-            .map(YEAR_LAST_DATE::matcher)
-            .filter(Matcher::matches)
-            .forEach(date -> findOrder(date).ifPresent(orders::add));
+      } else if (DateSpelling.isDateType(type)) {
+        sampleDates.addAll(layout.listSampleValues(i));
       }
     }
-    hasDateOption = format.dateOrder() != null;
     isPointAssumed = !layout.delimiter().equals(";") && !separators.contains(",");
     decimalSeparator =
         format.decimalSeparator() == null && separators.size() == 1
@@ -69,10 +65,7 @@ final class ValueSpelling {
     plainNumberCharacters =
         CharMatcher.anyOf(".".equals(decimalSeparator) ? "+-0123456789." : "+-0123456789")
             .precomputed();
-    dateOrder =
-        format.dateOrder() == null && orders.size() == 1
-            ? orders.iterator().next()
-            : format.dateOrder();
+    dates = new DateSpelling(format.dateOrder(), format.isCopy(), sampleDates);
   }
 
   private static Pattern compileNumber(char decimal, char grouping) {
@@ -95,7 +88,7 @@ final class ValueSpelling {
   }
 
   static boolean isDate(String value) {
-    if (isMatch(YEAR_LAST_DATE, value)) {
+    if (isMatch(DateSpelling.YEAR_LAST_DATE, value)) {
       return true;
     } else if (!isMatch(OTHER_DATE, value)) {
       return false;
@@ -112,11 +105,7 @@ final class ValueSpelling {
     return type.isInteger() || type.isFloatingPoint() || type.kind() == TypeKind.NUMERIC;
   }
 
-  static boolean isDateType(DataType type) {
-    return type.kind() == TypeKind.DATE
-        || type.kind() == TypeKind.TIMESTAMP
-        || type.kind() == TypeKind.TIMESTAMPTZ;
-  }
+  
 
   /** Returns the decimal separator, if {@code value} is a number with only one of the two. */
   private static Optional<String> findSeparator(String value) {
@@ -126,16 +115,6 @@ final class ValueSpelling {
         : Optional.of(isPoint ? "." : ",");
   }
 
-  /** A date with periods starts with the day wherever that spelling is used. */
-  private static Optional<DateOrder> findOrder(Matcher date) {
-    if (Integer.parseInt(date.group(3)) > 12) {
-      return Optional.of(DateOrder.MDY);
-    }
-    return Integer.parseInt(date.group(1)) > 12 || date.group(2).equals(".")
-        ? Optional.of(DateOrder.DMY)
-        : Optional.empty();
-  }
-
   String normalizeValue(String value, DataType type) {
     if (isNumberType(type)) {
       String number = normalizeNumber(value.strip());
@@ -143,7 +122,7 @@ final class ValueSpelling {
           ? ZERO_FRACTION.matcher(number).replaceFirst("")
           : number;
     }
-    return isDateType(type) ? normalizeDate(value.strip(), dateOrder, hasDateOption) : value;
+    return DateSpelling.isDateType(type) ? dates.normalizeDate(value.strip()) : value;
   }
 
   private String normalizeNumber(String value) {
@@ -174,27 +153,5 @@ final class ValueSpelling {
     return digits.toString();
   }
 
-  static String normalizeDate(
-      String value, @Nullable DateOrder dateOrder, boolean allowsShortYear) {
-    Matcher date = YEAR_LAST_DATE.matcher(value);
-    if (!date.matches()) {
-      return value;
-    }
-    DateOrder order = dateOrder != null ? dateOrder : findOrder(date).orElse(null);
-    if ((order == null && Integer.parseInt(date.group(1)) != Integer.parseInt(date.group(3)))
-        || (date.group(4).length() == 2 && !allowsShortYear)) {
-      throw new QueryException(
-          SqlState.INVALID_DATETIME_FORMAT,
-          "the order of the fields of \"%s\" is ambiguous; set the option date_order to 'dmy' or 'mdy'"
-              .formatted(value));
-    }
-    String month = date.group(order == DateOrder.DMY ? 3 : 1);
-    String day = date.group(order == DateOrder.DMY ? 1 : 3);
-    if (Integer.parseInt(month) > 12) {
-      throw new QueryException(
-          SqlState.DATETIME_FIELD_OVERFLOW,
-          "\"%s\" is no date in the file's order %s".formatted(value, order));
-    }
-    return month + "/" + day + "/" + date.group(4) + date.group(5);
-  }
+  
 }

@@ -1,5 +1,7 @@
 package io.crossdock.master.stream;
 
+import io.crossdock.plan.EventFormat;
+
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.SourceDefinition;
@@ -47,8 +49,7 @@ final class StreamOptions {
             "connector",
             BOOTSTRAP_SERVERS,
             TOPIC,
-            "format",
-            "sasl_username",
+            "format", EventFormat.DATE_ORDER, EventFormat.TIMESTAMP_UNIT, "sasl_username",
             "sasl_password",
             StartupOffsets.MODE,
             StartupOffsets.TIMESTAMP,
@@ -76,6 +77,7 @@ final class StreamOptions {
       }
     }
     KafkaSettings.createClientProperties(source);
+var _ = EventFormat.parseOptions(options);
     checkScheduleOptions(source);
   }
 

@@ -1,0 +1,76 @@
+package io.crossdock.execution.text;
+
+import io.crossdock.vector.DataType;
+import io.crossdock.plan.TextFormat.DateOrder;
+import java.util.List;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+/**
+ * Rewrites numeric dates whose year is last in the order that SQL literals have. The option
+ * date_order or an unambiguous date of the sample decides an ambiguous one; otherwise it is an error.
+ */
+public final class DateSpelling {
+  static final Pattern YEAR_LAST_DATE =
+      Pattern.compile("(\\d{1,2})([./-]) ?(\\d{1,2})\\2 ?(\\d{4}|\\d{2})((?:[ T,].*)?)");
+
+  private final boolean hasOption;
+  private final boolean isCopy;
+  private final @Nullable DateOrder dateOrder;
+
+  /** {@code sample} has values of date and timestamp columns. */
+  public DateSpelling(@Nullable DateOrder option, boolean isCopy, List<String> sample) {
+    this.isCopy = isCopy;
+    hasOption = option != null;
+    List<DateOrder> orders = sample.stream().map(YEAR_LAST_DATE::matcher).filter(Matcher::matches).flatMap(date -> findOrder(date).stream()).distinct().toList();
+    dateOrder = option == null && orders.size() == 1 ? orders.getFirst() : option;
+  }
+
+  /**
+   * A date with periods starts with the day wherever that spelling is used, but PostgreSQL's COPY
+   * reads the month first.
+   */
+  private Optional<DateOrder> findOrder(Matcher date) {
+    if (Integer.parseInt(date.group(3)) > 12) {
+      return Optional.of(DateOrder.MDY);
+    }
+    return Integer.parseInt(date.group(1)) > 12 || (date.group(2).equals(".") && !isCopy)
+        ? Optional.of(DateOrder.DMY)
+        : Optional.empty();
+  }
+
+  /** Returns any other spelling unchanged. */
+  public String normalizeDate(String value) {
+Matcher date = YEAR_LAST_DATE.matcher(value);
+    if (!date.matches()) {
+      return value;
+    }
+    DateOrder order = dateOrder != null ? dateOrder : findOrder(date).orElse(null);
+    if ((order == null && Integer.parseInt(date.group(1)) != Integer.parseInt(date.group(3)))
+        || (date.group(4).length() == 2 && !hasOption)) {
+      throw new QueryException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "the order of the fields of \"%s\" is ambiguous; set the option date_order to 'dmy' or 'mdy'"
+              .formatted(value));
+    }
+    String month = date.group(order == DateOrder.DMY ? 3 : 1);
+    String day = date.group(order == DateOrder.DMY ? 1 : 3);
+    if (Integer.parseInt(month) > 12) {
+      throw new QueryException(
+          SqlState.DATETIME_FIELD_OVERFLOW,
+          "\"%s\" is no date in the file's order %s".formatted(value, order));
+    }
+    return month + "/" + day + "/" + date.group(4) + date.group(5);
+  }
+
+
+public static boolean isDateType(DataType type) {
+    return type.kind() == TypeKind.DATE
+        || type.kind() == TypeKind.TIMESTAMP
+        || type.kind() == TypeKind.TIMESTAMPTZ;
+  }
+}
