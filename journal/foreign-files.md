@@ -22,6 +22,11 @@ scan's columns was rejected, because partition values differ per file. A table's
 `add_files` records directory values as identity partitions, so that other Iceberg readers find them too. Write defaults
 would need every form of `INSERT` to know them, so such tables are read-only.
 
+## Position deletes
+
+Applying delete files in scans would add a second mechanism to row counts, rewrites and every scan. Registration reads
+them once instead, and Iceberg's library writes the equivalent deletion vectors. The cost is a serial read on the master.
+
 ## Footer checksum
 
 | Place | Against |

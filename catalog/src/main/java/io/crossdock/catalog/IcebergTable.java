@@ -21,8 +21,6 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.FileContent;
-import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types.NestedField;
@@ -176,12 +174,7 @@ public final class IcebergTable {
     Map<String, DeleteFile> vectors = new HashMap<>();
     for (ManifestContents manifest : getManifests()) {
       for (DeleteFile file : manifest.getDeleteFiles()) {
-        if (file.format() != FileFormat.PUFFIN) {
-          throw QueryException.createUnsupported(
-              file.content() == FileContent.EQUALITY_DELETES
-                  ? "Iceberg equality deletes"
-                  : "Iceberg position delete files");
-        }
+
         vectors.put(file.referencedDataFile(), file);
       }
     }

@@ -22,6 +22,7 @@ import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
@@ -50,6 +51,15 @@ final class SnapshotWriter {
             ? createAppend(table, change)
             : createRowDelta(table, change);
     commitUpdate(update);
+  }
+
+  /** Adds a snapshot with the operation {@code replace}, which incremental readers skip. */
+  void applyCompaction(Table table, TableChange compaction) {
+    RewriteFiles rewrite =
+        table.newRewrite().validateFromSnapshot(table.currentSnapshot().snapshotId());
+    findChangedFiles(compaction).forEach(rewrite::deleteFile);
+    compaction.addedFiles().forEach(file -> rewrite.addFile(toDataFile(file)));
+    commitUpdate(rewrite);
   }
 
   static void commitUpdate(SnapshotUpdate<?> update) {

@@ -42,8 +42,7 @@ final class TableImporter {
       MetadataFiles metadataFiles,
       BlobStore blobStore) {
     TableMetadata metadata = foreign.getMetadata();
-    // Listing the files refuses equality deletes and position delete files.
-    var _ = foreign.getStatistics();
+
     for (ManifestContents manifest : foreign.getManifests()) {
       for (DataFile file : manifest.getDataFiles()) {
         if (file.format() != FileFormat.PARQUET) {
@@ -54,24 +53,27 @@ final class TableImporter {
     }
     checkFieldIds(foreign, blobStore);
     Snapshot current = metadata.currentSnapshot();
-    return new StagedTable(
-        metadataFiles,
-        TableMetadata.buildFrom(metadata)
-            .setLocation(rootDirectory)
-            .removeSnapshots(
-                metadata.snapshots().stream()
-                    .filter(snapshot -> !snapshot.equals(current))
-                    .toList())
-            .upgradeFormatVersion(Math.max(2, metadata.formatVersion()))
-            // The new table expires its own files, whatever the other one allows.
-            .removeProperties(
-                Set.of(
-                    TableProperties.GC_ENABLED,
-                    TableProperties.WRITE_METADATA_LOCATION,
-                    TableProperties.WRITE_DATA_LOCATION))
-            .setProperties(TableOptions.MAINTENANCE_PROPERTIES)
-            .discardChanges()
-            .build());
+    StagedTable staged =
+        new StagedTable(
+            metadataFiles,
+            TableMetadata.buildFrom(metadata)
+                .setLocation(rootDirectory)
+                .removeSnapshots(
+                    metadata.snapshots().stream()
+                        .filter(snapshot -> !snapshot.equals(current))
+                        .toList())
+                .upgradeFormatVersion(Math.max(2, metadata.formatVersion()))
+                // The new table expires its own files, whatever the other one allows.
+                .removeProperties(
+                    Set.of(
+                        TableProperties.GC_ENABLED,
+                        TableProperties.WRITE_METADATA_LOCATION,
+                        TableProperties.WRITE_DATA_LOCATION))
+                .setProperties(TableOptions.MAINTENANCE_PROPERTIES)
+                .discardChanges()
+                .build());
+    PositionDeletes.convertFiles(foreign, staged, blobStore);
+    return staged;
   }
 
   /**

@@ -297,6 +297,21 @@ public final class TableStore implements ScanPlanner {
             baseLocation, stageChange(loadTable(baseLocation), change), retainedSnapshotCount);
   }
 
+  /**
+   * Like {@link #prepareCommitAndExpire}, with a separate snapshot for {@code compaction}, which
+   * must change no row.
+   */
+  public Expiry prepareCompaction(
+      String baseLocation, TableChange change, TableChange compaction, int retainedSnapshotCount) {
+    IcebergTable base = loadTable(baseLocation);
+    StagedTable staged =
+        change.isEmpty()
+            ? new StagedTable(metadataFiles, base.getMetadata())
+            : stageChange(base, change);
+    new SnapshotWriter(base).applyCompaction(staged.getTable(), compaction);
+    return writeExpiry(baseLocation, staged, retainedSnapshotCount);
+  }
+
   private Expiry writeExpiry(String baseLocation, StagedTable staged, int retainedSnapshotCount) {
     String directory = staged.current().location() + "/metadata";
     CompletableFuture<List<BlobInfo>> listing =

@@ -40,6 +40,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
+import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -337,5 +338,27 @@ class TableStoreTest {
                 .map(BlobInfo::location)
                 .collect(Collectors.toSet()))
         .hasSizeLessThan(45);
+  }
+
+  @Test
+  void recordsCompactionAsSeparateReplaceSnapshot() {
+    String base =
+        store.prepareCommit(
+            createTable(Map.of()), TableChange.ofAppend(List.of(createFile("a", 0))));
+    TableChange compaction =
+        new TableChange(List.of(createFile("compacted", 0)), List.of("a"), List.of(), false);
+    IcebergTable table =
+        store.loadTable(
+            store
+                .prepareCompaction(
+                    base, TableChange.ofAppend(List.of(createFile("b", 100))), compaction, 5)
+                .metadataLocation());
+
+    assertThat(table.getMetadata().snapshots())
+        .extracting(Snapshot::operation)
+        .containsExactly("append", "append", "replace");
+    assertThat(table.listDataFiles())
+        .extracting(DataFileInfo::path)
+        .containsExactlyInAnyOrder("b", "compacted");
   }
 }

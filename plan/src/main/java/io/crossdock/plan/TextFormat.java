@@ -1,12 +1,12 @@
 package io.crossdock.plan;
 
-import java.util.Objects;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,9 @@ public record TextFormat(
     Kind kind,
     boolean isCopy,
     @Nullable String delimiter,
-    String quote, String escape, String nullText,
+    String quote,
+    String escape,
+    String nullText,
     Header header,
     String encoding,
     @Nullable String decimalSeparator,
@@ -69,11 +71,11 @@ public record TextFormat(
   }
 
   public TextFormat {
-// A stored plan can lack the component.
-escape = Objects.requireNonNullElse(escape, quote);
-}
+    // A stored plan can lack the component.
+    escape = Objects.requireNonNullElse(escape, quote);
+  }
 
-/** Validates {@code options}, whose names are in lower case. */
+  /** Validates {@code options}, whose names are in lower case. */
   public static TextFormat parseOptions(
       Map<String, String> options, Kind defaultKind, boolean isCopy) {
     for (String name : options.keySet()) {
@@ -90,7 +92,7 @@ escape = Objects.requireNonNullElse(escape, quote);
     String escape = options.getOrDefault("escape", quote);
     String delimiter = options.getOrDefault("delimiter", kind == Kind.TEXT ? "\t" : null);
     checkOption(quote.matches("[^\r\n]") && quote.length() == 1, "quote", "one character");
-checkOption(escape.matches("[^\r\n]") && escape.length() == 1, "escape", "one character");
+    checkOption(escape.matches("[^\r\n]") && escape.length() == 1, "escape", "one character");
     checkOption(
         delimiter == null
             || (delimiter.matches("[^\r\n\\\\]")
@@ -109,7 +111,9 @@ checkOption(escape.matches("[^\r\n]") && escape.length() == 1, "escape", "one ch
         kind,
         isCopy,
         delimiter,
-        quote, escape, nullText,
+        quote,
+        escape,
+        nullText,
         parseChoice(options, "header", isCopy ? Header.FALSE : Header.AUTO),
         parseEncoding(options.getOrDefault("encoding", "UTF8")),
         decimalSeparator,
@@ -120,7 +124,7 @@ checkOption(escape.matches("[^\r\n]") && escape.length() == 1, "escape", "one ch
   }
 
   /** Returns the constant that the option {@code name} spells in any letter case. */
-public static <E extends Enum<E>> E parseChoice(
+  public static <E extends Enum<E>> E parseChoice(
       Map<String, String> options, String name, E defaultValue) {
     String text = options.getOrDefault(name, defaultValue.name()).toUpperCase(Locale.ROOT);
     String choiceName =
@@ -161,7 +165,9 @@ public static <E extends Enum<E>> E parseChoice(
         kind,
         isCopy,
         delimiter,
-        quote, escape, nullText,
+        quote,
+        escape,
+        nullText,
         newHeader,
         encoding,
         decimalSeparator,

@@ -1,16 +1,14 @@
 package io.crossdock.connectors.json;
 
-import io.crossdock.vector.SqlState;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.SqlState;
 import io.crossdock.vector.text.JsonScanner;
 import io.crossdock.vector.text.TextBuffer;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,8 +30,8 @@ public final class JsonDecoder {
   private static final int MAX_PREDICTED_MEMBERS = 256;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
-/** A schema registry's serializer writes a zero byte and a schema id before the JSON. */
-private static final int SCHEMA_REGISTRY_PREFIX_BYTES = 1 + Integer.BYTES;
+  /** A schema registry's serializer writes a zero byte and a schema id before the JSON. */
+  private static final int SCHEMA_REGISTRY_PREFIX_BYTES = 1 + Integer.BYTES;
 
   private final FieldDecoder[] fields;
   private final FieldDecoder[] outputFields;
@@ -107,7 +105,11 @@ private static final int SCHEMA_REGISTRY_PREFIX_BYTES = 1 + Integer.BYTES;
     }
     int rowCount = 0;
     for (int i = 0; i < payloads.getSize(); i++) {
-      RecordError error = payloads.isNull(i) ? createError(i, "the record has no value") : decodeRecord(i, payloads.getData(), payloads.getStarts()[i], payloads.getLengths()[i]);
+      RecordError error =
+          payloads.isNull(i)
+              ? createError(i, "the record has no value")
+              : decodeRecord(
+                  i, payloads.getData(), payloads.getStarts()[i], payloads.getLengths()[i]);
       if (error != null) {
         errors.add(error);
         continue;
@@ -149,12 +151,16 @@ private static final int SCHEMA_REGISTRY_PREFIX_BYTES = 1 + Integer.BYTES;
     }
     for (FieldDecoder field : notNullFields) {
       if (!field.hasValue(recordNumber)) {
-        return createError(recordIndex, "the NOT NULL column \"%s\" is missing or null".formatted(field.getName()));
+        return createError(
+            recordIndex,
+            "the NOT NULL column \"%s\" is missing or null".formatted(field.getName()));
       }
     }
     return requiredField == null || requiredField.hasValue(recordNumber)
         ? null
-        : createError(recordIndex, "the event time column \"%s\" is missing or null".formatted(requiredField.getName()));
+        : createError(
+            recordIndex,
+            "the event time column \"%s\" is missing or null".formatted(requiredField.getName()));
   }
 
   private void decodeMembers(byte[] data, int start, int end) {
@@ -194,10 +200,10 @@ private static final int SCHEMA_REGISTRY_PREFIX_BYTES = 1 + Integer.BYTES;
             && Arrays.equals(data, position, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length);
     scanner.setPosition(hasMark ? markEnd : position);
     if (isFirst) {
-if (isSource && end - position > SCHEMA_REGISTRY_PREFIX_BYTES && data[position] == 0) {
-scanner.setPosition(position + SCHEMA_REGISTRY_PREFIX_BYTES);
-}
-scanner.expectToken('{');
+      if (isSource && end - position > SCHEMA_REGISTRY_PREFIX_BYTES && data[position] == 0) {
+        scanner.setPosition(position + SCHEMA_REGISTRY_PREFIX_BYTES);
+      }
+      scanner.expectToken('{');
     }
     if (scanner.peekToken() == '}') {
       scanner.expectToken('}');

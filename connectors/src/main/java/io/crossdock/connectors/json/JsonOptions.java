@@ -1,27 +1,24 @@
 package io.crossdock.connectors.json;
 
-import io.crossdock.plan.EventFormat;
-import java.math.BigDecimal;
 import io.crossdock.execution.text.DateSpelling;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.vector.QueryException;
-import java.math.RoundingMode;
-import io.crossdock.vector.SqlState;
-import io.crossdock.plan.TextFormat;
+import io.crossdock.plan.EventFormat;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How JSON values become dates and timestamps.
  *
  * @param zone the zone of a TIMESTAMPTZ that has no offset
  * @param epochUnit the unit of a timestamp that is a number; null if a number is an error
  */
-public record JsonOptions(ZoneId zone, DateSpelling dates, EventFormat.@Nullable EpochUnit epochUnit) {
+public record JsonOptions(
+    ZoneId zone, DateSpelling dates, EventFormat.@Nullable EpochUnit epochUnit) {
   static JsonOptions parseSourceOptions(Map<String, String> options) {
-EventFormat format = EventFormat.parseOptions(options);
-return new JsonOptions(ZoneOffset.UTC, new DateSpelling(format.dateOrder(), false, List.of()), format.epochUnit());
+    EventFormat format = EventFormat.parseOptions(options);
+    return new JsonOptions(
+        ZoneOffset.UTC, new DateSpelling(format.dateOrder(), false, List.of()), format.epochUnit());
   }
 }

@@ -1,8 +1,6 @@
 package io.crossdock.connectors.json;
 
 import io.crossdock.execution.text.DateSpelling;
-import java.util.LinkedHashMap;
-import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
@@ -10,6 +8,7 @@ import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowVector;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.JsonScanner;
@@ -22,6 +21,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
@@ -31,14 +31,14 @@ import java.util.Map;
  */
 final class JsonValueConverter {
   private final JsonOptions options;
-private final ZoneId zone;
+  private final ZoneId zone;
   private final TextBuffer text = new TextBuffer();
   private final LongVector instant = new LongVector(DataType.TIMESTAMPTZ);
   private final Map<DataType, FieldNames> namesByRowType = new HashMap<>();
 
   JsonValueConverter(JsonOptions options) {
-this.options = options;
-this.zone = options.zone();
+    this.options = options;
+    this.zone = options.zone();
   }
 
   ZoneId getZone() {
@@ -75,7 +75,11 @@ this.zone = options.zone();
   private void appendText(byte[] data, int length, FlatVector output) {
     boolean isIsoDate = length > 7 && data[4] == '-' && data[7] == '-' && data[0] > ' ';
     if (!isIsoDate && DateSpelling.isDateType(output.getType())) {
-      byte[] date = options.dates().normalizeDate(new String(data, 0, length, StandardCharsets.UTF_8).strip()).getBytes(StandardCharsets.UTF_8);
+      byte[] date =
+          options
+              .dates()
+              .normalizeDate(new String(data, 0, length, StandardCharsets.UTF_8).strip())
+              .getBytes(StandardCharsets.UTF_8);
       appendLiteral(date, date.length, output);
     } else {
       appendLiteral(data, length, output);
@@ -100,8 +104,16 @@ this.zone = options.zone();
       output.appendNull();
     } else if (type.kind() == TypeKind.TEXT || type.kind() == TypeKind.JSON) {
       ((BytesVector) output).appendBytes(data, start, length);
-    } else if (isNumber && options.epochUnit() != null && (type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ)) {
-      ((LongVector) output).appendLong(options.epochUnit().convertToMicros(NumberText.parseNumeric(new String(data, start, length, StandardCharsets.US_ASCII))));
+    } else if (isNumber
+        && options.epochUnit() != null
+        && (type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ)) {
+      ((LongVector) output)
+          .appendLong(
+              options
+                  .epochUnit()
+                  .convertToMicros(
+                      NumberText.parseNumeric(
+                          new String(data, start, length, StandardCharsets.US_ASCII))));
     } else if (isNumber && type.isInteger()) {
       // Producers that have only floating-point numbers write 12.0 or 1.2e1.
       BigDecimal number =
@@ -131,7 +143,9 @@ this.zone = options.zone();
     FlatVector keys = entries.getFields().get(0);
     int start = entries.getSize();
     Map<ScalarValue, Integer> valuePositions = new LinkedHashMap<>();
-    for (boolean hasMember = scanner.enterContainer('{'); hasMember; hasMember = scanner.advanceMember('}')) {
+    for (boolean hasMember = scanner.enterContainer('{');
+        hasMember;
+        hasMember = scanner.advanceMember('}')) {
       scanner.readString(text);
       appendText(text.getData(), text.getSize(), keys);
       scanner.expectToken(':');

@@ -1,9 +1,9 @@
 package io.crossdock.connectors.text;
 
-import io.crossdock.execution.text.DateSpelling;
-import io.crossdock.connectors.json.JsonOptions;
 import io.crossdock.connectors.json.JsonDecoder;
+import io.crossdock.connectors.json.JsonOptions;
 import io.crossdock.execution.text.BatchReader;
+import io.crossdock.execution.text.DateSpelling;
 import io.crossdock.execution.text.JsonRecords;
 import io.crossdock.execution.text.TextInput;
 import io.crossdock.plan.TextFormat;
@@ -11,7 +11,6 @@ import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.SqlState;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,16 +26,18 @@ final class JsonReader implements BatchReader {
 
   JsonReader(TextInput input, TextFormat format, List<TableColumn> columns, ZoneId zone) {
     this.input = input;
-    records =
-        new JsonRecords(
-            input, columns, format.header() == TextFormat.Header.MATCH);
+    records = new JsonRecords(input, columns, format.header() == TextFormat.Header.MATCH);
     decoder =
         new JsonDecoder(
             columns.stream()
                 .map(column -> new DataType.Field(column.name(), column.type()))
                 .toList(),
             IntStream.range(0, columns.size()).toArray(),
-            -1, new JsonOptions(zone, new DateSpelling(format.dateOrder(), format.isCopy(), records.listSampleDates()), null));
+            -1,
+            new JsonOptions(
+                zone,
+                new DateSpelling(format.dateOrder(), format.isCopy(), records.listSampleDates()),
+                null));
   }
 
   @Override
@@ -53,8 +54,7 @@ final class JsonReader implements BatchReader {
     RowBatch batch = decoder.decodeRecords(objects);
     if (!decoder.getErrors().isEmpty()) {
       JsonDecoder.RecordError error = decoder.getErrors().getFirst();
-      throw input.createError(
-          error.sqlState(), lines[error.recordIndex()], error.reason());
+      throw input.createError(error.sqlState(), lines[error.recordIndex()], error.reason());
     }
     return batch.rowCount() == 0 ? null : batch;
   }

@@ -1,9 +1,8 @@
 package io.crossdock.connectors.json;
 
-import java.util.Map;
-import io.crossdock.plan.SourceDefinition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,7 +42,7 @@ class JsonDecoderTest {
               DataType.ofArray(
                   DataType.ofRow(List.of(new DataType.Field("on", DataType.BOOLEAN))))));
   private static final JsonOptions DEFAULT_OPTIONS = JsonOptions.parseSourceOptions(Map.of());
-private static final DataType ROW_TYPE = DataType.ofRow(COLUMNS);
+  private static final DataType ROW_TYPE = DataType.ofRow(COLUMNS);
   private static final int[] ALL_COLUMNS = IntStream.range(0, COLUMNS.size()).toArray();
 
   @ParameterizedTest
@@ -81,31 +81,58 @@ private static final DataType ROW_TYPE = DataType.ofRow(COLUMNS);
   }
 
   private static String decodeEvent(DataType type, Map<String, String> options, String event) {
-    JsonDecoder decoder = JsonDecoder.forSource(new SourceDefinition("s", List.of(new DataType.Field("v", type)), null, 0, options), List.of("v"));
+    JsonDecoder decoder =
+        JsonDecoder.forSource(
+            new SourceDefinition("s", List.of(new DataType.Field("v", type)), null, 0, options),
+            List.of("v"));
     RowBatch batch = decoder.decodeRecords(createPayloads(event.replace('\'', '"')));
-    return batch.rowCount() == 0 ? decoder.getErrors().getFirst().reason() : ValueText.format(batch.getColumn(0), 0, ZoneOffset.UTC);
+    return batch.rowCount() == 0
+        ? decoder.getErrors().getFirst().reason()
+        : ValueText.format(batch.getColumn(0), 0, ZoneOffset.UTC);
   }
 
   @Test
   void neverGuessesTheOrderOfDayAndMonth() {
     DataType type = DataType.ofArray(DataType.DATE);
-    assertThat(decodeEvent(type, Map.of(), "{'v':['03.04.2026','15/04/2026','4-16-2026']}")).isEqualTo("{2026-04-03,2026-04-15,2026-04-16}");
+    assertThat(decodeEvent(type, Map.of(), "{'v':['03.04.2026','15/04/2026','4-16-2026']}"))
+        .isEqualTo("{2026-04-03,2026-04-15,2026-04-16}");
     assertThat(decodeEvent(type, Map.of(), "{'v':['03/04/2026']}")).contains("date_order");
-    assertThat(decodeEvent(type, Map.of("date_order", "mdy"), "{'v':['03/04/2026']}")).isEqualTo("{2026-03-04}");
+    assertThat(decodeEvent(type, Map.of("date_order", "mdy"), "{'v':['03/04/2026']}"))
+        .isEqualTo("{2026-03-04}");
   }
 
   @Test
   void readsEpochTimestampsInTheDeclaredUnit() {
-    Map.of("seconds", "1773568805.123", "milliseconds", "1773568805123", "nanoseconds", "1773568805123000000")
-        .forEach((unit, number) -> assertThat(decodeEvent(DataType.TIMESTAMP, Map.of("timestamp_unit", unit), "{'v':%s}".formatted(number))).isEqualTo("2026-03-15 10:00:05.123"));
-    assertThat(decodeEvent(DataType.TIMESTAMP, Map.of("timestamp_unit", "seconds"), "{'v':1773568805123}")).contains("timestamp_unit");
-    assertThat(decodeEvent(DataType.TIMESTAMP, Map.of("timestamp_unit", "seconds"), "{'v':1e-999999999}")).isEqualTo("1970-01-01 00:00:00");
+    Map.of(
+            "seconds",
+            "1773568805.123",
+            "milliseconds",
+            "1773568805123",
+            "nanoseconds",
+            "1773568805123000000")
+        .forEach((unit, number) ->
+            assertThat(
+                    decodeEvent(
+                        DataType.TIMESTAMP,
+                        Map.of("timestamp_unit", unit),
+                        "{'v':%s}".formatted(number)))
+                .isEqualTo("2026-03-15 10:00:05.123"));
+    assertThat(
+            decodeEvent(
+                DataType.TIMESTAMP, Map.of("timestamp_unit", "seconds"), "{'v':1773568805123}"))
+        .contains("timestamp_unit");
+    assertThat(
+            decodeEvent(
+                DataType.TIMESTAMP, Map.of("timestamp_unit", "seconds"), "{'v':1e-999999999}"))
+        .isEqualTo("1970-01-01 00:00:00");
   }
 
   @Test
   void keepsTheLastValueOfRepeatedMapKey() {
     DataType type = DataType.ofMap(DataType.TEXT, DataType.INTEGER);
-    assertThat(decodeEvent(type, Map.of(), "{'v':{'a':1,'b':3,'a':2,'c':4}}")).isEqualTo(decodeEvent(type, Map.of(), "{'v':{'a':2,'b':3,'c':4}}")).contains("2", "3", "4");
+    assertThat(decodeEvent(type, Map.of(), "{'v':{'a':1,'b':3,'a':2,'c':4}}"))
+        .isEqualTo(decodeEvent(type, Map.of(), "{'v':{'a':2,'b':3,'c':4}}"))
+        .contains("2", "3", "4");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.crossdock.execution.text;
 
-import io.crossdock.vector.DataType;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import java.util.List;
@@ -10,8 +9,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Rejects a column whose inferred type probably differs from its type in the spreadsheet,
- * because of a cell format or a few stray values. The option {@code columns} bypasses these checks.
+ * Rejects a column whose inferred type probably differs from its type in the spreadsheet, because
+ * of a cell format or a few stray values. The option {@code columns} bypasses these checks.
  */
 final class AmbiguousColumns {
   private static final int MAX_FORMATTED_LENGTH = 60;
@@ -30,7 +29,7 @@ final class AmbiguousColumns {
   private AmbiguousColumns() {}
 
   /** Checks a CSV column whose inferred type is TEXT. */
-static void checkColumn(TextInput input, FileLayout layout, int columnIndex) {
+  static void checkColumn(TextInput input, FileLayout layout, int columnIndex) {
     String name = FileLayout.getColumnName(layout.header(), columnIndex);
     List<Value> values =
         layout.sampleRows().stream()
@@ -46,13 +45,24 @@ static void checkColumn(TextInput input, FileLayout layout, int columnIndex) {
    * Checks a JSON key whose inferred type is TEXT. JSON tells numbers from strings, so any string
    * among numbers or Booleans is an error.
    */
-  static void checkJsonColumn(TextInput input, String name, List<Value> strings, boolean hasOtherValues) {
+  static void checkJsonColumn(
+      TextInput input, String name, List<Value> strings, boolean hasOtherValues) {
     if (hasOtherValues) {
-      rejectFirst(input, strings, name, "is a string among numbers or Booleans; correct the value, or set the option columns");
+      rejectFirst(
+          input,
+          strings,
+          name,
+          "is a string among numbers or Booleans; correct the value, or set the option columns");
     }
-    List<Value> texts = filterValues(strings, text -> ColumnInference.inferStringType(text).kind() == TypeKind.TEXT);
+    List<Value> texts =
+        filterValues(
+            strings, text -> ColumnInference.inferStringType(text).kind() == TypeKind.TEXT);
     if (texts.size() * 3 <= strings.size()) {
-      rejectFirst(input, texts, name, "is text among mostly dates; correct the value, or set the option columns");
+      rejectFirst(
+          input,
+          texts,
+          name,
+          "is text among mostly dates; correct the value, or set the option columns");
     }
   }
 

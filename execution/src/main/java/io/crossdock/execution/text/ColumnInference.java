@@ -1,7 +1,5 @@
 package io.crossdock.execution.text;
 
-import java.util.ArrayList;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
@@ -11,6 +9,8 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -70,8 +70,8 @@ public final class ColumnInference {
               .map(ColumnInference::inferType)
               .reduce(DataType.UNKNOWN, ColumnInference::mergeTypes);
       if (type.kind() == TypeKind.TEXT) {
-AmbiguousColumns.checkColumn(input, layout, i);
-}
+        AmbiguousColumns.checkColumn(input, layout, i);
+      }
       if (types.put(name, type) != null) {
         throw input.createError(
             SqlState.DUPLICATE_COLUMN,
@@ -137,8 +137,8 @@ AmbiguousColumns.checkColumn(input, layout, i);
   private static Map<String, DataType> inferJsonTypes(TextInput input) {
     Map<String, DataType> types = new LinkedHashMap<>();
     JsonRecords records = new JsonRecords(input, List.of(), false);
-Map<String, List<AmbiguousColumns.Value>> strings = new LinkedHashMap<>();
-Set<String> keysWithOtherValues = new HashSet<>();
+    Map<String, List<AmbiguousColumns.Value>> strings = new LinkedHashMap<>();
+    Set<String> keysWithOtherValues = new HashSet<>();
     long byteCount = 0;
     for (int count = 0; count < JSON_SAMPLE_OBJECTS && byteCount < JSON_SAMPLE_BYTES; count++) {
       byte[] object = records.readObject();
@@ -151,7 +151,9 @@ Set<String> keysWithOtherValues = new HashSet<>();
         JsonNode value = member.getValue();
         types.merge(name, inferJsonType(value), ColumnInference::mergeJsonTypes);
         if (value.isString()) {
-          strings.computeIfAbsent(name, _ -> new ArrayList<>()).add(new AmbiguousColumns.Value(records.getLine(), value.asString()));
+          strings
+              .computeIfAbsent(name, _ -> new ArrayList<>())
+              .add(new AmbiguousColumns.Value(records.getLine(), value.asString()));
         } else if (!value.isNull()) {
           keysWithOtherValues.add(name);
         }
@@ -173,10 +175,10 @@ Set<String> keysWithOtherValues = new HashSet<>();
 
   /** A string without a four-digit year, such as the version 1.2.10, is never a date. */
   static DataType inferStringType(String value) {
-return FULL_YEAR.matcher(value).find() ? inferDateType(value) : DataType.TEXT;
-}
+    return FULL_YEAR.matcher(value).find() ? inferDateType(value) : DataType.TEXT;
+  }
 
-private static DataType inferJsonType(JsonNode value) {
+  private static DataType inferJsonType(JsonNode value) {
     if (value.isNull()) {
       return DataType.UNKNOWN;
     } else if (value.isString()) {

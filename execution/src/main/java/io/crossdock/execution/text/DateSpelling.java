@@ -1,18 +1,20 @@
 package io.crossdock.execution.text;
 
-import io.crossdock.vector.DataType;
 import io.crossdock.plan.TextFormat.DateOrder;
-import java.util.List;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.regex.Pattern;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Rewrites numeric dates whose year is last in the order that SQL literals have. The option
- * date_order or an unambiguous date of the sample decides an ambiguous one; otherwise it is an error.
+ * date_order or an unambiguous date of the sample decides an ambiguous one; otherwise it is an
+ * error.
  */
 public final class DateSpelling {
   static final Pattern YEAR_LAST_DATE =
@@ -26,7 +28,13 @@ public final class DateSpelling {
   public DateSpelling(@Nullable DateOrder option, boolean isCopy, List<String> sample) {
     this.isCopy = isCopy;
     hasOption = option != null;
-    List<DateOrder> orders = sample.stream().map(YEAR_LAST_DATE::matcher).filter(Matcher::matches).flatMap(date -> findOrder(date).stream()).distinct().toList();
+    List<DateOrder> orders =
+        sample.stream()
+            .map(YEAR_LAST_DATE::matcher)
+            .filter(Matcher::matches)
+            .flatMap(date -> findOrder(date).stream())
+            .distinct()
+            .toList();
     dateOrder = option == null && orders.size() == 1 ? orders.getFirst() : option;
   }
 
@@ -45,7 +53,7 @@ public final class DateSpelling {
 
   /** Returns any other spelling unchanged. */
   public String normalizeDate(String value) {
-Matcher date = YEAR_LAST_DATE.matcher(value);
+    Matcher date = YEAR_LAST_DATE.matcher(value);
     if (!date.matches()) {
       return value;
     }
@@ -67,8 +75,7 @@ Matcher date = YEAR_LAST_DATE.matcher(value);
     return month + "/" + day + "/" + date.group(4) + date.group(5);
   }
 
-
-public static boolean isDateType(DataType type) {
+  public static boolean isDateType(DataType type) {
     return type.kind() == TypeKind.DATE
         || type.kind() == TypeKind.TIMESTAMP
         || type.kind() == TypeKind.TIMESTAMPTZ;

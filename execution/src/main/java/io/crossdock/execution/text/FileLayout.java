@@ -6,8 +6,6 @@ import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -48,10 +46,11 @@ record FileLayout(
       return new FileLayout(delimiter, ignoresSpaces, columnCount, null, records);
     }
     List<String> names = columnNames.stream().map(TextRecord::normalizeName).toList();
-    TextRecord header = records.get(HeaderFinder.findHeader(input, format, records, columnCount, names));
-if (names.isEmpty()) {
-columnCount = Math.min(columnCount, header.fields().size());
-}
+    TextRecord header =
+        records.get(HeaderFinder.findHeader(input, format, records, columnCount, names));
+    if (names.isEmpty()) {
+      columnCount = Math.min(columnCount, header.fields().size());
+    }
     checkHeader(input, format, header, names);
     if (format.delimiter() == null && hasSpaceAfterDelimiters(header)) {
       ignoresSpaces = true;
@@ -135,8 +134,6 @@ columnCount = Math.min(columnCount, header.fields().size());
         && header.fields().stream().skip(1).allMatch(name -> name != null && name.startsWith(" "));
   }
 
-  
-
   private static void checkHeader(
       TextInput input, TextFormat format, TextRecord header, List<String> names) {
     header.getNames().forEach(name -> input.checkCharacters(name, header.line()));
@@ -164,7 +161,6 @@ columnCount = Math.min(columnCount, header.fields().size());
     }
   }
 
-  
   List<String> listSampleValues(int columnIndex) {
     return TextRecord.listValues(sampleRows, columnIndex);
   }

@@ -1,13 +1,15 @@
 package io.crossdock.execution.text;
 
+import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.Header;
+import io.crossdock.vector.SqlState;
 import java.util.List;
 import java.util.Set;
-import io.crossdock.vector.SqlState;
-import io.crossdock.plan.TextFormat;
+
 /**
  * Tells title rows from a header that names only some columns. Mistaking such a header for a title
- * would drop a row of data, so rows are skipped only if the file shows that a later one is the header.
+ * would drop a row of data, so rows are skipped only if the file shows that a later one is the
+ * header.
  */
 final class HeaderFinder {
   private static final int MAX_TITLE_RECORDS = 10;
@@ -16,33 +18,48 @@ final class HeaderFinder {
   private HeaderFinder() {}
 
   /** Returns the index of the header. {@code names} is empty if the columns are to be inferred. */
-  static int findHeader(TextInput input, TextFormat format, List<TextRecord> records, int columnCount, List<String> names) {
+  static int findHeader(
+      TextInput input,
+      TextFormat format,
+      List<TextRecord> records,
+      int columnCount,
+      List<String> names) {
     int candidate = -1;
     for (int index = 0; index < Math.min(records.size(), MAX_TITLE_RECORDS + 1); index++) {
       TextRecord record = records.get(index);
       boolean isTooWideForTitle = record.countValues() > MAX_TITLE_VALUES;
       if (Set.copyOf(record.getNames()).equals(Set.copyOf(names))) {
         return index;
-      } else if (candidate < 0 && (isTooWideForTitle || (record.countValues() == columnCount && record.hasColumnCount(columnCount)))) {
+      } else if (candidate < 0
+          && (isTooWideForTitle
+              || (record.countValues() == columnCount && record.hasColumnCount(columnCount)))) {
         candidate = index;
       }
       if (isTooWideForTitle) {
         break;
       }
     }
-    if (candidate <= 0 || records.get(candidate).hasDataValue() || hasExpectedName(records.getFirst(), names)) {
+    if (candidate <= 0
+        || records.get(candidate).hasDataValue()
+        || hasExpectedName(records.getFirst(), names)) {
       return 0;
     }
     List<TextRecord> titles = records.subList(0, candidate);
     int requiredIndicationCount = titles.stream().anyMatch(HeaderFinder::hasSeveralNames) ? 2 : 1;
     int indicationCount = countIndications(records, candidate, columnCount);
-    if (indicationCount >= requiredIndicationCount && titles.stream().noneMatch(title -> hasExpectedName(title, names))) {
+    if (indicationCount >= requiredIndicationCount
+        && titles.stream().noneMatch(title -> hasExpectedName(title, names))) {
       return candidate;
-    } else if (format.header() != Header.AUTO && indicationCount == 0 && hasSeveralNames(records.getFirst())) {
+    } else if (format.header() != Header.AUTO
+        && indicationCount == 0
+        && hasSeveralNames(records.getFirst())) {
       return 0;
     }
-    throw input.createError(SqlState.BAD_COPY_FILE_FORMAT, records.getFirst().line(),
-        "the row can be an incomplete header, or a title above the header in line %d; name all %d columns, or remove the title".formatted(records.get(candidate).line(), columnCount));
+    throw input.createError(
+        SqlState.BAD_COPY_FILE_FORMAT,
+        records.getFirst().line(),
+        "the row can be an incomplete header, or a title above the header in line %d; name all %d columns, or remove the title"
+            .formatted(records.get(candidate).line(), columnCount));
   }
 
   private static boolean hasExpectedName(TextRecord record, List<String> names) {
@@ -55,11 +72,16 @@ final class HeaderFinder {
 
   /**
    * Counts what indicates that the record at {@code index}, which has only text, is not data: each
-   * column without text below it, a blank row above it, and Excel's line that declares the delimiter.
+   * column without text below it, a blank row above it, and Excel's line that declares the
+   * delimiter.
    */
   private static int countIndications(List<TextRecord> records, int index, int columnCount) {
     List<TextRecord> rows = records.subList(index + 1, records.size());
-    int count = records.get(index).line() > records.get(index - 1).line() + 1 || records.getFirst().getNames().getFirst().startsWith("sep=") ? 1 : 0;
+    int count =
+        records.get(index).line() > records.get(index - 1).line() + 1
+                || records.getFirst().getNames().getFirst().startsWith("sep=")
+            ? 1
+            : 0;
     for (int column = 0; column < columnCount; column++) {
       List<String> values = TextRecord.listValues(rows, column);
       if (!values.isEmpty() && values.stream().noneMatch(AmbiguousColumns::isPlainText)) {

@@ -1,8 +1,5 @@
 package io.crossdock.execution.text;
 
-import java.util.ArrayList;
-import tools.jackson.core.TokenStreamContext;
-import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -10,6 +7,7 @@ import io.crossdock.vector.SqlState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +19,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.TokenStreamContext;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Splits a JSON file, a sequence of objects or an array of them, into its objects. */
@@ -39,11 +38,8 @@ public final class JsonRecords {
    *
    * @param hasInferredColumns whether a member that {@code columns} cannot hold is an error
    */
-  public JsonRecords(
-      TextInput input,
-      List<TableColumn> columns,
-      
-      boolean hasInferredColumns) {
+  public JsonRecords(TextInput input, List<TableColumn> columns, boolean hasInferredColumns) {
+
     this.hasInferredColumns = hasInferredColumns;
     columns.forEach(
         column -> typesByName.putIfAbsent(column.name().toLowerCase(Locale.ROOT), column.type()));
@@ -94,19 +90,21 @@ public final class JsonRecords {
     objectKeys.clear();
     do {
       JsonToken token = parser.currentToken();
-      if (hasInferredColumns && generator.streamWriteContext().getNestingDepth() == 1 && (token.isScalarValue() || token.isStructStart())) {
-checkMember();
-}
+      if (hasInferredColumns
+          && generator.streamWriteContext().getNestingDepth() == 1
+          && (token.isScalarValue() || token.isStructStart())) {
+        checkMember();
+      }
       if (token.isNumeric()) {
         generator.writeNumber(parser.getString());
-} else {
+      } else {
         generator.copyCurrentEvent(parser);
       }
     } while (!generator.streamWriteContext().inRoot() && parser.nextToken() != null);
   }
 
   /** Fails unless an inferred column can hold the current value. */
-private void checkMember() {
+  private void checkMember() {
     String name = parser.currentName().toLowerCase(Locale.ROOT);
     DataType type = typesByName.get(name);
     if (type == null) {
@@ -119,7 +117,7 @@ private void checkMember() {
           "has the value %s, which the inferred type %s cannot hold"
               .formatted(parser.getString(), type));
     }
-}
+  }
 
   private QueryException createMemberError(String cause) {
     return input.createError(
@@ -133,7 +131,8 @@ private void checkMember() {
     List<String> dates = new ArrayList<>();
     try (JsonParser sample = MAPPER.createParser(input.getSample())) {
       for (JsonToken token = sample.nextToken(); token != null; token = sample.nextToken()) {
-        if (token == JsonToken.VALUE_STRING && DateSpelling.isDateType(getValueType(sample.streamReadContext()))) {
+        if (token == JsonToken.VALUE_STRING
+            && DateSpelling.isDateType(getValueType(sample.streamReadContext()))) {
           dates.add(sample.getString().strip());
         }
       }
@@ -149,14 +148,21 @@ private void checkMember() {
       return DataType.UNKNOWN;
     }
     TokenStreamContext parent = context.getParent();
-    if (context.inObject() && (parent.inRoot() || (parent.inArray() && parent.getParent().inRoot()))) {
-      return typesByName.getOrDefault(context.currentName().toLowerCase(Locale.ROOT), DataType.UNKNOWN);
+    if (context.inObject()
+        && (parent.inRoot() || (parent.inArray() && parent.getParent().inRoot()))) {
+      return typesByName.getOrDefault(
+          context.currentName().toLowerCase(Locale.ROOT), DataType.UNKNOWN);
     }
     DataType container = getValueType(parent);
     return switch (container.kind()) {
       case ARRAY -> container.getElementType();
       case MAP -> container.getElementType().fields().getLast().type();
-      default -> container.fields().stream().filter(field -> field.name().equalsIgnoreCase(context.currentName())).map(DataType.Field::type).findFirst().orElse(DataType.UNKNOWN);
+      default ->
+          container.fields().stream()
+              .filter(field -> field.name().equalsIgnoreCase(context.currentName()))
+              .map(DataType.Field::type)
+              .findFirst()
+              .orElse(DataType.UNKNOWN);
     };
   }
 }

@@ -1,12 +1,14 @@
 package io.crossdock.execution.text;
 
+import io.crossdock.plan.TextFormat;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
-import io.crossdock.plan.TextFormat;
+
 /**
- * Translates CSV with an escape character to RFC 4180. As in PostgreSQL, the character is special only
- * within quotes, before a quote or itself; the escape of Commons CSV would also change {@code C:\new}.
+ * Translates CSV with an escape character to RFC 4180. As in PostgreSQL, the character is special
+ * only within quotes, before a quote or itself; the escape of Commons CSV would also change {@code
+ * C:\new}.
  */
 final class QuoteEscapeReader extends Reader {
   private final BufferedReader input;
@@ -44,7 +46,11 @@ final class QuoteEscapeReader extends Reader {
     int character = input.read();
     if (!isQuoted) {
       isQuoted = isFieldStart && character == quote;
-      isFieldStart = character == delimiter || character == '\n' || character == '\r' || (isFieldStart && character == ' ');
+      isFieldStart =
+          character == delimiter
+              || character == '\n'
+              || character == '\r'
+              || (isFieldStart && character == ' ');
     } else if (character == escape || character == quote) {
       input.mark(1);
       int next = input.read();

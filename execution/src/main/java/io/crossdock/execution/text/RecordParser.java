@@ -77,7 +77,10 @@ interface RecordParser {
               .setQuoteMode(QuoteMode.ALL_NON_NULL)
               .setIgnoreSurroundingSpaces(ignoresSpaces)
               .get()
-              .parse(format.escape().equals(format.quote()) ? reader : new QuoteEscapeReader(reader, format, delimiter));
+              .parse(
+                  format.escape().equals(format.quote())
+                      ? reader
+                      : new QuoteEscapeReader(reader, format, delimiter));
       records = parser.iterator();
     }
 

@@ -1,8 +1,8 @@
 package io.crossdock.execution.text;
 
-import java.util.Objects;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,21 +45,19 @@ record TextRecord(long line, List<@Nullable String> fields) {
     return fields.stream().limit(getTrimmedSize()).map(TextRecord::normalizeName).toList();
   }
 
-
-/** Returns whether a field is a number or a date. */
-boolean hasDataValue() {
+  /** Returns whether a field is a number or a date. */
+  boolean hasDataValue() {
     return fields.stream()
         .anyMatch(field ->
             field != null
                 && (ValueSpelling.isNumber(field.strip()) || ValueSpelling.isDate(field.strip())));
   }
 
-
-/** Returns the values of one column that are not blank, without surrounding spaces. */
-static List<String> listValues(List<TextRecord> records, int columnIndex) {
-return records.stream()
+  /** Returns the values of one column that are not blank, without surrounding spaces. */
+  static List<String> listValues(List<TextRecord> records, int columnIndex) {
+    return records.stream()
         .map(record -> Objects.requireNonNullElse(record.findField(columnIndex), "").strip())
         .filter(value -> !value.isEmpty())
         .toList();
-}
+  }
 }

@@ -1,9 +1,7 @@
 package io.crossdock.execution.text;
 
-import java.util.ArrayList;
 import com.google.common.base.CharMatcher;
 import io.crossdock.plan.TextFormat;
-import io.crossdock.plan.TextFormat.DateOrder;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -11,11 +9,11 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.ValueText;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +28,10 @@ final class ValueSpelling {
   // One or two zeros, because 1.000 can be a thousand.
   private static final Pattern ZERO_FRACTION = Pattern.compile("\\.00?$");
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
-  
+
   private static final Pattern OTHER_DATE =
       Pattern.compile(
           "(?i)(?:\\d{4}([./-])\\d{1,2}\\1\\d{1,2}|\\d{1,2}[ -][a-z]{3,9}[ -]\\d{2,4}|[a-z]{3,9} \\d{1,2},? \\d{4})(?:[ T,].*)?");
-
-  
 
   /** A value of only these needs no rewriting. */
   private final CharMatcher plainNumberCharacters;
@@ -105,8 +101,6 @@ final class ValueSpelling {
     return type.isInteger() || type.isFloatingPoint() || type.kind() == TypeKind.NUMERIC;
   }
 
-  
-
   /** Returns the decimal separator, if {@code value} is a number with only one of the two. */
   private static Optional<String> findSeparator(String value) {
     boolean isPoint = isMatch(POINT_NUMBER, value);
@@ -152,6 +146,4 @@ final class ValueSpelling {
         });
     return digits.toString();
   }
-
-  
 }

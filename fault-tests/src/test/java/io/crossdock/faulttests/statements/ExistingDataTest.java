@@ -289,4 +289,35 @@ class ExistingDataTest {
       }
     }
   }
+
+  @Test
+  void positionDeletesBecomeDeletionVectors() throws Exception {
+    Table table = createForeignTable(2);
+    Path deletes =
+        writeParquet(
+            "deletes.parquet",
+            "SELECT * FROM (VALUES ('%1$s/0.parquet', 3), ('%1$s/10.parquet', 1), ('%1$s/rewritten.parquet', 0)) t(file_path, pos)"
+                .formatted(directory));
+    table
+        .newRowDelta()
+        .addDeletes(
+            FileMetadata.deleteFileBuilder(table.spec())
+                .ofPositionDeletes()
+                .withPath(deletes.toString())
+                .withFileSizeInBytes(Files.size(deletes))
+                .withRecordCount(3)
+                .build())
+        .commit();
+    List<Path> foreignFiles = listFiles();
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(connection, formatRegistration("merged"));
+      assertThat(queryRows(connection, "SELECT count(*), sum(id) FROM merged"))
+          .containsExactly("18|176");
+      executeSql(connection, "DELETE FROM merged WHERE id = 12");
+      assertThat(queryRows(connection, "SELECT count(*), sum(id) FROM merged"))
+          .containsExactly("17|164");
+      dropAndWaitForDeletion(connection, "merged");
+    }
+    assertThat(listFiles()).isEqualTo(foreignFiles);
+  }
 }

@@ -277,7 +277,6 @@ class TextFileTest {
   void cellFormatsThatChangeAnInferredTypeAreErrors() throws Exception {
     Map<String, String> errors =
         Map.of(
-            
             "id,x\n1,2026-03-15\n2,46054\n", "line 3: column \"x\": \"46054\" is a number among",
             "id,distance\n1,28 km\n2,\"1,500 km\"\n", "line 2: column \"distance\": \"28 km\"",
             "id;cost\n1;12,50 €\n", "a currency",
@@ -343,7 +342,6 @@ class TextFileTest {
     }
   }
 
-
   @Test
   void incompleteHeaderIsNotSkippedAsTitle() throws Exception {
     String copy = "COPY zones FROM '%s' WITH (FORMAT csv, HEADER)";
@@ -354,11 +352,14 @@ class TextFileTest {
       executeSql(connection, copy.formatted(file));
       assertThat(queryRows(connection, "SELECT hub FROM zones")).containsExactly("HAM", "BER");
       assertThat(queryRows(connection, read.formatted(file))).containsExactly("HAM", "BER");
-      assertSqlState(connection, "SELECT * FROM read_csv('%s')".formatted(file), "22P04").hasMessageContaining("incomplete header");
+      assertSqlState(connection, "SELECT * FROM read_csv('%s')".formatted(file), "22P04")
+          .hasMessageContaining("incomplete header");
       writeFile("a.csv", "hub,city\nHAM,Hamburg, DE\nBER,Berlin, DE\n");
-      assertSqlState(connection, read.formatted(file), "22P04").hasMessageContaining("line 2: expected 2 fields");
+      assertSqlState(connection, read.formatted(file), "22P04")
+          .hasMessageContaining("line 2: expected 2 fields");
       writeFile("a.csv", "Code,,\nHAM,north,closed\nBER,east,\n");
-      assertSqlState(connection, copy.formatted(file), "22P04").hasMessageContaining("incomplete header");
+      assertSqlState(connection, copy.formatted(file), "22P04")
+          .hasMessageContaining("incomplete header");
       writeFile("a.csv", "Zones,,\n\nhub,zone,note\nHAM,north,closed\n");
       assertThat(queryRows(connection, read.formatted(file))).containsExactly("HAM");
     }
@@ -368,21 +369,27 @@ class TextFileTest {
   void copyDoesNotGuessTheOrderOfDateWithPeriods() throws Exception {
     try (Connection connection = CLUSTER.connectAdmin()) {
       executeSql(connection, "CREATE TABLE days (due date)");
-      assertSqlState(connection, "COPY days FROM '%s'".formatted(writeFile("a", "01.02.2024\n")), "22007");
-      executeSql(connection, "COPY days FROM '%s'".formatted(writeFile("a", "01.02.2024\n13.02.2024\n")));
+      assertSqlState(
+          connection, "COPY days FROM '%s'".formatted(writeFile("a", "01.02.2024\n")), "22007");
+      executeSql(
+          connection, "COPY days FROM '%s'".formatted(writeFile("a", "01.02.2024\n13.02.2024\n")));
       assertThat(queryRows(connection, "SELECT min(due) FROM days")).containsExactly("2024-02-01");
     }
   }
 
   @Test
   void dateOrderAppliesToNestedJsonValues() throws Exception {
-    String query = "SELECT (o).d, l[1] FROM read_json('%s', columns => 'o row(d date), l date[]'%s)";
+    String query =
+        "SELECT (o).d, l[1] FROM read_json('%s', columns => 'o row(d date), l date[]'%s)";
     String json = "{\"o\": {\"d\": \"03/04/2026\"}, \"l\": [\"%s/04/2026\"]}";
     try (Connection connection = CLUSTER.connectAdmin()) {
       Path file = writeFile("a.json", json.formatted("05"));
       assertSqlState(connection, query.formatted(file, ""), "22007");
-      assertThat(queryRows(connection, query.formatted(file, ", date_order => 'dmy'"))).containsExactly("2026-04-03|2026-04-05");
-      assertThat(queryRows(connection, query.formatted(writeFile("b.json", json.formatted("15")), ""))).containsExactly("2026-04-03|2026-04-15");
+      assertThat(queryRows(connection, query.formatted(file, ", date_order => 'dmy'")))
+          .containsExactly("2026-04-03|2026-04-05");
+      assertThat(
+              queryRows(connection, query.formatted(writeFile("b.json", json.formatted("15")), "")))
+          .containsExactly("2026-04-03|2026-04-15");
     }
   }
 
@@ -390,8 +397,10 @@ class TextFileTest {
   void placeholderDoesNotMakeJsonColumnText() throws Exception {
     try (Connection connection = CLUSTER.connectAdmin()) {
       for (String value : List.of("100", "true", "\"2026-03-15\"")) {
-        Path file = writeFile("a.json", "{\"w\": %s}\n".formatted(value).repeat(3) + "{\"w\": \"\"}");
-        assertSqlState(connection, "SELECT * FROM read_json('%s')".formatted(file), "22P02").hasMessageContaining("line 4: column \"w\"");
+        Path file =
+            writeFile("a.json", "{\"w\": %s}\n".formatted(value).repeat(3) + "{\"w\": \"\"}");
+        assertSqlState(connection, "SELECT * FROM read_json('%s')".formatted(file), "22P02")
+            .hasMessageContaining("line 4: column \"w\"");
       }
     }
   }
@@ -399,11 +408,14 @@ class TextFileTest {
   @Test
   void escapeCharacterIsSpecialOnlyWithinQuotes() throws Exception {
     String content = "a,b,c\n\"48\\\" pallet\",C:\\new,\"x,\\\\\"\n";
-    String query = "SELECT * FROM read_csv('%s', escape => '\\')".formatted(writeFile("a.csv", content));
+    String query =
+        "SELECT * FROM read_csv('%s', escape => '\\')".formatted(writeFile("a.csv", content));
     Path output = directory.resolve("out.csv");
     try (Connection connection = CLUSTER.connectAdmin()) {
       assertThat(queryRows(connection, query)).containsExactly("48\" pallet|C:\\new|x,\\");
-      executeSql(connection, "COPY (%s) TO '%s' (FORMAT csv, HEADER, ESCAPE '\\')".formatted(query, output));
+      executeSql(
+          connection,
+          "COPY (%s) TO '%s' (FORMAT csv, HEADER, ESCAPE '\\')".formatted(query, output));
     }
     assertThat(output).content(UTF_8).isEqualTo(content);
   }

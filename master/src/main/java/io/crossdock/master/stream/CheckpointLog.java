@@ -272,9 +272,7 @@ final class CheckpointLog {
       boolean expiresSnapshots) {
     if (compacted != null && tables.containsWholeFiles(baseLocation, compacted.removedFiles())) {
       return new Preparation(
-          baseLocation,
-          tables.prepareCommit(baseLocation, changes.combineWith(compacted), expiresSnapshots),
-          true);
+          baseLocation, tables.prepareCompaction(baseLocation, changes, compacted), true);
     }
     return new Preparation(
         baseLocation,

@@ -55,15 +55,30 @@ final class IcebergStreamTables implements StreamTables {
   @Override
   public PreparedCommit prepareCommit(
       String baseLocation, FileChanges changes, boolean expiresSnapshots) {
-    TableChange change =
-        new TableChange(
-            changes.addedFiles(), changes.removedFiles(), changes.deletionVectors(), false);
+    TableChange change = toTableChange(changes);
     if (!expiresSnapshots) {
       return new PreparedCommit(store.prepareCommit(baseLocation, change), List.of());
     }
     TableStore.Expiry expiry =
         store.prepareCommitAndExpire(baseLocation, change, RETAINED_SNAPSHOT_COUNT);
     return new PreparedCommit(expiry.metadataLocation(), expiry.unreferencedFiles());
+  }
+
+  @Override
+  public PreparedCommit prepareCompaction(
+      String baseLocation, FileChanges changes, FileChanges compacted) {
+    TableStore.Expiry expiry =
+        store.prepareCompaction(
+            baseLocation,
+            toTableChange(changes),
+            toTableChange(compacted),
+            RETAINED_SNAPSHOT_COUNT);
+    return new PreparedCommit(expiry.metadataLocation(), expiry.unreferencedFiles());
+  }
+
+  private static TableChange toTableChange(FileChanges changes) {
+    return new TableChange(
+        changes.addedFiles(), changes.removedFiles(), changes.deletionVectors(), false);
   }
 
   @Override

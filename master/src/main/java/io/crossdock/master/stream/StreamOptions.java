@@ -1,9 +1,8 @@
 package io.crossdock.master.stream;
 
-import io.crossdock.plan.EventFormat;
-
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.KafkaSettings;
@@ -49,7 +48,10 @@ final class StreamOptions {
             "connector",
             BOOTSTRAP_SERVERS,
             TOPIC,
-            "format", EventFormat.DATE_ORDER, EventFormat.TIMESTAMP_UNIT, "sasl_username",
+            "format",
+            EventFormat.DATE_ORDER,
+            EventFormat.TIMESTAMP_UNIT,
+            "sasl_username",
             "sasl_password",
             StartupOffsets.MODE,
             StartupOffsets.TIMESTAMP,
@@ -77,7 +79,7 @@ final class StreamOptions {
       }
     }
     KafkaSettings.createClientProperties(source);
-var _ = EventFormat.parseOptions(options);
+    var _ = EventFormat.parseOptions(options);
     checkScheduleOptions(source);
   }
 

@@ -20,6 +20,9 @@ interface StreamTables {
 
   PreparedCommit prepareCommit(String baseLocation, FileChanges changes, boolean expiresSnapshots);
 
+  /** Prepares one commit of {@code changes} and {@code compacted}, and expires snapshots. */
+  PreparedCommit prepareCompaction(String baseLocation, FileChanges changes, FileChanges compacted);
+
   /**
    * Returns the small files that the output has appended, as lists that should each become one
    * file.

@@ -66,6 +66,12 @@ final class SimulatedTables implements StreamTables {
     return prepareSnapshot(baseLocation, changes);
   }
 
+  @Override
+  public PreparedCommit prepareCompaction(
+      String baseLocation, FileChanges changes, FileChanges compacted) {
+    return prepareCommit(baseLocation, changes.combineWith(compacted), true);
+  }
+
   /** Retains no old snapshot, which is the earliest that a removed file can be deleted. */
   PreparedCommit prepareSnapshot(String baseLocation, FileChanges changes) {
     Set<String> paths = new TreeSet<>(listFiles(baseLocation));
