@@ -33,6 +33,20 @@ overlapping sink must choose. Whether two filters are disjoint is not decided: s
 A partition without a position meant "from the log start" both for a new output and for an added partition. New outputs now get
 explicit offsets, so a missing position can mean offset 0. If Kafka does not answer at creation, the coordinator resolves them.
 
+## Joined tables
+
+One run each, on a shared machine with two workers of 1 GB. The earlier figures come from another machine.
+
+| Case | Longest delay of a view without a join, before | After |
+| --- | --- | --- |
+| A second view joins 8 million rows that do not fit | Over 40 s, in five restarts | 2.0 s, the checkpoint interval. The second view failed after 0.9 s |
+| A second view joins a slow input, and a table that is overwritten every 2 s | 58 s, in restarts for deleted files | 2 s |
+
+A build now fails as soon as it needs 75% of the pool, without waiting for memory or retrying. That made two other options
+unnecessary: a refusal from statistics, which have no string lengths, and a load in the background. For the second case, the
+coordinator pins the snapshots that workers load, and a worker rebuilds only the joins whose tables changed. The two changes
+were not timed separately.
+
 ## Binary payloads
 
 A sixth column would need a migration of every error table, and would change `SELECT *`. The hex format of `BYTEA` in the

@@ -253,6 +253,12 @@ class StreamSafeguardsTest {
     fixture.assertRows("SELECT * FROM totals, new_totals", "10|11");
     executeAsUser("SELECT * FROM totals");
     assertDenied("SELECT * FROM new_totals");
+
+    fixture.getAdmin().deleteTopics(List.of("swapped")).all().get();
+    fixture.createTopic("swapped", 1);
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW empty_totals AS SELECT sum(v) AS total FROM swapped");
+    assertRefused("ALTER MATERIALIZED VIEW new_totals SWAP WITH empty_totals", "55000");
   }
 
   @Test
@@ -289,7 +295,7 @@ class StreamSafeguardsTest {
         "CREATE TABLE rates AS SELECT 1 AS v, 0 AS rate",
         """
         CREATE MATERIALIZED VIEW rated AS SELECT digest, rate FROM loading e
-        LEFT JOIN (SELECT i % 2 AS v, max(md5(i::text)) AS digest FROM generate_series(1, 12000000) t (i) GROUP BY 1) slow ON slow.v = e.v
+        LEFT JOIN (SELECT i % 2 AS v, max(md5(repeat(i::text, 200))) AS digest FROM generate_series(1, 3000000) t (i) GROUP BY 1) slow ON slow.v = e.v
         LEFT JOIN rates ON rates.v = slow.v\
         """);
     sendValues("loading", 0, 1);

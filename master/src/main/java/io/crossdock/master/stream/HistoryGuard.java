@@ -136,6 +136,12 @@ final class HistoryGuard {
     SourceOffsets committed = getCommittedOffsets(view);
     SourceOffsets start = getStartOffsets(view);
     SourceOffsets otherStart = getStartOffsets(other);
+    String firstTopicId = start.topicId() == null ? committed.topicId() : start.topicId();
+    if (view.spec().jobId().equals(other.spec().jobId())
+        && otherStart.topicId() != null
+        && !otherStart.topicId().equals(firstTopicId)) {
+      throw createSwapError(view, other, "the events of the topic with id " + firstTopicId);
+    }
     if (!Objects.equals(committed.topicId(), otherStart.topicId())) {
       return;
     }
@@ -144,17 +150,24 @@ final class HistoryGuard {
         .forEach((partitionId, position) -> {
           long endOffset = Math.min(position.nextOffset(), otherStart.getNextOffset(partitionId));
           if (start.getNextOffset(partitionId) < endOffset) {
-            throw new QueryException(
-                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "view %s lacks offsets %d to %d of partition %d, which view %s covers; add FORCE to swap them anyway"
-                    .formatted(
-                        StreamCatalog.getOutputName(transaction, other),
-                        start.getNextOffset(partitionId),
-                        endOffset - 1,
-                        partitionId,
-                        StreamCatalog.getOutputName(transaction, view)));
+            throw createSwapError(
+                view,
+                other,
+                "offsets %d to %d of partition %d"
+                    .formatted(start.getNextOffset(partitionId), endOffset - 1, partitionId));
           }
         });
+  }
+
+  private QueryException createSwapError(
+      StreamOutput view, StreamOutput other, String missingEvents) {
+    return new QueryException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "view %s lacks %s, which view %s covers; add FORCE to swap them anyway"
+            .formatted(
+                StreamCatalog.getOutputName(transaction, other),
+                missingEvents,
+                StreamCatalog.getOutputName(transaction, view)));
   }
 
   private Map<String, DroppedSink> listDroppedSinks(Relation table) {
