@@ -60,7 +60,12 @@ public record MasterConfig(
     return requireNonNull(masters.get(name));
   }
 
-  /** Creates the settings of a node without TLS. */
+  /** Returns the location of {@code relativePath} below the warehouse. */
+public String resolveInWarehouse(String relativePath) {
+return warehouseLocation.replaceFirst("/+$", "") + "/" + relativePath;
+}
+
+/** Creates the settings of a node without TLS. */
   public MasterConfig(
       String name,
       Map<String, NodeAddress> masters,

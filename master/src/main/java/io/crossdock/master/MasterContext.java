@@ -26,6 +26,6 @@ public record MasterContext(
 
   /** Returns the directory for the files of the relation {@code relationId}. */
   public String getRelationDirectory(String relationId) {
-    return config.warehouseLocation().replaceFirst("/+$", "") + "/" + relationId;
+    return config.resolveInWarehouse(relationId);
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import io.crossdock.master.catalog.WarehouseOwnership;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.exchange.SegmentClient;
@@ -61,7 +62,8 @@ public final class MasterServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MasterServer.class);
   private static final Duration ELECTION_WAIT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration ELECTION_POLL_INTERVAL = Duration.ofMillis(20);
-  private static final int EVENT_LOOP_COUNT = 4;
+  private static final Duration CLAIM_RETRY_DELAY = Duration.ofSeconds(1);
+private static final int EVENT_LOOP_COUNT = 4;
   private static final int SNAPSHOT_INTERVAL = 1_000;
 
   private final MasterConfig config;
@@ -163,11 +165,11 @@ public final class MasterServer implements AutoCloseable {
     streams.getSystemTables().forEach(systemCatalog::addTable);
 
     OverloadController overload = new OverloadController(masters, streams, admission, scheduler);
-    PeriodicTask supervisor = new PeriodicTask();
+    PeriodicTask warehouseClaim = new PeriodicTask();
+PeriodicTask supervisor = new PeriodicTask();
     PeriodicTask schedulerTimer = new PeriodicTask();
     resources.addAll(
-        List.of(
-            supervisor,
+        List.of(warehouseClaim, supervisor,
             schedulerTimer,
             overload,
             durableJobs,
@@ -182,12 +184,18 @@ public final class MasterServer implements AutoCloseable {
             blobStore));
     transport.registerHandler(WorkerMessage.class, this::handleWorkerMessage);
     transport.startAccepting();
-    masters.start();
     workers.start();
-    leases.start();
-    collector.start();
-    durableJobs.start();
-    overload.start();
+WarehouseOwnership warehouse = new WarehouseOwnership(config, log, blobStore);
+warehouseClaim.start("warehouse-claim", CLAIM_RETRY_DELAY, () -> {
+if (tryClaimWarehouse(warehouse)) {
+warehouseClaim.close();
+masters.start();
+leases.start();
+collector.start();
+durableJobs.start();
+overload.start();
+}
+});
     schedulerTimer.start("scheduler-timer", QueryScheduler.TICK_INTERVAL, scheduler::handleTick);
     supervisor.start(
         "master-supervisor",
@@ -204,7 +212,19 @@ public final class MasterServer implements AutoCloseable {
     masters.getFirstRegistration().thenRun(supervisor::requestRun);
   }
 
-  /** Creates the admin role and the default schema, once in a cluster's lifetime. */
+  private boolean tryClaimWarehouse(WarehouseOwnership warehouse) {
+try {
+warehouse.claimWarehouse();
+return true;
+} catch (WarehouseOwnership.ForeignWarehouseException e) {
+failure.complete(e);
+} catch (IOException e) {
+LOGGER.warn("Waiting for the warehouse {}: {}", config.warehouseLocation(), e.toString());
+}
+return false;
+}
+
+/** Creates the admin role and the default schema, once in a cluster's lifetime. */
   private void initializeCatalog() {
     log.update(transaction -> {
       if (transaction.list(Role.KEYSPACE).isEmpty()) {

@@ -168,7 +168,7 @@ public final class MasterCommand implements Callable<Integer> {
     logger.info(
         "{} listens on {}: SQL port {}, HTTP port {}", node.name, listenHost, sqlPort, httpPort);
     Throwable failure = master.getFailureFuture().join();
-    logger.error("{} stops after a failure", node.name, failure);
+    logger.error("{} stops: {}", node.name, failure.getMessage());
     return 1;
   }
 }
