@@ -1,5 +1,7 @@
 package io.crossdock.master.job;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.catalog.Garbage;
@@ -67,8 +69,34 @@ public record DurableJob(
     return runs.stream().filter(run -> !run.state().isTerminal()).toList();
   }
 
-  /** Returns this job with one more queued run. */
-  public DurableJob withNewRun(Instant scheduledTime, Instant now) {
+  /**
+ * Returns the oldest runs of a backfill that failed, and whose scheduled time no later run has
+ * succeeded for. The job counts as failed while there is one.
+ */
+public List<JobRun> listFailedBackfills() {
+Map<Instant, JobRun> failedByTime = new LinkedHashMap<>();
+for (JobRun run : runs) {
+if (run.state() == JobState.SUCCEEDED) {
+failedByTime.remove(run.scheduledTime());
+} else if (run.state() == JobState.FAILED && run.isBackfill()) {
+failedByTime.put(run.scheduledTime(), run);
+}
+}
+return failedByTime.values().stream().limit(RETAINED_RUN_COUNT).toList();
+}
+
+/** Returns the run whose outcome is the job's, given that {@code latest} has ended. */
+public JobRun selectReportedRun(JobRun latest) {
+return latest.state() == JobState.SUCCEEDED ? listFailedBackfills().stream().findFirst().orElse(latest) : latest;
+}
+
+/** Returns this job without an obligation to repeat the failed runs of a backfill. */
+public DurableJob withoutBackfills() {
+return withRuns(nextDueTime, runs.stream().map(JobRun::withoutBackfill).toList());
+}
+
+/** Returns this job with one more queued run. */
+  public DurableJob withNewRun(Instant scheduledTime, boolean isBackfill, Instant now) {
     List<JobRun> next = new ArrayList<>(runs);
     next.add(
         new JobRun(
@@ -82,10 +110,9 @@ public record DurableJob(
             null,
             null,
             null,
-            JobCounters.ZERO));
-    while (next.size() > RETAINED_RUN_COUNT && next.getFirst().state().isTerminal()) {
-      next.removeFirst();
-    }
+JobCounters.ZERO, isBackfill));
+List<JobRun> failedBackfills = listFailedBackfills();
+next.subList(0, Math.max(0, next.size() - RETAINED_RUN_COUNT)).removeIf(run -> run.state().isTerminal() && !failedBackfills.contains(run));
     return withRuns(nextDueTime, next);
   }
 
@@ -93,7 +120,7 @@ public record DurableJob(
   DurableJob withDueRun(Instant now) {
     Instant dueTime = requireNonNull(nextDueTime);
     return withRuns(
-        requireNonNull(schedule).getNextDueTime(dueTime), withNewRun(dueTime, now).runs());
+        requireNonNull(schedule).getNextDueTime(dueTime), withNewRun(dueTime, false, now).runs());
   }
 
   DurableJob withRun(JobRun changed) {

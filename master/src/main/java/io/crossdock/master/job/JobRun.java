@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param runNumber counts the job's runs from 1
  * @param epoch the last epoch that started tasks; 0 before the first
  * @param planLocation the stored {@code WritePlan}, from before the first task until the run ends
+ * @param isBackfill whether the run was queued with FOR TIMESTAMP, after the last CANCEL JOB
  */
 public record JobRun(
     long runNumber,
@@ -24,7 +25,7 @@ public record JobRun(
     @Nullable String planLocation,
     @Nullable SqlState errorState,
     @Nullable String error,
-    JobCounters counters) {
+    JobCounters counters, boolean isBackfill) {
 
   JobRun withStart(long newEpoch, @Nullable String newPlanLocation, Instant now) {
     return new JobRun(
@@ -37,8 +38,7 @@ public record JobRun(
         newEpoch,
         newPlanLocation,
         null,
-        null,
-        counters);
+        null, counters, isBackfill);
   }
 
   JobRun withOutcome(@Nullable QueryException failure, JobCounters finalCounters, Instant now) {
@@ -53,6 +53,11 @@ public record JobRun(
         null,
         failure == null ? null : failure.getSqlState(),
         failure == null ? null : failure.getMessage(),
-        finalCounters);
+        finalCounters, isBackfill);
   }
+
+
+JobRun withoutBackfill() {
+return new JobRun(runNumber, state, scheduledTime, submittedAt, startedAt, finishedAt, epoch, planLocation, errorState, error, counters, false);
+}
 }

@@ -61,14 +61,13 @@ final class JobStatements {
             ownership.generateJobId(),
             create.name(),
             scope.userName(),
-            create.sql(),
-            scope.settings(),
+            create.sql(), create.timeZone() == null ? scope.settings() : scope.settings().withValue("timezone", create.timeZone()),
             now,
             schedule,
             schedule == null ? null : schedule.getNextDueTime(now),
             List.of());
     transaction.put(
-        DurableJob.KEYSPACE, job.name(), schedule == null ? job.withNewRun(now, now) : job);
+        DurableJob.KEYSPACE, job.name(), schedule == null ? job.withNewRun(now, false, now) : job);
     ownership.createLease(transaction, job.jobId(), JobKind.BATCH);
   }
 
@@ -91,7 +90,7 @@ final class JobStatements {
     if (execute.scheduledTime() != null) {
       ZoneId zone =
           job.schedule() == null
-              ? scope.settings().getTimeZone()
+              ? job.settings().getTimeZone()
               : TimeZones.parseZone(job.schedule().timeZone());
       long micros =
           ((ScalarValue.LongValue)
@@ -101,7 +100,7 @@ final class JobStatements {
     }
     scope
         .transaction()
-        .put(DurableJob.KEYSPACE, job.name(), job.withNewRun(scheduledTime, Instant.now()));
+        .put(DurableJob.KEYSPACE, job.name(), job.withNewRun(scheduledTime, execute.scheduledTime() != null, Instant.now()));
   }
 
   /**
@@ -120,7 +119,7 @@ final class JobStatements {
             scope.services().masters().getPeerConnections());
   }
 
-  /** Cancels the running run and the queued ones. The schedule continues. */
+  /** Cancels the running run and the queued ones, and ends a backfill. The schedule continues. */
   static void cancelJob(String name, StatementScope scope) {
     DurableJob job = getJob(scope, name);
     QueryException reason =
@@ -128,6 +127,7 @@ final class JobStatements {
     for (JobRun run : job.getUnfinishedRuns()) {
       job = job.finishRun(scope.transaction(), run, reason, run.counters(), Instant.now());
     }
+scope.transaction().put(DurableJob.KEYSPACE, name, job.withoutBackfills());
   }
 
   static void dropJobs(Statement.Drop drop, StatementScope scope) {
@@ -144,7 +144,7 @@ final class JobStatements {
     }
   }
 
-  /** Blocks until the run that is now the latest has ended, and throws its error. */
+  /** Blocks until the run that is now the latest has ended, and throws its error or that of a backfill. */
   static void waitForJob(String name, StatementScope scope, Cancellation cancellation) {
     DurableJob job = getJob(scope, name);
     if (job.runs().isEmpty()) {
@@ -156,16 +156,17 @@ final class JobStatements {
     MetadataLog log = scope.services().context().log();
     while (true) {
       long index = log.getLocalSnapshot().getIndex();
-      JobRun run =
-          log.readSnapshot()
+      DurableJob latest = log.readSnapshot()
               .get(DurableJob.KEYSPACE, name)
               .filter(current -> current.jobId().equals(job.jobId()))
-              .flatMap(current -> current.findRun(runNumber))
+              .filter(current -> current.findRun(runNumber).isPresent())
               .orElseThrow(() ->
                   new QueryException(
                       SqlState.QUERY_CANCELED, "job \"%s\" was dropped".formatted(name)));
-      if (run.errorState() != null) {
-        throw new QueryException(run.errorState(), requireNonNull(run.error()));
+      JobRun run = latest.selectReportedRun(latest.findRun(runNumber).orElseThrow());
+if (run.errorState() != null) {
+throw new QueryException(run.errorState(), run.runNumber() == runNumber ? requireNonNull(run.error())
+: "the backfill of job \"%s\" for %s failed: %s; execute it again, or end the backfill with CANCEL JOB".formatted(name, run.scheduledTime(), run.error()));
       }
       if (run.state().isTerminal()) {
         return;

@@ -1,5 +1,6 @@
 package io.crossdock.master.stream;
 
+import io.crossdock.master.job.DurableJob;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.MasterContext;
@@ -377,7 +378,8 @@ final class StreamStatements {
     return findSink(resolved)
         .or(() -> findRelation(resolved).flatMap(this::findView))
         .orElseThrow(() ->
-            new QueryException(
+            transaction.get(DurableJob.KEYSPACE, name).isPresent()
+? QueryException.createUnsupported("PAUSE JOB or RESUME JOB of the batch job \"%s\"".formatted(name)) : new QueryException(
                 SqlState.UNDEFINED_OBJECT,
                 "materialized view or sink \"%s\" does not exist".formatted(name)));
   }
