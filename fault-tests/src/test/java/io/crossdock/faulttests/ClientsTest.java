@@ -95,6 +95,35 @@ class ClientsTest {
   }
 
   @Test
+  void idleTransactionIsRolledBackAndDisconnected() throws Exception {
+    String sql = "CREATE TABLE abandoned AS SELECT 1 AS id";
+    try (Connection connection = cluster.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET idle_in_transaction_session_timeout = '500ms'; BEGIN; " + sql);
+      waitForJobState(sql, "cancelled");
+      assertSqlState(() -> statement.execute("COMMIT"), "25P03");
+    }
+  }
+
+  @Test
+  void pipelinedStatementsStopWhenTheClientHasGone() throws Exception {
+    String sql = "INSERT INTO pipelined SELECT max(x % 7) FROM generate_series(1, 20000000) g(x);";
+    String stateQuery =
+        "SELECT DISTINCT state FROM system.jobs WHERE sql LIKE 'INSERT INTO pipelined%'";
+    cluster.executeSql("CREATE TABLE pipelined (id int)");
+    try (Connection connection = cluster.openConnection()) {
+      Tasks.startTask("pipeline", () -> connection.createStatement().execute(sql.repeat(200)));
+      TestCluster.waitUntil(
+          "the pipeline has started", () -> !cluster.queryRows(stateQuery).isEmpty());
+      connection.abort(Runnable::run);
+    }
+    TestCluster.waitUntil(
+        "the pipeline is rolled back",
+        () -> cluster.queryRows(stateQuery).equals(List.of("cancelled")));
+    assertThat(cluster.queryRows("SELECT count(*) FROM pipelined")).containsExactly("0");
+  }
+
+  @Test
   void bindsParametersWithoutRoundingThem() throws SQLException {
     cluster.executeSql(
         "CREATE TABLE charges (id BIGINT, charge NUMERIC(12, 2), charged_at TIMESTAMP, note TEXT)");

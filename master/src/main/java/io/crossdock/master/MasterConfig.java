@@ -61,11 +61,11 @@ public record MasterConfig(
   }
 
   /** Returns the location of {@code relativePath} below the warehouse. */
-public String resolveInWarehouse(String relativePath) {
-return warehouseLocation.replaceFirst("/+$", "") + "/" + relativePath;
-}
+  public String resolveInWarehouse(String relativePath) {
+    return warehouseLocation.replaceFirst("/+$", "") + "/" + relativePath;
+  }
 
-/** Creates the settings of a node without TLS. */
+  /** Creates the settings of a node without TLS. */
   public MasterConfig(
       String name,
       Map<String, NodeAddress> masters,

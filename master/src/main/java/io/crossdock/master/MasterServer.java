@@ -1,6 +1,5 @@
 package io.crossdock.master;
 
-import io.crossdock.master.catalog.WarehouseOwnership;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.exchange.SegmentClient;
@@ -8,6 +7,7 @@ import io.crossdock.master.catalog.GarbageCollector;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.Role;
 import io.crossdock.master.catalog.SnapshotPins;
+import io.crossdock.master.catalog.WarehouseOwnership;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.cluster.MasterGroup;
@@ -63,7 +63,7 @@ public final class MasterServer implements AutoCloseable {
   private static final Duration ELECTION_WAIT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration ELECTION_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration CLAIM_RETRY_DELAY = Duration.ofSeconds(1);
-private static final int EVENT_LOOP_COUNT = 4;
+  private static final int EVENT_LOOP_COUNT = 4;
   private static final int SNAPSHOT_INTERVAL = 1_000;
 
   private final MasterConfig config;
@@ -166,10 +166,12 @@ private static final int EVENT_LOOP_COUNT = 4;
 
     OverloadController overload = new OverloadController(masters, streams, admission, scheduler);
     PeriodicTask warehouseClaim = new PeriodicTask();
-PeriodicTask supervisor = new PeriodicTask();
+    PeriodicTask supervisor = new PeriodicTask();
     PeriodicTask schedulerTimer = new PeriodicTask();
     resources.addAll(
-        List.of(warehouseClaim, supervisor,
+        List.of(
+            warehouseClaim,
+            supervisor,
             schedulerTimer,
             overload,
             durableJobs,
@@ -185,17 +187,20 @@ PeriodicTask supervisor = new PeriodicTask();
     transport.registerHandler(WorkerMessage.class, this::handleWorkerMessage);
     transport.startAccepting();
     workers.start();
-WarehouseOwnership warehouse = new WarehouseOwnership(config, log, blobStore);
-warehouseClaim.start("warehouse-claim", CLAIM_RETRY_DELAY, () -> {
-if (tryClaimWarehouse(warehouse)) {
-warehouseClaim.close();
-masters.start();
-leases.start();
-collector.start();
-durableJobs.start();
-overload.start();
-}
-});
+    WarehouseOwnership warehouse = new WarehouseOwnership(config, log, blobStore);
+    warehouseClaim.start(
+        "warehouse-claim",
+        CLAIM_RETRY_DELAY,
+        () -> {
+          if (tryClaimWarehouse(warehouse)) {
+            warehouseClaim.close();
+            masters.start();
+            leases.start();
+            collector.start();
+            durableJobs.start();
+            overload.start();
+          }
+        });
     schedulerTimer.start("scheduler-timer", QueryScheduler.TICK_INTERVAL, scheduler::handleTick);
     supervisor.start(
         "master-supervisor",
@@ -213,18 +218,18 @@ overload.start();
   }
 
   private boolean tryClaimWarehouse(WarehouseOwnership warehouse) {
-try {
-warehouse.claimWarehouse();
-return true;
-} catch (WarehouseOwnership.ForeignWarehouseException e) {
-failure.complete(e);
-} catch (IOException e) {
-LOGGER.warn("Waiting for the warehouse {}: {}", config.warehouseLocation(), e.toString());
-}
-return false;
-}
+    try {
+      warehouse.claimWarehouse();
+      return true;
+    } catch (WarehouseOwnership.ForeignWarehouseException e) {
+      failure.complete(e);
+    } catch (IOException e) {
+      LOGGER.warn("Waiting for the warehouse {}: {}", config.warehouseLocation(), e.toString());
+    }
+    return false;
+  }
 
-/** Creates the admin role and the default schema, once in a cluster's lifetime. */
+  /** Creates the admin role and the default schema, once in a cluster's lifetime. */
   private void initializeCatalog() {
     log.update(transaction -> {
       if (transaction.list(Role.KEYSPACE).isEmpty()) {

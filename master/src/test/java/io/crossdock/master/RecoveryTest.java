@@ -1,12 +1,12 @@
 package io.crossdock.master;
 
-import java.nio.file.Files;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.master.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.master.session.Session;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -81,16 +81,23 @@ class RecoveryTest {
     }
   }
 
-
-@Test
-void copyOfAClusterDirectoryDoesNotStart(@TempDir Path original, @TempDir Path copy) throws IOException {
-try (InProcessCluster source = new InProcessCluster(original, 1, 0); Session session = source.openSession("master-1")) {
-runSql(session, "CREATE TABLE routes (id int)");
-}
-Files.move(original.resolve("master-1"), copy.resolve("master-1"));
-try (MasterServer master = MasterServer.start(TestConfigs.buildConfig("master-1", TestConfigs.allocateAddresses(List.of("master-1")), copy, MasterConfig.StartupMode.JOIN))) {
-assertThat(master.getFailureFuture().join()).hasMessageContaining("original paths");
-assertThat(master.isReady()).isFalse();
-}
-}
+  @Test
+  void copyOfAClusterDirectoryDoesNotStart(@TempDir Path original, @TempDir Path copy)
+      throws IOException {
+    try (InProcessCluster source = new InProcessCluster(original, 1, 0);
+        Session session = source.openSession("master-1")) {
+      runSql(session, "CREATE TABLE routes (id int)");
+    }
+    Files.move(original.resolve("master-1"), copy.resolve("master-1"));
+    try (MasterServer master =
+        MasterServer.start(
+            TestConfigs.buildConfig(
+                "master-1",
+                TestConfigs.allocateAddresses(List.of("master-1")),
+                copy,
+                MasterConfig.StartupMode.JOIN))) {
+      assertThat(master.getFailureFuture().join()).hasMessageContaining("original paths");
+      assertThat(master.isReady()).isFalse();
+    }
+  }
 }

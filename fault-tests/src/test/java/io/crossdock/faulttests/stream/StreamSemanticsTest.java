@@ -532,4 +532,21 @@ class StreamSemanticsTest {
         "CREATE SOURCE refused_source (k INTEGER) WITH (connector = 'kafka', topic = 'refused')",
         "22023");
   }
+
+  @Test
+  void targetOfASinkIsNeitherDroppedNorReplaced() throws Exception {
+    fixture.createSource("guarded", 1, "k INTEGER");
+    fixture.executeSql(
+        "CREATE SCHEMA targets",
+        "CREATE TABLE targets.t (k INTEGER)",
+        "CREATE SINK guard INTO targets.t AS SELECT k FROM guarded");
+    for (String sql :
+        List.of(
+            "DROP TABLE targets.t",
+            "DROP SCHEMA targets CASCADE",
+            "CREATE OR REPLACE TABLE targets.t AS SELECT 1 AS k")) {
+      assertThatThrownBy(() -> fixture.executeSql(sql)).hasMessageContaining("appends to it");
+    }
+    fixture.executeSql("DROP SINK guard", "DROP TABLE targets.t");
+  }
 }

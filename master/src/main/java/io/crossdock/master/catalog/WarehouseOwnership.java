@@ -18,9 +18,9 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
- * Keeps a copy of a cluster, and any other cluster, from writing and deleting in its warehouse. Each
- * master stores a claim there when it starts, and stops if it contradicts the existing claims. A
- * restore replaces the claims together with the log, so it passes.
+ * Keeps a copy of a cluster, and any other cluster, from writing and deleting in its warehouse.
+ * Each master stores a claim there when it starts, and stops if it contradicts the existing claims.
+ * A restore replaces the claims together with the log, so it passes.
  */
 public final class WarehouseOwnership {
   static final Keyspace<ClusterId> KEYSPACE = new Keyspace<>("cluster", ClusterId.class);
@@ -37,7 +37,8 @@ public final class WarehouseOwnership {
   record ClusterId(String value) {}
 
   /** Where a master last started, and the index that its cluster's log had reached then. */
-  record Claim(ClusterId clusterId, String masterName, String host, String dataDirectory, long logIndex) {}
+  record Claim(
+      ClusterId clusterId, String masterName, String host, String dataDirectory, long logIndex) {}
 
   private final MasterConfig config;
   private final MetadataLog log;
@@ -68,32 +69,40 @@ public final class WarehouseOwnership {
         throw createRefusal("it belongs to another cluster", claimDirectory);
       } else if (claim.logIndex() > snapshot.getIndex()) {
         throw createRefusal(
-            "it has been used at log index %d, but this log ends at %d and is an older copy".formatted(claim.logIndex(), snapshot.getIndex()),
+            "it has been used at log index %d, but this log ends at %d and is an older copy"
+                .formatted(claim.logIndex(), snapshot.getIndex()),
             claimDirectory);
       } else if (claim.masterName().equals(config.name())
           && !(claim.host().equals(host) && claim.dataDirectory().equals(dataDirectory))) {
         throw createRefusal(
-            "it belongs to the master in %s on %s, of which %s on %s may be a copy".formatted(claim.dataDirectory(), claim.host(), dataDirectory, host),
+            "it belongs to the master in %s on %s, of which %s on %s may be a copy"
+                .formatted(claim.dataDirectory(), claim.host(), dataDirectory, host),
             entry.getKey());
       }
     }
     // The write advances the log index beyond that of every earlier backup.
     ClusterId clusterId =
         log.updateAndGet(transaction -> {
-          ClusterId id = transaction.get(KEYSPACE, ID_KEY).orElseGet(() -> new ClusterId(UUID.randomUUID().toString()));
+          ClusterId id =
+              transaction
+                  .get(KEYSPACE, ID_KEY)
+                  .orElseGet(() -> new ClusterId(UUID.randomUUID().toString()));
           transaction.put(KEYSPACE, ID_KEY, id);
           return id;
         });
     blobStore.writeAll(
         claimDirectory + "/" + config.name() + CLAIM_SUFFIX,
-        RecordCodec.encode(new Claim(clusterId, config.name(), host, dataDirectory, log.getLocalSnapshot().getIndex())));
+        RecordCodec.encode(
+            new Claim(
+                clusterId, config.name(), host, dataDirectory, log.getLocalSnapshot().getIndex())));
   }
 
   private Map<String, Claim> readClaims() throws IOException {
     Map<String, Claim> claimsByLocation = new TreeMap<>();
     for (BlobInfo blob : blobStore.list(claimDirectory)) {
       if (blob.location().endsWith(CLAIM_SUFFIX)) {
-        claimsByLocation.put(blob.location(), RecordCodec.decode(blobStore.readAll(blob.location()), Claim.class));
+        claimsByLocation.put(
+            blob.location(), RecordCodec.decode(blobStore.readAll(blob.location()), Claim.class));
       }
     }
     return claimsByLocation;
@@ -103,11 +112,15 @@ public final class WarehouseOwnership {
   private void checkLocation(MetadataSnapshot snapshot) throws ForeignWarehouseException {
     List<String> directories =
         Stream.concat(
-                snapshot.list(Relations.KEYSPACE).values().stream().map(Relation::directory).filter(Objects::nonNull),
+                snapshot.list(Relations.KEYSPACE).values().stream()
+                    .map(Relation::directory)
+                    .filter(Objects::nonNull),
                 snapshot.list(WriteIntent.KEYSPACE).values().stream().map(WriteIntent::directory))
             .toList();
     if (!directories.isEmpty()
-        && directories.stream().noneMatch(directory -> FileLocations.isInside(directory, config.warehouseLocation()))) {
+        && directories.stream()
+            .noneMatch(
+                directory -> FileLocations.isInside(directory, config.warehouseLocation()))) {
       throw new ForeignWarehouseException(
           "the tables of master %s are not in its warehouse %s, but in directories such as %s. Restore a backup to its original paths"
               .formatted(config.name(), config.warehouseLocation(), directories.getFirst()));

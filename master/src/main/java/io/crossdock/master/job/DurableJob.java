@@ -1,7 +1,5 @@
 package io.crossdock.master.job;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.catalog.Garbage;
@@ -15,7 +13,9 @@ import io.crossdock.master.session.SessionSettings;
 import io.crossdock.vector.QueryException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -70,32 +70,34 @@ public record DurableJob(
   }
 
   /**
- * Returns the oldest runs of a backfill that failed, and whose scheduled time no later run has
- * succeeded for. The job counts as failed while there is one.
- */
-public List<JobRun> listFailedBackfills() {
-Map<Instant, JobRun> failedByTime = new LinkedHashMap<>();
-for (JobRun run : runs) {
-if (run.state() == JobState.SUCCEEDED) {
-failedByTime.remove(run.scheduledTime());
-} else if (run.state() == JobState.FAILED && run.isBackfill()) {
-failedByTime.put(run.scheduledTime(), run);
-}
-}
-return failedByTime.values().stream().limit(RETAINED_RUN_COUNT).toList();
-}
+   * Returns the oldest runs of a backfill that failed, and whose scheduled time no later run has
+   * succeeded for. The job counts as failed while there is one.
+   */
+  public List<JobRun> listFailedBackfills() {
+    Map<Instant, JobRun> failedByTime = new LinkedHashMap<>();
+    for (JobRun run : runs) {
+      if (run.state() == JobState.SUCCEEDED) {
+        failedByTime.remove(run.scheduledTime());
+      } else if (run.state() == JobState.FAILED && run.isBackfill()) {
+        failedByTime.put(run.scheduledTime(), run);
+      }
+    }
+    return failedByTime.values().stream().limit(RETAINED_RUN_COUNT).toList();
+  }
 
-/** Returns the run whose outcome is the job's, given that {@code latest} has ended. */
-public JobRun selectReportedRun(JobRun latest) {
-return latest.state() == JobState.SUCCEEDED ? listFailedBackfills().stream().findFirst().orElse(latest) : latest;
-}
+  /** Returns the run whose outcome is the job's, given that {@code latest} has ended. */
+  public JobRun selectReportedRun(JobRun latest) {
+    return latest.state() == JobState.SUCCEEDED
+        ? listFailedBackfills().stream().findFirst().orElse(latest)
+        : latest;
+  }
 
-/** Returns this job without an obligation to repeat the failed runs of a backfill. */
-public DurableJob withoutBackfills() {
-return withRuns(nextDueTime, runs.stream().map(JobRun::withoutBackfill).toList());
-}
+  /** Returns this job without an obligation to repeat the failed runs of a backfill. */
+  public DurableJob withoutBackfills() {
+    return withRuns(nextDueTime, runs.stream().map(JobRun::withoutBackfill).toList());
+  }
 
-/** Returns this job with one more queued run. */
+  /** Returns this job with one more queued run. */
   public DurableJob withNewRun(Instant scheduledTime, boolean isBackfill, Instant now) {
     List<JobRun> next = new ArrayList<>(runs);
     next.add(
@@ -110,9 +112,11 @@ return withRuns(nextDueTime, runs.stream().map(JobRun::withoutBackfill).toList()
             null,
             null,
             null,
-JobCounters.ZERO, isBackfill));
-List<JobRun> failedBackfills = listFailedBackfills();
-next.subList(0, Math.max(0, next.size() - RETAINED_RUN_COUNT)).removeIf(run -> run.state().isTerminal() && !failedBackfills.contains(run));
+            JobCounters.ZERO,
+            isBackfill));
+    List<JobRun> failedBackfills = listFailedBackfills();
+    next.subList(0, Math.max(0, next.size() - RETAINED_RUN_COUNT))
+        .removeIf(run -> run.state().isTerminal() && !failedBackfills.contains(run));
     return withRuns(nextDueTime, next);
   }
 

@@ -147,7 +147,10 @@ public final class DurableJobManager implements AutoCloseable {
           0,
           JobCounters.ZERO);
     }
-    JobRun run = job.getUnfinishedRuns().stream().findFirst().orElseGet(() -> job.selectReportedRun(job.runs().getLast()));
+    JobRun run =
+        job.getUnfinishedRuns().stream()
+            .findFirst()
+            .orElseGet(() -> job.selectReportedRun(job.runs().getLast()));
     RunProgress progress =
         run.state().isTerminal()
             ? new RunProgress(null, run.counters())

@@ -25,7 +25,8 @@ public record JobRun(
     @Nullable String planLocation,
     @Nullable SqlState errorState,
     @Nullable String error,
-    JobCounters counters, boolean isBackfill) {
+    JobCounters counters,
+    boolean isBackfill) {
 
   JobRun withStart(long newEpoch, @Nullable String newPlanLocation, Instant now) {
     return new JobRun(
@@ -38,7 +39,9 @@ public record JobRun(
         newEpoch,
         newPlanLocation,
         null,
-        null, counters, isBackfill);
+        null,
+        counters,
+        isBackfill);
   }
 
   JobRun withOutcome(@Nullable QueryException failure, JobCounters finalCounters, Instant now) {
@@ -53,11 +56,23 @@ public record JobRun(
         null,
         failure == null ? null : failure.getSqlState(),
         failure == null ? null : failure.getMessage(),
-        finalCounters, isBackfill);
+        finalCounters,
+        isBackfill);
   }
 
-
-JobRun withoutBackfill() {
-return new JobRun(runNumber, state, scheduledTime, submittedAt, startedAt, finishedAt, epoch, planLocation, errorState, error, counters, false);
-}
+  JobRun withoutBackfill() {
+    return new JobRun(
+        runNumber,
+        state,
+        scheduledTime,
+        submittedAt,
+        startedAt,
+        finishedAt,
+        epoch,
+        planLocation,
+        errorState,
+        error,
+        counters,
+        false);
+  }
 }

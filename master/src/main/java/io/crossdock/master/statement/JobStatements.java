@@ -61,7 +61,10 @@ final class JobStatements {
             ownership.generateJobId(),
             create.name(),
             scope.userName(),
-            create.sql(), create.timeZone() == null ? scope.settings() : scope.settings().withValue("timezone", create.timeZone()),
+            create.sql(),
+            create.timeZone() == null
+                ? scope.settings()
+                : scope.settings().withValue("timezone", create.timeZone()),
             now,
             schedule,
             schedule == null ? null : schedule.getNextDueTime(now),
@@ -100,7 +103,10 @@ final class JobStatements {
     }
     scope
         .transaction()
-        .put(DurableJob.KEYSPACE, job.name(), job.withNewRun(scheduledTime, execute.scheduledTime() != null, Instant.now()));
+        .put(
+            DurableJob.KEYSPACE,
+            job.name(),
+            job.withNewRun(scheduledTime, execute.scheduledTime() != null, Instant.now()));
   }
 
   /**
@@ -127,7 +133,7 @@ final class JobStatements {
     for (JobRun run : job.getUnfinishedRuns()) {
       job = job.finishRun(scope.transaction(), run, reason, run.counters(), Instant.now());
     }
-scope.transaction().put(DurableJob.KEYSPACE, name, job.withoutBackfills());
+    scope.transaction().put(DurableJob.KEYSPACE, name, job.withoutBackfills());
   }
 
   static void dropJobs(Statement.Drop drop, StatementScope scope) {
@@ -144,7 +150,10 @@ scope.transaction().put(DurableJob.KEYSPACE, name, job.withoutBackfills());
     }
   }
 
-  /** Blocks until the run that is now the latest has ended, and throws its error or that of a backfill. */
+  /**
+   * Blocks until the run that is now the latest has ended, and throws its error or that of a
+   * backfill.
+   */
   static void waitForJob(String name, StatementScope scope, Cancellation cancellation) {
     DurableJob job = getJob(scope, name);
     if (job.runs().isEmpty()) {
@@ -156,7 +165,8 @@ scope.transaction().put(DurableJob.KEYSPACE, name, job.withoutBackfills());
     MetadataLog log = scope.services().context().log();
     while (true) {
       long index = log.getLocalSnapshot().getIndex();
-      DurableJob latest = log.readSnapshot()
+      DurableJob latest =
+          log.readSnapshot()
               .get(DurableJob.KEYSPACE, name)
               .filter(current -> current.jobId().equals(job.jobId()))
               .filter(current -> current.findRun(runNumber).isPresent())
@@ -164,9 +174,13 @@ scope.transaction().put(DurableJob.KEYSPACE, name, job.withoutBackfills());
                   new QueryException(
                       SqlState.QUERY_CANCELED, "job \"%s\" was dropped".formatted(name)));
       JobRun run = latest.selectReportedRun(latest.findRun(runNumber).orElseThrow());
-if (run.errorState() != null) {
-throw new QueryException(run.errorState(), run.runNumber() == runNumber ? requireNonNull(run.error())
-: "the backfill of job \"%s\" for %s failed: %s; execute it again, or end the backfill with CANCEL JOB".formatted(name, run.scheduledTime(), run.error()));
+      if (run.errorState() != null) {
+        throw new QueryException(
+            run.errorState(),
+            run.runNumber() == runNumber
+                ? requireNonNull(run.error())
+                : "the backfill of job \"%s\" for %s failed: %s; execute it again, or end the backfill with CANCEL JOB"
+                    .formatted(name, run.scheduledTime(), run.error()));
       }
       if (run.state().isTerminal()) {
         return;

@@ -1,12 +1,12 @@
 package io.crossdock.master.stream;
 
-import io.crossdock.master.job.DurableJob;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.MasterContext;
 import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.job.DurableJob;
 import io.crossdock.master.job.JobKind;
 import io.crossdock.master.job.JobLease;
 import io.crossdock.master.metadata.MetadataTransaction;
@@ -379,9 +379,11 @@ final class StreamStatements {
         .or(() -> findRelation(resolved).flatMap(this::findView))
         .orElseThrow(() ->
             transaction.get(DurableJob.KEYSPACE, name).isPresent()
-? QueryException.createUnsupported("PAUSE JOB or RESUME JOB of the batch job \"%s\"".formatted(name)) : new QueryException(
-                SqlState.UNDEFINED_OBJECT,
-                "materialized view or sink \"%s\" does not exist".formatted(name)));
+                ? QueryException.createUnsupported(
+                    "PAUSE JOB or RESUME JOB of the batch job \"%s\"".formatted(name))
+                : new QueryException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "materialized view or sink \"%s\" does not exist".formatted(name)));
   }
 
   private StreamOutput getOutput(QualifiedName name, ObjectKind kind) {

@@ -29,32 +29,51 @@ class WarehouseOwnershipTest {
 
   @Test
   void refusesAnotherCluster() {
-    assertThatThrownBy(() -> claimWarehouse(new InMemoryMetadataLog(), HOST, "original")).hasMessageContaining("another cluster");
+    assertThatThrownBy(() -> claimWarehouse(new InMemoryMetadataLog(), HOST, "original"))
+        .hasMessageContaining("another cluster");
   }
 
   @Test
   void refusesACopyOnAnotherHostOrPathUntilTheClaimIsDeleted() throws IOException {
-    assertThatThrownBy(() -> claimWarehouse(log, "127.0.0.2", "original")).hasMessageContaining("may be a copy");
-    assertThatThrownBy(() -> claimWarehouse(log, HOST, "copy")).hasMessageContaining("may be a copy");
+    assertThatThrownBy(() -> claimWarehouse(log, "127.0.0.2", "original"))
+        .hasMessageContaining("may be a copy");
+    assertThatThrownBy(() -> claimWarehouse(log, HOST, "copy"))
+        .hasMessageContaining("may be a copy");
     claimWarehouse(log, HOST, "original");
 
     Files.delete(directory.resolve("warehouse/_owner/a.claim"));
     claimWarehouse(log, HOST, "copy");
-    assertThatThrownBy(() -> claimWarehouse(log, HOST, "original")).hasMessageContaining("may be a copy");
+    assertThatThrownBy(() -> claimWarehouse(log, HOST, "original"))
+        .hasMessageContaining("may be a copy");
   }
 
   @Test
   void refusesABackupOfTheLogWithoutThatOfTheWarehouse() throws IOException {
     MetadataLog backup = new InMemoryMetadataLog();
-    backup.update(transaction -> log.readSnapshot().list(WarehouseOwnership.KEYSPACE).forEach((key, id) -> transaction.put(WarehouseOwnership.KEYSPACE, key, id)));
+    backup.update(transaction ->
+        log.readSnapshot()
+            .list(WarehouseOwnership.KEYSPACE)
+            .forEach((key, id) -> transaction.put(WarehouseOwnership.KEYSPACE, key, id)));
     assertThat(backup.readSnapshot().getIndex()).isEqualTo(log.readSnapshot().getIndex());
     claimWarehouse(log, HOST, "original");
-    assertThatThrownBy(() -> claimWarehouse(backup, HOST, "original")).hasMessageContaining("older copy");
+    assertThatThrownBy(() -> claimWarehouse(backup, HOST, "original"))
+        .hasMessageContaining("older copy");
   }
 
-  private void claimWarehouse(MetadataLog masterLog, String host, String dataDirectoryName) throws IOException {
-    MasterConfig config = new MasterConfig("a", Map.of("a", new NodeAddress(host, 0)), Files.createDirectories(directory.resolve(dataDirectoryName)),
-        directory.resolve("warehouse").toString(), null, "test-secret", "admin", "test-password", MasterConfig.StartupMode.JOIN, MasterConfig.AdmissionLimits.DEFAULT);
+  private void claimWarehouse(MetadataLog masterLog, String host, String dataDirectoryName)
+      throws IOException {
+    MasterConfig config =
+        new MasterConfig(
+            "a",
+            Map.of("a", new NodeAddress(host, 0)),
+            Files.createDirectories(directory.resolve(dataDirectoryName)),
+            directory.resolve("warehouse").toString(),
+            null,
+            "test-secret",
+            "admin",
+            "test-password",
+            MasterConfig.StartupMode.JOIN,
+            MasterConfig.AdmissionLimits.DEFAULT);
     new WarehouseOwnership(config, masterLog, BlobStores.create(null)).claimWarehouse();
   }
 }

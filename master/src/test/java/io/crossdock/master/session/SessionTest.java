@@ -470,31 +470,35 @@ class SessionTest {
   }
 
   @Test
-void jobRunsInTheTimeZoneOfItsSchedule() {
-runSql(session, "CREATE JOB midnight SCHEDULE '0 0 29 2 *' TIME ZONE 'Europe/Berlin' AS CREATE TABLE local_day AS SELECT scheduled_time()::date AS d");
-runSql(other, "EXECUTE JOB midnight FOR TIMESTAMP '2026-12-10 00:00'; WAIT FOR JOB midnight");
-assertThat(runSql(other, "SELECT d FROM local_day")).containsExactly("2026-12-10");
-assertSqlState(other, "PAUSE JOB midnight", "0A000");
-runSql(session, "DROP JOB midnight");
-}
+  void jobRunsInTheTimeZoneOfItsSchedule() {
+    runSql(
+        session,
+        "CREATE JOB midnight SCHEDULE '0 0 29 2 *' TIME ZONE 'Europe/Berlin' AS CREATE TABLE local_day AS SELECT scheduled_time()::date AS d");
+    runSql(other, "EXECUTE JOB midnight FOR TIMESTAMP '2026-12-10 00:00'; WAIT FOR JOB midnight");
+    assertThat(runSql(other, "SELECT d FROM local_day")).containsExactly("2026-12-10");
+    assertSqlState(other, "PAUSE JOB midnight", "0A000");
+    runSql(session, "DROP JOB midnight");
+  }
 
-@Test
-void failedRunOfABackfillIsReportedUntilItIsRepeatedOrCancelled() {
-runSql(session, "CREATE TABLE divisors AS SELECT 2 AS d; CREATE JOB ratios SCHEDULE '0 0 29 2 *' AS SELECT 1 / (d - extract(day FROM scheduled_time())) FROM divisors");
-String failingRun = "EXECUTE JOB ratios FOR TIMESTAMP '2026-03-02';";
-String lastRun = "EXECUTE JOB ratios FOR TIMESTAMP '2026-03-03'; WAIT FOR JOB ratios";
-String stateQuery = "SELECT state FROM system.jobs WHERE name = 'ratios'";
-assertSqlState(session, failingRun + lastRun, "22012");
-assertThat(runSql(other, stateQuery)).containsExactly("failed");
-runSql(session, "CANCEL JOB ratios; WAIT FOR JOB ratios");
+  @Test
+  void failedRunOfABackfillIsReportedUntilItIsRepeatedOrCancelled() {
+    runSql(
+        session,
+        "CREATE TABLE divisors AS SELECT 2 AS d; CREATE JOB ratios SCHEDULE '0 0 29 2 *' AS SELECT 1 / (d - extract(day FROM scheduled_time())) FROM divisors");
+    String failingRun = "EXECUTE JOB ratios FOR TIMESTAMP '2026-03-02';";
+    String lastRun = "EXECUTE JOB ratios FOR TIMESTAMP '2026-03-03'; WAIT FOR JOB ratios";
+    String stateQuery = "SELECT state FROM system.jobs WHERE name = 'ratios'";
+    assertSqlState(session, failingRun + lastRun, "22012");
+    assertThat(runSql(other, stateQuery)).containsExactly("failed");
+    runSql(session, "CANCEL JOB ratios; WAIT FOR JOB ratios");
 
-assertSqlState(session, failingRun + lastRun, "22012");
-runSql(session, "UPDATE divisors SET d = 0;" + failingRun + "WAIT FOR JOB ratios");
-assertThat(runSql(other, stateQuery)).containsExactly("succeeded");
-runSql(session, "DROP JOB ratios");
-}
+    assertSqlState(session, failingRun + lastRun, "22012");
+    runSql(session, "UPDATE divisors SET d = 0;" + failingRun + "WAIT FOR JOB ratios");
+    assertThat(runSql(other, stateQuery)).containsExactly("succeeded");
+    runSql(session, "DROP JOB ratios");
+  }
 
-@Test
+  @Test
   void reportsNodesAndAnalyzesPlans() {
     assertThat(
             runSql(
