@@ -46,6 +46,14 @@ public sealed interface PlanNode {
   record ExchangeRead(int stageId, List<Column> outputs, boolean isReplicated)
       implements PlanNode {}
 
+  /**
+   * One reference to rows that are computed once, in a logical plan only. The nodes with the same
+   * id have copies of one input, whose columns correspond by position.
+   *
+   * @param outputs any of the input's columns
+   */
+  record Materialize(int id, PlanNode input, List<Column> outputs) implements PlanNode {}
+
   /** Constant rows. */
   record Values(List<Column> outputs, List<List<ScalarValue>> rows) implements PlanNode {}
 
@@ -205,6 +213,7 @@ public sealed interface PlanNode {
       case TableScan scan -> scan.outputs();
       case ExchangeRead read -> read.outputs();
       case Values values -> values.outputs();
+      case Materialize materialize -> materialize.outputs();
       case Expand expand -> expand.outputs();
       case Join join -> join.outputs();
       case UnionAll union -> union.outputs();
@@ -245,6 +254,7 @@ public sealed interface PlanNode {
       case TableScan _, ExchangeRead _, Values _ -> List.of();
       case Join join -> List.of(join.left(), join.right());
       case UnionAll union -> union.inputs();
+      case Materialize materialize -> List.of(materialize.input());
       case Filter filter -> List.of(filter.input());
       case Project project -> List.of(project.input());
       case Aggregate aggregate -> List.of(aggregate.input());
@@ -275,6 +285,8 @@ public sealed interface PlanNode {
               node.isBroadcast());
       case UnionAll node ->
           new UnionAll(node.inputs().stream().map(mapper).toList(), node.outputs());
+      case Materialize node ->
+          new Materialize(node.id(), mapper.apply(node.input()), node.outputs());
       case Filter node -> new Filter(mapper.apply(node.input()), node.predicate());
       case Project node -> new Project(mapper.apply(node.input()), node.assignments());
       case Aggregate node ->

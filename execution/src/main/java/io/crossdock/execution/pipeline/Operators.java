@@ -46,6 +46,7 @@ public final class Operators {
       case PlanNode.TableScan _,
           PlanNode.ExchangeRead _,
           PlanNode.Values _,
+          PlanNode.Materialize _,
           PlanNode.Join _,
           PlanNode.UnionAll _,
           PlanNode.TableWrite _ ->

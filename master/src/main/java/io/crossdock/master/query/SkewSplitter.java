@@ -58,6 +58,7 @@ final class SkewSplitter {
           case PlanNode.ExchangeRead _,
               PlanNode.TableScan _,
               PlanNode.Values _,
+              PlanNode.Materialize _,
               PlanNode.Sort _,
               PlanNode.Limit _,
               PlanNode.Window _,

@@ -46,18 +46,13 @@ final class EvaluatedRows {
       List<? extends Expression> outputs,
       String feature,
       Consumer<List<ScalarValue>> rowConsumer) {
-    PlanNode plan =
-        new PlanNode.Project(
-            input,
-            outputs.stream()
-                .map(output ->
-                    new PlanNode.Assignment(context.createColumn("value", output.type()), output))
-                .toList());
+    PlanNode plan = context.projectValues(input, outputs);
     if (!OuterColumns.findOuterColumns(plan).isEmpty()) {
       throw QueryException.createUnsupported("columns of an enclosing query in " + feature);
     }
     if (context.evaluatesRows) {
-      context.resolver.evaluatePlan(plan, context.ids, feature, rowConsumer);
+      context.resolver.evaluatePlan(
+          context.withQueries.evaluateReferences(context, plan), context.ids, feature, rowConsumer);
     }
   }
 

@@ -6,10 +6,13 @@ import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.decorrelation.Decorrelator;
+import io.crossdock.sql.decorrelation.Materializer;
 import io.crossdock.sql.decorrelation.PlanSize;
 import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.validation.AlgebraNodes;
 import io.crossdock.sql.validation.AlgebraNodes.RecursiveUnion;
 import io.crossdock.sql.validation.AlgebraNodes.WithQuery;
 import io.crossdock.vector.DataType;
@@ -19,16 +22,31 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one query's conversion. */
 final class QueryContext {
+  private static final class WorkTable {
+    final EvaluatedRows rows;
+    int readCount;
+
+    WorkTable(EvaluatedRows rows) {
+      this.rows = rows;
+    }
+  }
+
   final RelationResolver resolver;
   final EvaluationContext evaluationContext;
   final IdAllocator ids;
   final Coercions coercions;
   final Decorrelator decorrelator;
+  final Materializer materializer;
+  final WithQueries withQueries;
+
+  /** Distinguishes the plans of one statement's recursive iterations. */
+  final int iterationId;
 
   /** The columns of the latest conversion of each FROM item, which its subqueries follow. */
   private final IdentityHashMap<SqlValidatorNamespace, List<Column>> fromItemColumns =
@@ -37,8 +55,8 @@ final class QueryContext {
   /** The columns that replace the keys of an aggregation with grouping sets. */
   private final Map<Column, Column> groupedColumns = new HashMap<>();
 
-  /** The rows of the work tables and of the evaluated WITH queries. */
-  private final Map<WithQuery, EvaluatedRows> withQueryRows = new HashMap<>();
+  /** The work tables of the enclosing recursive queries. */
+  private final Map<WithQuery, WorkTable> workTables = new HashMap<>();
 
   private final Map<WithQuery, EvaluatedRows> recursionResults = new HashMap<>();
 
@@ -57,7 +75,10 @@ final class QueryContext {
     this.evaluationContext = evaluationContext;
     this.ids = ids;
     coercions = new Coercions(evaluationContext, parameters);
-    decorrelator = new Decorrelator(ids);
+    materializer = new Materializer();
+    withQueries = new WithQueries(materializer);
+    iterationId = 0;
+    decorrelator = new Decorrelator(ids, materializer);
     detachedFeature = null;
     evaluatesRows = true;
   }
@@ -67,8 +88,11 @@ final class QueryContext {
     evaluationContext = parent.evaluationContext;
     ids = new IdAllocator();
     coercions = parent.coercions;
-    decorrelator = new Decorrelator(ids);
-    withQueryRows.putAll(parent.withQueryRows);
+    materializer = parent.materializer;
+    withQueries = parent.withQueries;
+    iterationId = withQueries.createIterationId();
+    decorrelator = new Decorrelator(ids, materializer);
+    workTables.putAll(parent.workTables);
     this.detachedFeature = detachedFeature;
     this.evaluatesRows = evaluatesRows;
   }
@@ -76,7 +100,7 @@ final class QueryContext {
   /** Returns the state of one iteration of a recursive term, which is a plan of its own. */
   QueryContext startIteration(WithQuery workTable, EvaluatedRows rows) {
     QueryContext iteration = new QueryContext(this, RecursionEvaluator.FEATURE, evaluatesRows);
-    iteration.withQueryRows.put(workTable, rows);
+    iteration.workTables.put(workTable, new WorkTable(rows));
     return iteration;
   }
 
@@ -95,22 +119,17 @@ final class QueryContext {
   }
 
   EvaluatedRows getWorkTableRows(WithQuery workTable) {
-    EvaluatedRows rows = withQueryRows.get(workTable);
-    if (rows == null) {
+    WorkTable table = workTables.get(workTable);
+    if (table == null) {
       throw QueryException.createUnsupported("(row).* in a recursive term");
     }
-    return rows;
+    table.readCount++;
+    return table.rows;
   }
 
-  /** Returns the rows of the first evaluation of a WITH query whose evaluations could differ. */
-  EvaluatedRows evaluateOnce(WithQuery query, ConvertedPlan plan) {
-    String feature =
-        "several evaluations of a WITH query that has a volatile function or LIMIT without ORDER BY";
-    if (detachedFeature != null && evaluatesRows) {
-      throw QueryException.createUnsupported(feature + " in " + detachedFeature);
-    }
-    return withQueryRows.computeIfAbsent(
-        query, _ -> EvaluatedRows.evaluatePlan(this, plan.node(), plan.fields(), feature));
+  /** Returns the number of converted references to the work tables of the enclosing queries. */
+  int getWorkTableReadCount() {
+    return workTables.values().stream().mapToInt(table -> table.readCount).sum();
   }
 
   Column createColumn(String name, DataType type) {
@@ -121,8 +140,39 @@ final class QueryContext {
     return createColumn(column.name(), column.type());
   }
 
-  void registerFromItem(SqlValidatorNamespace fromItem, List<Column> columns) {
-    fromItemColumns.put(fromItem, columns);
+  /** Returns a projection with a new column for each of {@code values}. */
+  PlanNode projectValues(PlanNode input, List<? extends Expression> values) {
+    return new PlanNode.Project(
+        input,
+        values.stream()
+            .map(value ->
+                new PlanNode.Assignment(
+                    createColumn(
+                        value instanceof Column column ? column.name() : "value", value.type()),
+                    value))
+            .toList());
+  }
+
+  /** Returns the rows of all {@code inputs}, which have the same column types. */
+  PlanNode concatenateRows(List<PlanNode> inputs) {
+    return inputs.size() == 1
+        ? inputs.getFirst()
+        : new PlanNode.UnionAll(
+            inputs, inputs.getFirst().getOutputColumns().stream().map(this::copyColumn).toList());
+  }
+
+  /** Makes later subqueries read the items of a FROM clause from the leading {@code fields}. */
+  void registerFromItems(RelNode from, List<Column> fields) {
+    if (from instanceof AlgebraNodes.FromItem item) {
+      fromItemColumns.put(item.getNamespace(), fields);
+      return;
+    }
+    int startIndex = 0;
+    for (RelNode input : from.getInputs()) {
+      int endIndex = startIndex + input.getRowType().getFieldCount();
+      registerFromItems(input, fields.subList(startIndex, endIndex));
+      startIndex = endIndex;
+    }
   }
 
   void registerGroupedColumn(Column key, Column replacement) {

@@ -109,7 +109,7 @@ public final class QueryConverter {
                     context.createColumn(names.get(i), values.get(i).type()), values.get(i)))
             .toList();
     return new LogicalPlan(
-        new PlanNode.Project(input, assignments),
+        new PlanNode.Project(context.withQueries.inlineEvaluatedRows(input), assignments),
         assignments.stream()
             .map(assignment ->
                 new DataType.Field(assignment.column().name(), assignment.column().type()))

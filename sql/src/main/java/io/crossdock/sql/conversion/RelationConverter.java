@@ -13,6 +13,7 @@ import io.crossdock.plan.WindowCall;
 import io.crossdock.sql.Relation;
 import io.crossdock.sql.decorrelation.Decorrelator;
 import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.sql.decorrelation.PlanCopier;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.validation.AlgebraNodes;
 import io.crossdock.sql.validation.QueryAnalyzer.ResolvedRelation;
@@ -51,16 +52,14 @@ final class RelationConverter {
 
   ConvertedPlan convertNode(RelNode node) {
     return switch (node) {
-      case AlgebraNodes.RelationScan scan -> convertScan(scan.getRelation());
+      case AlgebraNodes.RelationScan scan -> convertScan(scan);
       case AlgebraNodes.FromItem item -> {
-        ConvertedPlan plan = convertNode(item.getInput());
         AlgebraNodes.WithQuery withQuery = item.getWithQuery();
-        if (withQuery != null
-            && withQuery.isRepeated()
-            && !LogicalNodes.isRepeatable(plan.node())) {
-          plan = context.evaluateOnce(withQuery, plan).createPlan(context);
-        }
-        context.registerFromItem(item.getNamespace(), plan.fields());
+        ConvertedPlan plan =
+            withQuery == null
+                ? convertNode(item.getInput())
+                : context.withQueries.convertReference(context, withQuery, item.getInput());
+        context.registerFromItems(item, plan.fields());
         yield new ConvertedPlan(plan.node(), plan.fields());
       }
       case AlgebraNodes.RecursiveUnion union ->
@@ -88,13 +87,11 @@ final class RelationConverter {
     };
   }
 
-  private ConvertedPlan convertScan(ResolvedRelation resolved) {
+  private ConvertedPlan convertScan(AlgebraNodes.RelationScan relationScan) {
+    ResolvedRelation resolved = relationScan.getRelation();
     PlanNode node;
     switch (resolved.relation()) {
-      case Relation.View view -> {
-        return context.coercions.runInTimeZone(
-            view.timeZone(),
-            () -> convertNode(Objects.requireNonNull(resolved.viewQuery()).root()));
+case Relation.View view -> { RelNode query = Objects.requireNonNull(resolved.viewQuery()).root(); return context.withQueries.convertView(relationScan, () -> context.coercions.runInTimeZone(view.timeZone(), () -> convertNode(query)));
       }
       case Relation.Scan scan ->
           node =
@@ -161,7 +158,7 @@ final class RelationConverter {
   }
 
   /** Applies the conjuncts without subqueries first, so that subqueries see the fewest rows. */
-  private PlanNode applyCondition(
+  PlanNode applyCondition(
       PlanNode input, List<Column> fields, RexNode condition, String clauseName) {
     Map<Boolean, List<RexNode>> conjuncts =
         splitConjuncts(condition)
@@ -193,93 +190,93 @@ final class RelationConverter {
   private ConvertedPlan convertJoin(LogicalJoin join) {
     ConvertedPlan left = convertNode(join.getLeft());
     ConvertedPlan right = convertNode(join.getRight());
-    List<Column> fields = concatenateFields(left, right);
-    JoinType type = JoinType.valueOf(join.getJoinType().name());
-    RexNode condition = join.getCondition();
+    ConvertedPlan plan =
+        joinInputs(
+            JoinType.valueOf(join.getJoinType().name()),
+            left.node(),
+            right.node(),
+            Stream.concat(left.fields().stream(), right.fields().stream()).toList(),
+            join.getCondition());
+    context.registerFromItems(join, plan.fields());
+    return plan;
+  }
+
+  /** Joins on a condition over {@code fields}. The result can have other columns for them. */
+  ConvertedPlan joinInputs(
+      JoinType type, PlanNode left, PlanNode right, List<Column> fields, RexNode condition) {
     Decorrelator decorrelator = context.decorrelator;
     if (!AlgebraNodes.containsSubquery(condition)) {
       ExpressionConverter converter =
-          new ExpressionConverter(context, new PlanBuilder(context, left.node()), fields, null);
+          new ExpressionConverter(context, new PlanBuilder(context, left), fields, null);
       List<Expression> conjuncts =
           Expressions.splitConjuncts(
               Expressions.combineConjuncts(
                   splitConjuncts(condition)
                       .map(conjunct -> converter.convertCondition(conjunct, "JOIN/ON"))
                       .toList()));
-      return new ConvertedPlan(
-          decorrelator.createJoin(type, left.node(), right.node(), conjuncts, null), fields);
+      return new ConvertedPlan(decorrelator.createJoin(type, left, right, conjuncts, null), fields);
     }
     // An outer join's condition becomes a correlated filter on the side that can be unmatched.
     return switch (type) {
       case INNER ->
           new ConvertedPlan(
               applyCondition(
-                  decorrelator.createJoin(type, left.node(), right.node(), List.of(), null),
+                  decorrelator.createJoin(type, left, right, List.of(), null),
                   fields,
                   condition,
                   "JOIN/ON"),
               fields);
-      case LEFT -> joinMatches(JoinType.LEFT, left, right, fields, condition);
-      case RIGHT -> joinMatches(JoinType.LEFT, right, left, fields, condition);
-      default ->
-          addUnmatchedRightRows(join, joinMatches(JoinType.LEFT, left, right, fields, condition));
+      case LEFT -> joinMatches(left, right, fields, condition);
+      case RIGHT -> joinMatches(right, left, fields, condition);
+      default -> joinFully(left, right, fields, condition);
     };
   }
 
   private ConvertedPlan joinMatches(
-      JoinType type,
-      ConvertedPlan outer,
-      ConvertedPlan inner,
-      List<Column> fields,
-      RexNode condition) {
+      PlanNode outer, PlanNode inner, List<Column> fields, RexNode condition) {
     return new ConvertedPlan(
         context.decorrelator.createJoin(
-            type,
-            outer.node(),
-            applyCondition(inner.node(), fields, condition, "JOIN/ON"),
+            JoinType.LEFT,
+            outer,
+            applyCondition(inner, fields, condition, "JOIN/ON"),
             List.of(),
             null),
         fields);
   }
 
-  /** Completes a FULL JOIN with an anti join of a second evaluation of its inputs. */
-  private ConvertedPlan addUnmatchedRightRows(LogicalJoin join, ConvertedPlan leftJoin) {
-    if (!LogicalNodes.isRepeatable(leftJoin.node())) {
-      throw QueryException.createUnsupported(
-          "a subquery in the condition of a FULL JOIN that has a volatile function or LIMIT without ORDER BY");
-    }
-    ConvertedPlan left = convertNode(join.getLeft());
-    ConvertedPlan right = convertNode(join.getRight());
-    List<Column> antiFields = concatenateFields(left, right);
-    PlanNode antiJoin =
-        joinMatches(JoinType.ANTI, right, left, antiFields, join.getCondition()).node();
-    // A later subquery reads the columns of the latest conversion, so the union defines those.
-    List<Column> fields =
-        concatenateFields(convertNode(join.getLeft()), convertNode(join.getRight()));
-    List<Column> outputs = fields.stream().distinct().toList();
-    List<Assignment> matched = new ArrayList<>();
-    List<Assignment> unmatched = new ArrayList<>();
-    for (Column output : outputs) {
-      int index = fields.indexOf(output);
-      matched.add(new Assignment(context.copyColumn(output), leftJoin.fields().get(index)));
-      unmatched.add(
-          new Assignment(
-              context.copyColumn(output),
-              index < left.fields().size()
-                  ? Expression.Literal.ofNull(output.type())
-                  : antiFields.get(index)));
-    }
-    return new ConvertedPlan(
-        new PlanNode.UnionAll(
+  /** Plans a FULL JOIN as a left join, and the right rows that are not in its result. */
+  private ConvertedPlan joinFully(
+      PlanNode left, PlanNode right, List<Column> fields, RexNode condition) {
+    Column rowId = context.createColumn("row_id", DataType.UUID);
+    PlanNode rightRows =
+        context.materializer.prepareForCopies(LogicalNodes.appendRowId(right, rowId));
+    PlanNode leftJoin =
+        context.materializer.prepareForCopies(
+            joinMatches(left, rightRows, fields, condition).node());
+    PlanCopier rightCopier = new PlanCopier(context.ids);
+    PlanCopier joinCopier = new PlanCopier(context.ids);
+    PlanNode unmatchedRows =
+        PlanNode.Join.of(
+            JoinType.ANTI,
+            rightCopier.copyPlan(rightRows),
+            joinCopier.copyPlan(leftJoin),
+            new Expression.Comparison(
+                ComparisonOperator.EQUAL, rightCopier.getCopy(rowId), joinCopier.getCopy(rowId)),
+            null);
+    List<Column> rightColumns = right.getOutputColumns();
+    List<Expression> unmatchedValues =
+        fields.stream()
+            .<Expression>map(field ->
+                rightColumns.contains(field)
+                    ? rightCopier.getCopy(field)
+                    : Expression.Literal.ofNull(field.type()))
+            .toList();
+    PlanNode union =
+        context.concatenateRows(
             List.of(
-                new PlanNode.Project(leftJoin.node(), matched),
-                new PlanNode.Project(antiJoin, unmatched)),
-            outputs),
-        fields);
-  }
-
-  private static List<Column> concatenateFields(ConvertedPlan left, ConvertedPlan right) {
-    return Stream.concat(left.fields().stream(), right.fields().stream()).toList();
+                context.projectValues(leftJoin, fields),
+                context.projectValues(unmatchedRows, unmatchedValues)));
+    return new ConvertedPlan(union, union.getOutputColumns());
   }
 
   private ConvertedPlan convertSort(LogicalSort sort) {

@@ -11,6 +11,7 @@ import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.plan.WindowCall.BoundKind;
 import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.sql.decorrelation.Repeatability;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.validation.AlgebraNodes;
 import io.crossdock.vector.DataType;
@@ -20,15 +21,13 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 
 /** Adds a window function to the plan over which it is evaluated. */
 final class WindowConverter {
-  private static final Set<String> PEER_FUNCTIONS =
-      Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
+
   static final WindowCall.Frame WHOLE_PARTITION =
       new WindowCall.Frame(
           WindowCall.FrameMode.ROWS,
@@ -86,7 +85,7 @@ final class WindowConverter {
     if (sortKeys.isEmpty()
         && !builder.getInputOrder().isEmpty()
         && frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
-        && !PEER_FUNCTIONS.contains(function.name())) {
+        && !Repeatability.PEER_FUNCTIONS.contains(function.name())) {
       sortKeys = builder.getInputOrder();
       // Without ORDER BY all rows are peers, so a RANGE frame is the whole partition.
       frame = frame.mode() == WindowCall.FrameMode.ROWS ? frame : WHOLE_PARTITION;

@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Decorrelator {
   private final IdAllocator ids;
+  private final Materializer materializer;
 
-  public Decorrelator(IdAllocator ids) {
+  public Decorrelator(IdAllocator ids, Materializer materializer) {
+    this.materializer = materializer;
     this.ids = ids;
   }
 
@@ -56,9 +58,14 @@ public final class Decorrelator {
     if (result != null) {
       return LogicalNodes.addFilter(result, conjuncts);
     }
-    LiftedPlan lifted = new PredicateLifter(outerColumns, ids).liftPredicates(right);
+    boolean isVolatile = Repeatability.hasCorrelatedVolatileCall(right, outerColumns);
+    LiftedPlan lifted =
+        isVolatile ? null : new PredicateLifter(outerColumns, ids).liftPredicates(right);
     if (lifted == null) {
-      lifted = new DomainPusher(left, outerColumns, ids).joinDomain(right);
+      OuterRows outerRows =
+          OuterRows.prepareRows(left, outerColumns, isVolatile, ids, materializer);
+      left = outerRows.node();
+      lifted = new DomainPusher(outerRows, ids).joinDomain(right);
     }
     List<Expression> correlation =
         type == JoinType.MARK
@@ -80,7 +87,9 @@ public final class Decorrelator {
                   .toList());
       case PlanNode.Filter _, PlanNode.Unnest _ -> right.mapInputs(input -> joinInner(left, input));
       case PlanNode.Sort sort -> joinInner(left, sort.input());
-      case PlanNode.Aggregate aggregate when aggregate.groupKeys().isEmpty() -> {
+      case PlanNode.Aggregate aggregate
+          when aggregate.groupKeys().isEmpty()
+              && !Repeatability.hasCorrelatedVolatileCall(right, outerColumns) -> {
         PredicateLifter lifter = new PredicateLifter(outerColumns, ids);
         LiftedPlan lifted = lifter.liftEqualities(aggregate.input());
         yield lifted == null || lifter.getKeys(lifted).isEmpty()

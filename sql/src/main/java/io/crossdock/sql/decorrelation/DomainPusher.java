@@ -2,7 +2,6 @@ package io.crossdock.sql.decorrelation;
 
 import static io.crossdock.sql.decorrelation.LogicalNodes.concatenate;
 
-import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
@@ -12,7 +11,6 @@ import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Assignment;
 import io.crossdock.sql.decorrelation.PredicateLifter.LiftedPlan;
-import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,38 +34,16 @@ final class DomainPusher {
   private final List<Column> outerColumns;
   private final IdAllocator ids;
 
-  DomainPusher(PlanNode left, Set<Column> outerColumns, IdAllocator ids) {
-    this.outerColumnSet = outerColumns;
-    this.outerColumns = List.copyOf(outerColumns);
+  DomainPusher(OuterRows outerRows, IdAllocator ids) {
+    domainSource = outerRows.domainSource();
+    outerColumns = outerRows.keys();
+    outerColumnSet = Set.copyOf(outerColumns);
     this.ids = ids;
-    domainSource = findDomainSource(left);
-    // The domain is a second evaluation, which must contain every value of the first.
-    if (!LogicalNodes.isRepeatable(domainSource)) {
-      throw QueryException.createUnsupported(
-          "this correlated subquery over rows that depend on a volatile function or on LIMIT without ORDER BY");
-    }
   }
 
   LiftedPlan joinDomain(PlanNode subquery) {
     DomainPlan plan = pushDomain(subquery);
     return new LiftedPlan(plan.node(), createEqualities(outerColumns, plan.domainColumns()));
-  }
-
-  /** Skips the operators that only add columns, and those that drop arbitrary rows. */
-  private PlanNode findDomainSource(PlanNode node) {
-    boolean canSkip =
-        switch (node) {
-          case PlanNode.Project _, PlanNode.Limit _, PlanNode.Sort _, PlanNode.Window _ -> true;
-          case PlanNode.Filter filter -> !FunctionRegistry.isDeterministic(filter.predicate());
-          case PlanNode.Join join ->
-              join.type() == JoinType.LEFT
-                  || join.type() == JoinType.MARK
-                  || (join.type() == JoinType.INNER && join.filter() == null);
-          default -> false;
-        };
-    return canSkip && node.getInputs().getFirst().getOutputColumns().containsAll(outerColumns)
-        ? findDomainSource(node.getInputs().getFirst())
-        : node;
   }
 
   private DomainPlan createDomain() {
@@ -119,6 +95,10 @@ final class DomainPusher {
     }
     PlanNode result =
         switch (node) {
+          // The subquery contains all references to correlated rows, so all get the domain.
+          case PlanNode.Materialize materialize ->
+              new PlanNode.Materialize(
+                  materialize.id(), input.node(), input.node().getOutputColumns());
           case PlanNode.Filter filter ->
               new PlanNode.Filter(input.node(), bindOuterColumns(filter.predicate(), keys));
           case PlanNode.Project project ->

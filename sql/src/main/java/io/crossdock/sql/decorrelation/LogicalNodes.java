@@ -50,6 +50,15 @@ public final class LogicalNodes {
     return new PlanNode.Project(input, outputs);
   }
 
+  public static PlanNode appendColumn(PlanNode input, Column column, Expression value) {
+    return appendColumns(input, List.of(new Assignment(column, value)));
+  }
+
+  /** Appends a UUID column that distinguishes equal rows. The result is not repeatable. */
+  public static PlanNode appendRowId(PlanNode input, Column rowId) {
+    return appendColumn(input, rowId, FunctionRegistry.createCall("gen_random_uuid", List.of()));
+  }
+
   public static PlanNode addFilter(PlanNode input, List<Expression> conjuncts) {
     Expression predicate = Expressions.combineConjuncts(conjuncts);
     return predicate == null ? input : new PlanNode.Filter(input, predicate);
@@ -90,16 +99,6 @@ public final class LogicalNodes {
               .toList();
       default -> List.of();
     };
-  }
-
-  /** Returns true if two evaluations of {@code node} in one job return the same rows. */
-  public static boolean isRepeatable(PlanNode node) {
-    // A row without columns, as in an EXISTS subquery, is the same whichever one a limit takes.
-    return !(node instanceof PlanNode.Limit
-            && findOrder(node).isEmpty()
-            && !node.getOutputColumns().isEmpty())
-        && OuterColumns.getExpressions(node).stream().allMatch(FunctionRegistry::isDeterministic)
-        && node.getInputs().stream().allMatch(LogicalNodes::isRepeatable);
   }
 
   /** Returns true if {@code node} returns exactly one row for any data. */

@@ -25,7 +25,7 @@ public final class PlanCopier {
   }
 
   /** Returns the column that corresponds to {@code column} in the copied plan. */
-  Column getCopy(Column column) {
+  public Column getCopy(Column column) {
     return copies.getOrDefault(column, column);
   }
 
@@ -119,6 +119,9 @@ public final class PlanCopier {
               window.sizeMicros(),
               getCopy(window.startColumn()),
               getCopy(window.endColumn()));
+      case PlanNode.Materialize materialize ->
+          new PlanNode.Materialize(
+              materialize.id(), materialize.input(), getCopies(materialize.outputs()));
       case PlanNode.ExchangeRead _, PlanNode.TopN _, PlanNode.TableWrite _ ->
           throw new IllegalStateException(
               "unexpected node in a logical plan: " + node.getClass().getSimpleName());
@@ -129,7 +132,7 @@ public final class PlanCopier {
     return column == null ? null : getCopy(column);
   }
 
-  private List<Column> getCopies(List<Column> columns) {
+  public List<Column> getCopies(List<Column> columns) {
     return columns.stream().map(this::getCopy).toList();
   }
 

@@ -166,7 +166,7 @@ final class AggregationPushdown {
       // Without keys, the partial step returns a row even for no input.
       if (!lowerKeys.isEmpty()
           && rowCount > CostModel.SINGLE_TASK_ROW_COUNT
-          && lowerKeys.stream().allMatch(ExpressionProperties::hasExactEquality)
+          && lowerKeys.stream().allMatch(Column::hasExactEquality)
           && cost < MAX_RELATIVE_COST * position.upperCost()
           && position.upperCost() - cost > bestSaving) {
         best = position;

@@ -165,7 +165,8 @@ final class CardinalityEstimator {
                   getRowCount(window.input())
                       * (double) window.sizeMicros()
                       / (double) window.slideMicros());
-      case Sort _, Window _, TableWrite _ -> getEstimate(node.getInputs().getFirst());
+      case Sort _, Window _, PlanNode.Materialize _, TableWrite _ ->
+          getEstimate(node.getInputs().getFirst());
     };
   }
 

@@ -56,6 +56,11 @@ final class ColumnPruner {
   private static PlanNode pruneNode(PlanNode node, Set<Column> required) {
     return switch (node) {
       case ExchangeRead read -> read;
+      case PlanNode.Materialize materialize ->
+          new PlanNode.Materialize(
+              materialize.id(),
+              materialize.input(),
+              retainRequired(materialize.outputs(), required));
       case TableScan scan -> {
         Set<Column> used = addReferences(required, Expressions.splitConjuncts(scan.filter()));
         yield new TableScan(

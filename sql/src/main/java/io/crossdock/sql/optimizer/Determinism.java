@@ -56,6 +56,7 @@ final class Determinism {
       case TableScan _,
           ExchangeRead _,
           Values _,
+          PlanNode.Materialize _,
           Aggregate _,
           Limit _,
           Sort _,

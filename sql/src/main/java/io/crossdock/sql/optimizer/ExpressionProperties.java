@@ -15,7 +15,6 @@ import io.crossdock.plan.Expression.IsNull;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.Expression.Not;
 import io.crossdock.plan.Expression.Or;
-import io.crossdock.vector.TypeKind;
 import java.util.List;
 import java.util.Set;
 
@@ -67,13 +66,6 @@ final class ExpressionProperties {
           expression.getChildren().stream().allMatch(ExpressionProperties::isNeverNull);
       default -> false;
     };
-  }
-
-  /** Returns false if equal values can differ (0.0 and -0.0, 1 month and 30 days). */
-  static boolean hasExactEquality(Column column) {
-    return !column.type().isFloatingPoint()
-        && !column.type().isNested()
-        && column.type().kind() != TypeKind.INTERVAL;
   }
 
   /** Limits substitution, which can double an expression at each of several nested projections. */

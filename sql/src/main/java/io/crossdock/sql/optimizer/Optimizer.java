@@ -31,7 +31,22 @@ public final class Optimizer {
   public DistributedPlan optimize(PlanNode plan) {
     CardinalityEstimator estimator = new CardinalityEstimator(scanPlanner, false);
     StagePlanner stagePlanner = new StagePlanner(scanPlanner, estimator, settings, idAllocator);
-    PlanNode result = pushPredicates(new TableWriteSorter(idAllocator).sortWrite(plan));
+    PlanNode result =
+        new MaterializationPlanner(
+                input -> stagePlanner.planSharedStage(rewritePlan(input, estimator, stagePlanner)))
+            .replaceReferences(new TableWriteSorter(idAllocator).sortWrite(plan));
+    result = rewritePlan(result, estimator, stagePlanner);
+    if (settings.isEnabled(Rewrite.TOP_N_AGGREGATION)) {
+      result =
+          new TopNAggregationRewriter(estimator, idAllocator, stagePlanner::planSharedStage)
+              .rewritePlan(result);
+    }
+    return new DistributedPlan(stagePlanner.planStages(result), context);
+  }
+
+  private PlanNode rewritePlan(
+      PlanNode plan, CardinalityEstimator estimator, StagePlanner stagePlanner) {
+    PlanNode result = pushPredicates(plan);
     if (settings.isEnabled(Rewrite.SHARED_SUBPLANS)) {
       result =
           new SubplanSharing(
@@ -39,13 +54,7 @@ public final class Optimizer {
                   subplan -> stagePlanner.planSharedStage(planOperators(subplan, estimator)))
               .shareSubplans(result);
     }
-    result = planOperators(result, estimator);
-    if (settings.isEnabled(Rewrite.TOP_N_AGGREGATION)) {
-      result =
-          new TopNAggregationRewriter(estimator, idAllocator, stagePlanner::planSharedStage)
-              .rewritePlan(result);
-    }
-    return new DistributedPlan(stagePlanner.planStages(result), context);
+    return planOperators(result, estimator);
   }
 
   private PlanNode planOperators(PlanNode plan, CardinalityEstimator estimator) {

@@ -159,6 +159,7 @@ public final class PlanPrinter {
       case TimeWindow window ->
           "TimeWindow on %s: slide %d us, size %d us"
               .formatted(window.timeColumn().name(), window.slideMicros(), window.sizeMicros());
+      case PlanNode.Materialize materialize -> "Materialize " + materialize.id();
       case TableWrite write -> "Write [" + formatList(write.columns()) + "]";
     };
   }

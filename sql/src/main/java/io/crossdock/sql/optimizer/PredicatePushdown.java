@@ -91,7 +91,7 @@ final class PredicatePushdown {
   }
 
   private PlanNode pushThroughKeys(PlanNode node, List<Column> keys, List<Expression> conjuncts) {
-    List<Column> exactKeys = keys.stream().filter(ExpressionProperties::hasExactEquality).toList();
+    List<Column> exactKeys = keys.stream().filter(Column::hasExactEquality).toList();
     return pushMatches(node, conjuncts, conjunct -> Plans.readsOnly(conjunct, exactKeys));
   }
 

@@ -113,6 +113,9 @@ final class StagePlanner {
       case ExchangeRead read when sharedReaders.containsKey(read) -> sharedReaders.get(read);
       case Values _, ExchangeRead _ -> new Fragment(node, Distribution.SINGLE, List.of());
       case TableScan scan -> new Fragment(scan, Distribution.SPLITS, List.of());
+      case PlanNode.Materialize materialize ->
+          throw new IllegalArgumentException(
+              "materialization " + materialize.id() + " has no stage");
       case Filter filter -> planFilter(filter);
       case Project _, Expand _, Unnest _, TimeWindow _ ->
           applyNode(node, planNode(node.getInputs().getFirst()));

@@ -90,7 +90,10 @@ final class SubplanSharing {
   private static boolean isShareable(PlanNode node) {
     return !node.getOutputColumns().isEmpty()
         && node.findNodes(PlanNode.class).stream()
-            .noneMatch(child -> child instanceof Limit || Determinism.hasVolatileCall(child));
+            .noneMatch(child ->
+                child instanceof Limit
+                    || child instanceof PlanNode.ExchangeRead
+                    || Determinism.hasVolatileCall(child));
   }
 
   /** The nodes within a further copy of a subplan are never computed, so they do not count. */

@@ -50,6 +50,9 @@ public final class StreamPlanner {
       PlanNode query, UnaryOperator<PlanNode> optimizer, EvaluationContext context) {
     checkFunctions(query);
     checkSourceCount(query);
+    if (!query.findNodes(PlanNode.Materialize.class).isEmpty()) {
+      throw refuse("a second read of rows that depend on LIMIT or on the order of ties");
+    }
     PlanNode root = optimizer.apply(query);
     if (!readsSource(root)) {
       throw QueryException.createUnsupported(

@@ -1,0 +1,100 @@
+package io.crossdock.sql.conversion;
+
+import io.crossdock.plan.PlanNode;
+import io.crossdock.sql.decorrelation.Materializer;
+import io.crossdock.sql.decorrelation.OuterColumns;
+import io.crossdock.sql.decorrelation.Repeatability;
+import io.crossdock.sql.validation.AlgebraNodes.WithQuery;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.calcite.rel.RelNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives all references to a WITH query of one statement the same rows. A repeatable query is
+ * inlined. Any other is a stage, or constant rows if a query that runs during planning reads it.
+ */
+final class WithQueries {
+  private static final String FEATURE =
+      "a WITH query that a recursive query, LIMIT or OFFSET reads";
+
+  /**
+   * Identifies one evaluation.
+   *
+   * @param viewScans the enclosing view references, each of which has its own WITH queries
+   * @param iteration null if the rows are the same in each iteration of a recursive query
+   */
+  private record Evaluation(
+      WithQuery query, List<RelNode> viewScans, @Nullable Integer iteration) {}
+
+  private final Materializer materializer;
+  private final List<RelNode> viewScans = new ArrayList<>();
+  private final Map<Evaluation, Integer> ids = new HashMap<>();
+  private final Set<Integer> loopInvariantIds = new HashSet<>();
+  private final Map<Integer, EvaluatedRows> evaluatedRows = new HashMap<>();
+  private int iterationCount;
+
+  WithQueries(Materializer materializer) {
+    this.materializer = materializer;
+  }
+
+  int createIterationId() {
+    return ++iterationCount;
+  }
+
+  ConvertedPlan convertView(RelNode viewScan, Supplier<ConvertedPlan> conversion) {
+    viewScans.add(viewScan);
+    ConvertedPlan plan = conversion.get();
+    viewScans.removeLast();
+    return plan;
+  }
+
+  /** Returns the plan of one reference to {@code query}. */
+  ConvertedPlan convertReference(QueryContext context, WithQuery query, RelNode definition) {
+    int workTableReadCount = context.getWorkTableReadCount();
+    ConvertedPlan plan = new RelationConverter(context).convertNode(definition);
+    if (!query.isRepeated() || Repeatability.isRepeatable(plan.node())) {
+      return plan;
+    }
+    boolean isInvariant =
+        workTableReadCount == context.getWorkTableReadCount()
+            && OuterColumns.findOuterColumns(plan.node()).isEmpty();
+    int id =
+        ids.computeIfAbsent(
+            new Evaluation(query, List.copyOf(viewScans), isInvariant ? null : context.iterationId),
+            _ -> materializer.createId());
+    if (isInvariant) {
+      loopInvariantIds.add(id);
+    }
+    return plan.withNode(Materializer.createReference(id, plan.node()));
+  }
+
+  /** Evaluates the WITH queries of a plan that runs as a job of its own, and inlines their rows. */
+  PlanNode evaluateReferences(QueryContext context, PlanNode node) {
+    if (!(node instanceof PlanNode.Materialize reference)
+        || !loopInvariantIds.contains(reference.id())) {
+      return node.mapInputs(input -> evaluateReferences(context, input));
+    }
+    if (!evaluatedRows.containsKey(reference.id())) {
+      evaluatedRows.put(
+          reference.id(),
+          EvaluatedRows.evaluatePlan(context, reference.input(), reference.outputs(), FEATURE));
+    }
+    return inlineEvaluatedRows(reference);
+  }
+
+  /** Replaces the references to the queries that {@link #evaluateReferences} has evaluated. */
+  PlanNode inlineEvaluatedRows(PlanNode node) {
+    EvaluatedRows rows =
+        node instanceof PlanNode.Materialize reference ? evaluatedRows.get(reference.id()) : null;
+    if (rows != null) {
+      return new PlanNode.Values(node.getOutputColumns(), rows.getRows());
+    }
+    return evaluatedRows.isEmpty() ? node : node.mapInputs(this::inlineEvaluatedRows);
+  }
+}
