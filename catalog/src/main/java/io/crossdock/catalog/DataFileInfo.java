@@ -16,9 +16,21 @@ public record DataFileInfo(
     long sizeBytes,
     long rowCount,
     List<ScalarValue> partitionValues,
-    @Nullable DeletionVectorLocation deletionVector) {
+    @Nullable DeletionVectorLocation deletionVector,
+    @Nullable Long firstRowId,
+    @Nullable Long sequenceNumber) {
   /** Returns a split of the rows that are not deleted. */
   public FileSplit toSplit() {
-    return FileSplit.ofFile(path, sizeBytes, rowCount, deletionVector);
+    return new FileSplit(
+        path,
+        sizeBytes,
+        0,
+        0,
+        sizeBytes,
+        rowCount,
+        deletionVector,
+        null,
+        firstRowId,
+        sequenceNumber);
   }
 }

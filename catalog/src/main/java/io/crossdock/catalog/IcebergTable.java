@@ -104,7 +104,9 @@ public final class IcebergTable {
                 file.fileSizeInBytes(),
                 file.recordCount(),
                 partitionValues,
-                findDeletionVectorLocation(file)));
+                findDeletionVectorLocation(file),
+                file.firstRowId(),
+                file.dataSequenceNumber()));
       }
     }
     return files;

@@ -157,6 +157,9 @@ final class SnapshotWriter {
     for (WrittenFile.ColumnMetrics column : file.columns()) {
       int id = column.fieldId();
       Type type = metadata.schema().findType(id);
+      if (type == null) {
+        continue; // A row lineage column.
+      }
       sizes.put(id, column.sizeBytes());
       valueCounts.put(id, file.rowCount());
       nullCounts.put(id, column.nullCount());

@@ -89,7 +89,9 @@ final class SplitPlanner {
                     end,
                     rowCount,
                     vector,
-                    projection)));
+                    projection,
+                    file.firstRowId(),
+                    file.dataSequenceNumber())));
       }
     }
     return splits;

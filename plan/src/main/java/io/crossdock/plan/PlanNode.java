@@ -31,6 +31,15 @@ public sealed interface PlanNode {
       List<Column> outputs,
       boolean isReplicated)
       implements PlanNode {
+    /** Returns the column that reads {@code sourceColumn}, which the scan must have. */
+    public Column getColumn(TableColumn sourceColumn) {
+      return columns.stream()
+          .filter(column -> column.source().equals(sourceColumn))
+          .findFirst()
+          .orElseThrow()
+          .column();
+    }
+
     /** Returns a logical scan of all of {@code columns}. */
     public static TableScan of(int scanId, ScanSource source, List<ScanColumn> columns) {
       return new TableScan(
@@ -206,7 +215,28 @@ public sealed interface PlanNode {
    *
    * @param columns the input columns that correspond by position to the target's columns
    */
-  record TableWrite(PlanNode input, WriteTarget target, List<Column> columns) implements PlanNode {}
+  record TableWrite(
+      PlanNode input, WriteTarget target, List<Column> columns, @Nullable ChangeColumns changes)
+      implements PlanNode {
+    public TableWrite(PlanNode input, WriteTarget target, List<Column> columns) {
+      this(input, target, columns, null);
+    }
+
+    /** Returns the input columns that the write reads. */
+    public List<Column> listUsedColumns() {
+      return changes == null
+          ? columns
+          : concatenate(columns, List.of(changes.replacedFile(), changes.changedRowCount()));
+    }
+  }
+
+  /**
+   * The further input columns of a write that changes existing rows.
+   *
+   * @param replacedFile NULL in a row to write. Any other row only names a file to remove
+   * @param changedRowCount never NULL; its sum is the count of the command tag
+   */
+  record ChangeColumns(Column replacedFile, Column changedRowCount) {}
 
   default List<Column> getOutputColumns() {
     return switch (this) {
@@ -315,7 +345,7 @@ public sealed interface PlanNode {
               node.startColumn(),
               node.endColumn());
       case TableWrite node ->
-          new TableWrite(mapper.apply(node.input()), node.target(), node.columns());
+          new TableWrite(mapper.apply(node.input()), node.target(), node.columns(), node.changes());
     };
   }
 

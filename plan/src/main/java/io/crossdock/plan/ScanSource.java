@@ -6,7 +6,17 @@ import java.util.List;
 /** What a scan reads. */
 public sealed interface ScanSource {
   /** One snapshot of a table or materialized view. */
-  record IcebergTable(String name, String metadataLocation) implements ScanSource {}
+  record IcebergTable(String name, String metadataLocation, boolean readsRewrittenFiles)
+      implements ScanSource {
+    public IcebergTable(String name, String metadataLocation) {
+      this(name, metadataLocation, false);
+    }
+
+    /** Returns the source of a scan that needs only the files in which its plan changes rows. */
+    public IcebergTable selectRewrittenFiles() {
+      return new IcebergTable(name, metadataLocation, true);
+    }
+  }
 
   /** The files of {@code read_parquet}. */
   record ParquetFiles(String pattern) implements ScanSource {}

@@ -2,7 +2,7 @@ package io.crossdock.protocol;
 
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
-import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.plan.table.WriteResult;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.SqlState;
 import java.util.List;
@@ -52,7 +52,7 @@ public sealed interface WorkerMessage {
       @Nullable SegmentRef output,
       long[] partitionBytes,
       long[] partitionRowCounts,
-      List<WrittenFile> writtenFiles,
+      WriteResult writeResult,
       TaskMetrics metrics)
       implements WorkerMessage {}
 

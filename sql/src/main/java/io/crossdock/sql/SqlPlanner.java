@@ -6,7 +6,6 @@ import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.conversion.QueryConverter;
-import io.crossdock.sql.validation.AnalyzedQuery;
 import io.crossdock.sql.validation.QueryAnalyzer;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -48,7 +47,8 @@ public final class SqlPlanner {
   }
 
   public LogicalPlan planQuery(ParsedQuery query, List<Literal> parameters) {
-    return createPlan(query, parameters, QueryConverter::convertQuery);
+    return createPlan(
+        parameters, (converter, analyzer) -> converter.convertQuery(analyzer.analyzeQuery(query)));
   }
 
   /**
@@ -62,22 +62,33 @@ public final class SqlPlanner {
       List<String> columnNames,
       List<Literal> parameters) {
     return createPlan(
-        query,
         parameters,
-        (converter, analyzed) -> converter.convertInsert(analyzed, tableColumns, columnNames));
+        (converter, analyzer) ->
+            converter.convertInsert(analyzer.analyzeQuery(query), tableColumns, columnNames));
+  }
+
+  /**
+   * Returns the input of the write that applies {@code change}: one column per table column, then
+   * the row lineage, then the {@link io.crossdock.plan.PlanNode.ChangeColumns}.
+   *
+   * @param target the statement's table, with its schema
+   */
+  public LogicalPlan planRowChange(
+      Statement.ChangeRows change, QualifiedName target, List<Literal> parameters) {
+    return createPlan(
+        parameters,
+        (converter, analyzer) ->
+            converter.convertRowChange(analyzer.analyzeRowChange(change.sql(), target)));
   }
 
   private LogicalPlan createPlan(
-      ParsedQuery query,
-      List<Literal> parameters,
-      BiFunction<QueryConverter, AnalyzedQuery, LogicalPlan> conversion) {
+      List<Literal> parameters, BiFunction<QueryConverter, QueryAnalyzer, LogicalPlan> conversion) {
     try {
       return conversion.apply(
           new QueryConverter(resolver, context, ids, parameters),
           new QueryAnalyzer(
-                  resolver,
-                  node -> new QueryConverter(resolver, context, ids, parameters).deriveType(node))
-              .analyzeQuery(query));
+              resolver,
+              node -> new QueryConverter(resolver, context, ids, parameters).deriveType(node)));
     } catch (StackOverflowError _) {
       // The parser bounds explicit nesting, but not chains of joins, set operations or views.
       throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");

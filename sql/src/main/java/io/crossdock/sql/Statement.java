@@ -42,26 +42,14 @@ public sealed interface Statement {
       implements Statement {}
 
   /**
-   * INSERT, in any of its three forms.
+   * INSERT INTO or INSERT OVERWRITE.
    *
    * @param columnNames the target columns; empty for all
    * @param isOverwrite whether the rows replace the whole table
-   * @param replaceCondition the condition of REPLACE WHERE
    */
   record Insert(
-      QualifiedName table,
-      List<String> columnNames,
-      boolean isOverwrite,
-      @Nullable ParsedExpression replaceCondition,
-      ParsedQuery query)
+      QualifiedName table, List<String> columnNames, boolean isOverwrite, ParsedQuery query)
       implements Statement {}
-
-  /** How a target row and a source row relate in a clause of MERGE. */
-  enum MatchKind {
-    MATCHED,
-    NOT_MATCHED_BY_TARGET,
-    NOT_MATCHED_BY_SOURCE
-  }
 
   /** What a clause of MERGE does. */
   enum RowAction {
@@ -72,34 +60,20 @@ public sealed interface Statement {
   }
 
   /**
-   * A WHEN clause of MERGE.
+   * UPDATE, DELETE, MERGE or INSERT ... REPLACE WHERE.
    *
-   * @param columnNames the assigned columns; empty for an INSERT of the leading columns
+   * @param sql the statement, which is parsed again for each plan, like a {@link ParsedQuery}
    */
-  record RowClause(
-      MatchKind match,
-      ParsedExpression condition,
-      RowAction action,
-      List<String> columnNames,
-      List<ParsedExpression> values) {}
-
-  /**
-   * MERGE, or UPDATE or DELETE as a MERGE with one MATCHED clause.
-   *
-   * @param command UPDATE, DELETE or MERGE
-   * @param withClause the text of the leading WITH clause, or empty
-   * @param sourceSql the text of the FROM or USING list
-   * @param condition the WHERE or ON condition
-   */
-  record ChangeRows(
-      String command,
-      String withClause,
-      QualifiedName table,
-      String alias,
-      @Nullable String sourceSql,
-      ParsedExpression condition,
-      List<RowClause> clauses)
+  record ChangeRows(RowCommand command, QualifiedName table, Set<RowAction> actions, String sql)
       implements Statement {}
+
+  /** The first keyword of a {@link ChangeRows}. */
+  enum RowCommand {
+    INSERT,
+    UPDATE,
+    DELETE,
+    MERGE
+  }
 
   record Truncate(QualifiedName table) implements Statement {}
 

@@ -8,6 +8,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,12 +57,11 @@ class SqlParserTest {
                 "0 2 * * *",
                 "UTC",
                 insert,
-                new Statement.Insert(
+                new Statement.ChangeRows(
+                    Statement.RowCommand.INSERT,
                     new QualifiedName(null, "t"),
-                    List.of(),
-                    false,
-                    new ParsedExpression("day = DATE '2026-03-15'"),
-                    new ParsedQuery("SELECT * FROM s"))));
+                    Set.of(Statement.RowAction.INSERT, Statement.RowAction.DELETE),
+                    insert)));
   }
 
   @Test

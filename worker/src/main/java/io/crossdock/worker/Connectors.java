@@ -10,7 +10,7 @@ import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
-import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.plan.table.WriteResult;
 import io.crossdock.storage.BlobCache;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.IoScheduler;
@@ -59,10 +59,11 @@ public final class Connectors {
   }
 
   /**
-   * Returns an operator that writes data files and passes each durable one to {@code fileListener}.
+   * Returns an operator that writes data files and passes the durable result to {@code
+   * resultListener}.
    */
   public Operator createTableWrite(
-      PlanNode.TableWrite write, TaskContext context, Consumer<WrittenFile> fileListener) {
-    return parquet.createTableWrite(write, context, fileListener);
+      PlanNode.TableWrite write, TaskContext context, Consumer<WriteResult> resultListener) {
+    return parquet.createTableWrite(write, context, resultListener);
   }
 }

@@ -16,7 +16,7 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Split;
-import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskAssignment.ProducerRange;
@@ -41,7 +41,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
   private final StartStage stage;
   private final TaskAssignment assignment;
   private final TaskContext context;
-  private final List<WrittenFile> writtenFiles = new CopyOnWriteArrayList<>();
+  private final List<WriteResult> writeResults = new CopyOnWriteArrayList<>();
   private final AtomicLong inputRowCount = new AtomicLong();
   private @Nullable ShuffleWriteOperator sink;
 
@@ -58,8 +58,8 @@ final class StageTaskFactory implements TaskOperatorFactory {
     return Objects.requireNonNull(sink).getOutput();
   }
 
-  List<WrittenFile> getWrittenFiles() {
-    return List.copyOf(writtenFiles);
+  WriteResult getWriteResult() {
+    return WriteResult.combineResults(writeResults);
   }
 
   /** Returns the rows that the scans and exchange reads have returned so far. Thread-safe. */
@@ -116,7 +116,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
 
   @Override
   public Operator createTableWrite(PlanNode.TableWrite write) {
-    return worker.connectors().createTableWrite(write, context, writtenFiles::add);
+    return worker.connectors().createTableWrite(write, context, writeResults::add);
   }
 
   @Override

@@ -108,7 +108,7 @@ final class TaskAttempt implements CooperativeTask {
         segment,
         output.partitionBytes(),
         output.partitionRowCounts(),
-        operators.getWrittenFiles(),
+        operators.getWriteResult(),
         createMetrics(output.getRowCount(), output.getSizeBytes()));
   }
 

@@ -81,7 +81,10 @@ final class WarmUp {
   private void runRound(Path directory, long deadlineNanos) {
     Stage write = new Stage(0, plans.createWrite(directory.toString()), List.of(), 1, false);
     List<Split> files =
-        runTask(write, List.of(new Split.Series(0, ROW_COUNT)), List.of()).writtenFiles().stream()
+        runTask(write, List.of(new Split.Series(0, ROW_COUNT)), List.of())
+            .writeResult()
+            .files()
+            .stream()
             .<Split>map(file ->
                 new Split.File(
                     FileSplit.ofFile(file.path(), file.sizeBytes(), file.rowCount(), null)))

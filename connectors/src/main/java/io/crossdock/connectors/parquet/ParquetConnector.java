@@ -6,7 +6,7 @@ import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.FileSplit;
-import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.plan.table.WriteResult;
 import io.crossdock.storage.BlobCache;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.IoClass;
@@ -71,15 +71,15 @@ public final class ParquetConnector {
         settings);
   }
 
-  /** Returns an operator that passes its files to {@code fileConsumer} before it finishes. */
+  /** Returns an operator that passes its result to {@code resultConsumer} before it finishes. */
   public Operator createTableWrite(
-      PlanNode.TableWrite write, OperatorContext context, Consumer<WrittenFile> fileConsumer) {
+      PlanNode.TableWrite write, OperatorContext context, Consumer<WriteResult> resultConsumer) {
     // The plan supplies the rows of each partition together.
     return new TableWriteOperator(
         write,
         new TableWriter(write.target(), blobStore, ioScheduler, getIoClass(context)),
         context,
-        fileConsumer);
+        resultConsumer);
   }
 
   private static IoClass getIoClass(OperatorContext context) {

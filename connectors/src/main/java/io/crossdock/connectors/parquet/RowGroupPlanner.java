@@ -12,8 +12,11 @@ import io.crossdock.parquet.pruning.StatisticsFilter;
 import io.crossdock.parquet.pruning.StatisticsFilter.EqualityConstraint;
 import io.crossdock.parquet.pruning.StatisticsFilter.Match;
 import io.crossdock.plan.PlanNode.ScanColumn;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.Counter;
+import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
@@ -78,7 +81,7 @@ final class RowGroupPlanner {
       Match match =
           step.evaluateBounds(
               index -> bounds.computeIfAbsent(index, _ -> file.getChunkBounds(rowGroup, index)));
-      if (match == Match.NONE) {
+      if (match == Match.NONE || rejectsPath(step, file)) {
         return null;
       }
       if (match == Match.SOME) {
@@ -112,6 +115,16 @@ final class RowGroupPlanner {
               return readPages(plan, pageIndex);
             });
     return plan;
+  }
+
+  private boolean rejectsPath(FilterStep step, ScanFile file) {
+    if (step.columnIndexes.length != 1
+        || !columns.get(step.columnIndexes[0]).source().equals(TableColumn.FILE_PATH)) {
+      return false;
+    }
+    ConstantVector path =
+        ConstantVector.of(DataType.TEXT, file.getConstant(TableColumn.FILE_PATH), 1);
+    return step.selectRows(RowBatch.of(1, path), new int[1]) == 0;
   }
 
   private void chooseSource(RowGroupPlan plan, int columnIndex) {

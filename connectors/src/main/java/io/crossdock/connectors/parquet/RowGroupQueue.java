@@ -93,8 +93,7 @@ final class RowGroupQueue {
     return loader
         .loadFooter(key)
         .thenCombine(
-            deletedRows,
-            (footer, rows) -> new ScanFile(key, footer, rows, columns, split.projection()));
+            deletedRows, (footer, rows) -> new ScanFile(split, key, footer, rows, columns));
   }
 
   private void planNextRowGroup(FileSplit split, ScanFile file) {

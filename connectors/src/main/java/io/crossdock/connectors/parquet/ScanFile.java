@@ -11,6 +11,8 @@ import io.crossdock.parquet.read.FieldReader;
 import io.crossdock.parquet.read.StatisticsDecoder;
 import io.crossdock.plan.PlanNode.ScanColumn;
 import io.crossdock.plan.table.FileProjection;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.RowLineage;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobCache.Blob;
 import io.crossdock.vector.QueryException;
@@ -29,6 +31,7 @@ final class ScanFile {
   /** The deleted rows; never modified. */
   final RoaringBitmap deletedRows;
 
+  private final FileSplit split;
   private final List<ScanColumn> columns;
   private final Map<String, ScalarValue> constants;
   private final @Nullable ParquetField[] fields;
@@ -36,11 +39,13 @@ final class ScanFile {
   private @Nullable CompletableFuture<PageIndex> pageIndex;
 
   ScanFile(
+      FileSplit split,
       Blob key,
       ParquetFooter footer,
       RoaringBitmap deletedRows,
-      List<ScanColumn> columns,
-      @Nullable FileProjection projection) {
+      List<ScanColumn> columns) {
+    this.split = split;
+    FileProjection projection = split.projection();
     List<ParquetField> fileFields =
         projection == null || projection.nameMapping().isEmpty()
             ? footer.fields()
@@ -56,7 +61,13 @@ final class ScanFile {
       TableColumn source = columns.get(i).source();
       ParquetField field =
           isMetadataColumn(source) ? null : ParquetFooter.findField(fileFields, source);
-      fields[i] = field == null || field.isAlwaysNull() ? null : field;
+      // A file without field ids can have an ordinary column with the name of a lineage column.
+      fields[i] =
+          field == null
+                  || field.isAlwaysNull()
+                  || (source.isMetadata() && field.fieldId() != source.fieldId())
+              ? null
+              : field;
     }
   }
 
@@ -74,6 +85,13 @@ final class ScanFile {
 
   /** Returns the value in every row of a column that the file does not store. */
   ScalarValue getConstant(TableColumn column) {
+    Long inherited =
+        column.equals(RowLineage.FILE_FIRST_ROW_ID)
+            ? split.firstRowId()
+            : column.equals(RowLineage.FILE_SEQUENCE_NUMBER) ? split.sequenceNumber() : null;
+    if (inherited != null) {
+      return new ScalarValue.LongValue(inherited);
+    }
     return column.fieldId() == TableColumn.FILE_PATH.fieldId()
         ? ScalarValue.ofText(key.location())
         : constants.getOrDefault(column.name(), ScalarValue.ofNull());

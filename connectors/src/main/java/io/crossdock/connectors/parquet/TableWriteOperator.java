@@ -3,6 +3,7 @@ package io.crossdock.connectors.parquet;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.table.WriteResult;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.memory.MemoryReservation;
@@ -20,21 +21,24 @@ final class TableWriteOperator implements Operator {
   private final int[] columnIndexes;
   private final OperatorContext context;
   private final MemoryReservation reservation;
-  private final Consumer<WrittenFile> fileConsumer;
+  private final Consumer<WriteResult> resultConsumer;
   private @Nullable CompletableFuture<List<WrittenFile>> result;
   private boolean isFinished;
+  private final @Nullable ChangeCollector changes;
 
   TableWriteOperator(
       PlanNode.TableWrite write,
       TableWriter writer,
       OperatorContext context,
-      Consumer<WrittenFile> fileConsumer) {
+      Consumer<WriteResult> resultConsumer) {
     this.writer = writer;
     this.columnIndexes =
         write.columns().stream().mapToInt(write.input().getOutputColumns()::indexOf).toArray();
     this.context = context;
+    this.changes =
+        write.changes() == null ? null : new ChangeCollector(write.input(), write.changes());
     this.reservation = context.createReservation();
-    this.fileConsumer = fileConsumer;
+    this.resultConsumer = resultConsumer;
   }
 
   @Override
@@ -44,7 +48,8 @@ final class TableWriteOperator implements Operator {
 
   @Override
   public void addInput(RowBatch batch) {
-    writer.bufferBatch(batch.selectColumns(columnIndexes));
+    RowBatch rows = changes == null ? batch : changes.collectChanges(batch);
+    writer.bufferBatch(rows.selectColumns(columnIndexes));
     reservation.forceResize(
         Math.ceilDiv(writer.getRetainedBytes(), RESERVATION_STEP_BYTES) * RESERVATION_STEP_BYTES);
   }
@@ -60,7 +65,11 @@ final class TableWriteOperator implements Operator {
       writer.encodeNextPart();
     } else if (result != null && result.isDone() && !isFinished) {
       List<WrittenFile> files = result.join();
-      files.forEach(fileConsumer);
+      resultConsumer.accept(
+          changes == null
+              ? new WriteResult(
+                  files, List.of(), files.stream().mapToLong(WrittenFile::rowCount).sum())
+              : changes.createResult(files));
       context.addMetric("written_bytes", files.stream().mapToLong(WrittenFile::sizeBytes).sum());
       isFinished = true;
     }

@@ -19,6 +19,7 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.ValueOrder;
 import io.crossdock.vector.VectorHasher;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -37,6 +38,25 @@ final class GeneralFunctions {
             "anyelement, bigint -> anyelement",
             _ -> GeneralFunctions::checkSingleRow,
             ACCEPTS_NULL);
+    table
+        .define(
+            "check_single_match",
+            "True, or error 21000 of `MERGE` if the number of matches of a target row exceeds 1.")
+        .addRowFunction(
+            "bigint -> boolean",
+            row -> {
+              if (row.getLong(0) > 1) {
+                throw new QueryException(
+                    SqlState.CARDINALITY_VIOLATION,
+                    "MERGE command cannot affect row a second time: several source rows match one target row");
+              }
+              return true;
+            });
+    table
+        .define(
+            "check_replacement_row",
+            "1, or error 23514 of `REPLACE WHERE` unless the condition is true.")
+        .add("boolean -> bigint", _ -> GeneralFunctions::checkReplacementRows, ACCEPTS_NULL);
     table
         .define(
             "hash_bucket",
@@ -143,6 +163,18 @@ final class GeneralFunctions {
       }
     }
     result.appendRange(arguments[0], 0, rowCount);
+  }
+
+  private static void checkReplacementRows(
+      FlatVector[] arguments, int rowCount, FlatVector result) {
+    for (int i = 0; i < rowCount; i++) {
+      if (arguments[0].isNull(i) || !arguments[0].getBoolean(i)) {
+        throw new QueryException(
+            SqlState.CHECK_VIOLATION, "a new row does not satisfy the REPLACE WHERE condition");
+      }
+    }
+    result.reset(rowCount);
+    Arrays.fill(((LongVector) result).getValues(), 0, rowCount, 1);
   }
 
   private static String formatTypeName(DataType type) {

@@ -73,9 +73,7 @@ class RowChangeTest {
       assertSqlState(connection, "UPDATE plain SET id = max(id), hub = NULL, due = NULL", "42803");
       assertSqlState(connection, "UPDATE plain SET id = 1 + row_number() OVER ()", "42P20");
       assertSqlState(connection, "UPDATE plain SET id = generate_series(1, 2)", "0A000");
-      assertSqlState(connection, "UPDATE plain p SET hub = p::text", "0A000");
-      assertSqlState(connection, "DELETE FROM plain WHERE plain IS NULL", "0A000");
-      assertSqlState(connection, "DELETE FROM plain WHERE random() < 0.5", "0A000");
+      assertThat(executeSql(connection, "DELETE FROM plain WHERE plain IS NULL")).isZero();
       assertRows(connection, "plain", "10|c|2026-03-15", "4|null|2026-01-02");
       executeSql(connection, "UPDATE plain SET hub = gen_random_uuid()");
       executeSql(connection, "CREATE JOB purge AS DELETE FROM plain; WAIT FOR JOB purge");
@@ -129,6 +127,61 @@ class RowChangeTest {
           connection,
           "MERGE INTO merged USING (VALUES (2), (2)) s(k) ON id = k WHEN MATCHED THEN DELETE",
           "21000");
+    }
+  }
+
+  @Test
+  void volatileConditionCountsTheRowsThatItChanges() throws SQLException {
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(connection, "CREATE TABLE sampled AS SELECT generate_series(1, 300000) AS id");
+      int updatedCount = executeSql(connection, "UPDATE sampled SET id = -id WHERE random() < 0.5");
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT count(*), count(DISTINCT abs(id)), count(*) FILTER (WHERE id < 0) FROM sampled"))
+          .containsExactly("300000|300000|" + updatedCount);
+    }
+  }
+
+  @Test
+  void replaceWhereRefusesRowsOutsideItsCondition() throws SQLException {
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      createParcels(connection, "replaced");
+      String insert = "INSERT INTO replaced (hub, id) REPLACE WHERE ";
+      assertSqlState(connection, insert + "hub = 'a' VALUES ('a', 5), ('b', 6)", "23514");
+      assertSqlState(connection, insert + "hub = 'a' VALUES (NULL, 5)", "23514");
+      assertSqlState(connection, insert + "random() < 2 VALUES ('a', 5)", "0A000");
+      assertThat(
+              executeSql(
+                  connection,
+                  insert
+                      + "hub IN (SELECT min(hub) FROM replaced) SELECT hub, id + 10 FROM replaced JOIN (VALUES (1)) v(id) USING (id)"))
+          .isEqualTo(1);
+      assertRows(connection, "replaced", "11|a|null", "3|b|null", "4|null|null");
+    }
+  }
+
+  @Test
+  void rewritesOnlyAffectedFilesAndKeepsRowLineage() throws SQLException {
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(connection, "CREATE TABLE tracked (id int)");
+      executeSql(connection, "INSERT INTO tracked VALUES (0), (1), (2), (3)");
+      executeSql(connection, "INSERT INTO tracked VALUES (4), (5), (6), (7)");
+      executeSql(connection, "DELETE FROM tracked WHERE id % 100 = 4");
+      executeSql(connection, "ALTER TABLE tracked ADD COLUMN note text");
+      executeSql(
+          connection, "UPDATE tracked SET note = 'new' FROM (VALUES (6)) v(k) WHERE id % 100 = k");
+      String directory =
+          queryRows(
+                  connection,
+                  "SELECT split_part(metadata_location, '/metadata/', 1) FROM system.tables WHERE name = 'tracked'")
+              .getFirst();
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT DISTINCT id, _row_id, _last_updated_sequence_number FROM read_parquet('%s/data/*/*.parquet') WHERE _row_id IS NOT NULL AND (id <> 6 OR note = 'new')"
+                      .formatted(directory)))
+          .containsExactlyInAnyOrder("5|5|2", "6|6|null", "7|7|2");
     }
   }
 

@@ -21,7 +21,7 @@ import io.crossdock.master.statement.StatementScope;
 import io.crossdock.master.statement.StatementServices;
 import io.crossdock.master.statement.WritePlan;
 import io.crossdock.plan.Stage;
-import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.JobInventory;
 import io.crossdock.rpc.Lane;
@@ -282,7 +282,7 @@ final class RunExecution {
                     isAdopted ? collectInventories() : Map.of())));
     running = started;
     transaction.getStatementPin().narrowTo(plan.listReadVersions());
-    List<WrittenFile> files = cancellation.waitFor(started.getCompletion());
+    WriteResult result = cancellation.waitFor(started.getCompletion());
     transaction.getStatementPin().widen();
     transaction.refreshView();
     transaction.stageChange(this::verifyOwnership);
@@ -290,7 +290,7 @@ final class RunExecution {
         plan.buildCommit(
             transaction,
             services.context().tableStore(),
-            files,
+            result,
             isAdopted || started.getCounters().retriedTaskCount() > 0));
   }
 

@@ -9,7 +9,7 @@ import io.crossdock.master.job.JobCounters;
 import io.crossdock.master.job.JobState;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Stage;
-import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.JobInventory;
@@ -73,7 +73,7 @@ final class JobCoordinator {
   private final StageRun root;
   private final boolean isWrite;
   private final Set<WorkerSlots> usedWorkers = new LinkedHashSet<>();
-  private final CompletableFuture<List<WrittenFile>> completion = new CompletableFuture<>();
+  private final CompletableFuture<WriteResult> completion = new CompletableFuture<>();
   private final CompletableFuture<Boolean> firstClientWait = new CompletableFuture<>();
   private final List<StageMetrics> stageMetrics = new ArrayList<>();
   private List<StageRun> runnableStages = List.of();
@@ -185,7 +185,7 @@ final class JobCoordinator {
     return isEnded;
   }
 
-  CompletableFuture<List<WrittenFile>> getCompletion() {
+  CompletableFuture<WriteResult> getCompletion() {
     return completion;
   }
 
@@ -434,10 +434,11 @@ final class JobCoordinator {
     deliverOutput();
     if (root.isComplete() && !completion.isDone()) {
       completion.complete(
-          root.tasks.stream()
-              .filter(_ -> isWrite)
-              .flatMap(task -> requireNonNull(task.committed).writtenFiles().stream())
-              .toList());
+          WriteResult.combineResults(
+              root.tasks.stream()
+                  .filter(_ -> isWrite)
+                  .map(task -> requireNonNull(task.committed).writeResult())
+                  .toList()));
     }
     if (!isWrite && root.getCommittedCount() >= deliveredTaskCount + getResultWindow()) {
       firstClientWait.complete(true);

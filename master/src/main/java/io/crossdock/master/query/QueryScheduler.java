@@ -7,7 +7,7 @@ import io.crossdock.exchange.SegmentRef;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.cluster.Membership;
 import io.crossdock.master.job.JobCounters;
-import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
@@ -319,7 +319,7 @@ public final class QueryScheduler implements Membership.Listener {
     }
 
     @Override
-    public CompletableFuture<List<WrittenFile>> getCompletion() {
+    public CompletableFuture<WriteResult> getCompletion() {
       return job.getCompletion();
     }
 

@@ -3,7 +3,7 @@ package io.crossdock.master.query;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.master.job.JobCounters;
-import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.plan.table.WriteResult;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface RunningJob {
   /** Completes when every task of the last stage has committed, with the files that they wrote. */
-  CompletableFuture<List<WrittenFile>> getCompletion();
+  CompletableFuture<WriteResult> getCompletion();
 
   /**
    * Requests the next result segment; empty at the end. The last stage runs only a bounded number

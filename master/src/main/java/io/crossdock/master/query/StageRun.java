@@ -328,7 +328,7 @@ final class StageRun {
     outputSizes.addTask(task.index, report.partitionBytes(), report.partitionRowCounts());
     recordCommit(
         task,
-        new Task.Commit(report.attempt(), report.metrics().outputBytes(), report.writtenFiles()));
+        new Task.Commit(report.attempt(), report.metrics().outputBytes(), report.writeResult()));
     task.output = report.output();
     task.holders.addAll(holders);
     unreplicatedCount += countUnreplicated(task);

@@ -1,7 +1,7 @@
 package io.crossdock.master.query;
 
 import io.crossdock.exchange.SegmentRef;
-import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.rpc.NodeAddress;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ final class Task {
   }
 
   /** What the coordinator keeps of a successful attempt's report. */
-  record Commit(AttemptId attempt, long outputBytes, List<WrittenFile> writtenFiles) {}
+  record Commit(AttemptId attempt, long outputBytes, WriteResult writeResult) {}
 
   /** A reader that finds no copy of an input is seldom the cause, so that counts much less. */
   private static final int WORKER_FAULT_PENALTY = 16;

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.session.ResultColumn;
 import io.crossdock.plan.DistributedPlan;
@@ -9,15 +10,14 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.SqlPlanner;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.optimizer.Optimizer;
 import io.crossdock.sql.optimizer.OptimizerSettings;
-import io.crossdock.vector.DataType;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * The logical plan of the query within a statement. It can be distributed once.
@@ -33,8 +33,12 @@ record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
       case Statement.CreateTableAs create ->
           Optional.of(planQuery(create.query(), parameters, scope));
       case Statement.Explain explain -> planStatement(explain.statement(), parameters, scope);
-      case Statement.ChangeRows change ->
-          Optional.of(new RowChangePlanner(change, parameters, scope).planWrittenRows());
+      case Statement.ChangeRows change -> {
+        Relation table = scope.getWritableTable(change.table());
+        QualifiedName target = new QualifiedName(table.schemaName(), table.name());
+        yield Optional.of(
+            runPlanner(scope, planner -> planner.planRowChange(change, target, parameters)));
+      }
       case Statement.Insert insert -> {
         List<TableColumn> columns =
             scope.loadTable(scope.getWritableTable(insert.table())).getColumns();
@@ -59,30 +63,6 @@ record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
     IdAllocator ids = new IdAllocator();
     LogicalPlan plan = action.apply(new SqlPlanner(resolver, scope.getEvaluationContext(), ids));
     return new PlannedQuery(plan, ids, !resolver.hasUnversionedInput());
-  }
-
-  /** Concatenates the rows of plans that have the same column types and share {@code ids}. */
-  static PlannedQuery combinePlans(List<LogicalPlan> plans, IdAllocator ids) {
-    LogicalPlan first = plans.getFirst();
-    PlanNode root =
-        plans.size() == 1
-            ? first.root()
-            : new PlanNode.UnionAll(
-                plans.stream().map(LogicalPlan::root).toList(),
-                first.fields().stream()
-                    .map(field -> ids.createColumn(field.name(), field.type()))
-                    .toList());
-    // A plan reports TEXT for a parameter that it does not use.
-    List<DataType> parameterTypes =
-        IntStream.range(0, first.parameterTypes().size())
-            .mapToObj(i ->
-                plans.stream()
-                    .map(plan -> plan.parameterTypes().get(i))
-                    .filter(type -> !type.equals(DataType.TEXT))
-                    .findFirst()
-                    .orElse(DataType.TEXT))
-            .toList();
-    return new PlannedQuery(new LogicalPlan(root, first.fields(), parameterTypes), ids, false);
   }
 
   List<ResultColumn> getColumns() {

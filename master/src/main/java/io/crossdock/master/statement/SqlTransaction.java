@@ -238,9 +238,8 @@ public final class SqlTransaction {
   }
 
   /**
-   * For UPDATE, DELETE and MERGE, suspends compaction of the target until this transaction ends,
-   * and returns a scope with a later snapshot. Their planning runs a query, during which a
-   * compaction would replace the files that it finds.
+   * For a row change, suspends compaction of the target until this transaction ends, and returns a
+   * scope with a later snapshot, whose files no compaction replaces.
    */
   public StatementScope suspendCompaction(Statement statement, StatementScope scope) {
     if (!(statement instanceof Statement.ChangeRows change)) {

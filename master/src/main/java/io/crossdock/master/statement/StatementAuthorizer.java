@@ -36,17 +36,17 @@ final class StatementAuthorizer {
       case Statement.CreateView create -> checkCreate(create.name(), create.orReplace());
       case Statement.Insert insert -> {
         checkRelation(insert.table(), Privilege.INSERT);
-        if (insert.isOverwrite() || insert.replaceCondition() != null) {
+        if (insert.isOverwrite()) {
           checkRelation(insert.table(), Privilege.DELETE);
         }
       }
       case Statement.ChangeRows change ->
           change
-              .clauses()
-              .forEach(clause ->
+              .actions()
+              .forEach(action ->
                   checkRelation(
                       change.table(),
-                      switch (clause.action()) {
+                      switch (action) {
                         case INSERT -> Privilege.INSERT;
                         case UPDATE -> Privilege.UPDATE;
                         case DELETE -> Privilege.DELETE;

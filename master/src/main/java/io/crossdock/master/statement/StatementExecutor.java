@@ -17,7 +17,7 @@ import io.crossdock.master.session.SessionSettings;
 import io.crossdock.master.session.StatementResult;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.Expression;
-import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.plan.table.WriteResult;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ObjectKind;
@@ -250,7 +250,7 @@ public final class StatementExecutor {
                 cancellation);
     transaction.addEndListener(error -> tracked.finish(error.orElse(null)));
     RunningJob job = tracked.start(jobPlan);
-    List<WrittenFile> files = cancellation.waitFor(job.getCompletion());
+    WriteResult result = cancellation.waitFor(job.getCompletion());
     job.release();
     transaction.getStatementPin().widen();
     transaction.refreshView();
@@ -259,7 +259,7 @@ public final class StatementExecutor {
           plan.buildCommit(
               transaction,
               services.context().tableStore(),
-              files,
+              result,
               job.getCounters().retriedTaskCount() > 0));
     } catch (QueryException e) {
       tracked.finish(e);

@@ -13,11 +13,11 @@ import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.job.Cancellation;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.query.JobPlan;
-import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WriteResult;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.sql.ParsedStatement;
@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +44,10 @@ import org.jspecify.annotations.Nullable;
  * @param fileDirectory holds the data files of this write only
  * @param readsTable whether the query reads the target
  * @param replacedLocation for CREATE OR REPLACE, the version of the existing table at planning time
- * @param replacedFiles the data files that a REPLACE removes
+ * @param replacedFiles the files that a stored plan of the first release removes. The tasks of
+ *     later plans report them
  * @param lastRewrite for a REPLACE, the rewrite of the target that preceded planning
- * @param commandTag null if it counts the written rows
+ * @param commandTag the tag of a row change in a stored plan of the first release
  */
 public record WritePlan(
     int formatVersion,
@@ -58,6 +60,7 @@ public record WritePlan(
     List<String> replacedFiles,
     Relations.@Nullable Rewrite lastRewrite,
     @Nullable String commandTag,
+    Statement.@Nullable RowCommand rowCommand,
     JobPlan job) {
   public static final int FORMAT_VERSION = 1;
 
@@ -91,10 +94,7 @@ public record WritePlan(
         || (statement instanceof Statement.CopyFrom copy && !copy.isStdin());
   }
 
-  /**
-   * Plans a table write; empty if IF NOT EXISTS finds the table. UPDATE, DELETE and MERGE run a
-   * query here.
-   */
+  /** Plans a table write; empty if IF NOT EXISTS finds the table. */
   public static Optional<WritePlan> planWrite(
       String writeId,
       ParsedStatement parsed,
@@ -103,19 +103,7 @@ public record WritePlan(
       Cancellation cancellation) {
     Statement statement = parsed.statement();
     StatementAuthorizer.authorizeStatement(statement, scope);
-    if (statement instanceof Statement.ChangeRows change) {
-      RowReplacement replacement =
-          new RowChangePlanner(change, parameters, scope)
-              .planReplacement(parsed.sql(), cancellation);
-      return Optional.of(
-          buildPlan(
-              writeId,
-              Mode.REPLACE,
-              scope.getWritableTable(change.table()),
-              replacement.rows(),
-              replacement,
-              scope));
-    }
+
     if (statement instanceof Statement.CopyFrom copy) {
       return Optional.of(
           buildPlan(
@@ -126,28 +114,33 @@ public record WritePlan(
               null,
               scope));
     }
-    // UPDATE, DELETE and MERGE plan twice, so their evaluations could differ.
+
     StatementScope queryScope =
         scope.withPlanEvaluator(new PlanEvaluator(parsed.sql(), WorkloadClass.BATCH, cancellation));
+    if (statement instanceof Statement.ChangeRows change) {
+      return Optional.of(
+          buildPlan(
+              writeId,
+              Mode.REPLACE,
+              scope.getWritableTable(change.table()),
+              PlannedQuery.planStatement(change, parameters, queryScope).orElseThrow(),
+              change.command(),
+              queryScope));
+    }
     if (statement instanceof Statement.Insert insert) {
       Relation table = scope.getWritableTable(insert.table());
       PlannedQuery query = PlannedQuery.planStatement(insert, parameters, queryScope).orElseThrow();
-      if (insert.replaceCondition() == null) {
-        return Optional.of(
-            buildPlan(
-                writeId,
-                insert.isOverwrite() ? Mode.OVERWRITE : Mode.APPEND,
-                table,
-                query,
-                null,
-                queryScope));
-      }
-      RowReplacement replacement =
-          RowReplacement.planReplaceWhere(
-              table, insert.replaceCondition(), query, parameters, scope);
+
       return Optional.of(
-          buildPlan(writeId, Mode.REPLACE, table, replacement.rows(), replacement, scope));
+          buildPlan(
+              writeId,
+              insert.isOverwrite() ? Mode.OVERWRITE : Mode.APPEND,
+              table,
+              query,
+              null,
+              queryScope));
     }
+
     Statement.CreateTableAs create = (Statement.CreateTableAs) statement;
     if (!create.orReplace()
         && !CatalogStatements.checkCreatable(create.name(), create.ifNotExists(), scope)) {
@@ -181,7 +174,7 @@ public record WritePlan(
       Mode mode,
       Relation table,
       PlannedQuery query,
-      @Nullable RowReplacement replacement,
+      Statement.@Nullable RowCommand rowCommand,
       StatementScope scope) {
     String location = requireNonNull(table.metadataLocation());
     WriteTarget target =
@@ -201,9 +194,12 @@ public record WritePlan(
                 .anyMatch(scan ->
                     scan.source() instanceof ScanSource.IcebergTable source
                         && source.metadataLocation().equals(readLocation));
-    DistributedPlan plan =
-        query.distribute(new PlanNode.TableWrite(input, target, input.getOutputColumns()), scope);
-    JobPlan job = scope.resolveSplits(plan);
+    JobPlan job =
+        rowCommand != null
+            ? RowChangePlanner.planJob(query, target, scope)
+            : scope.resolveSplits(
+                query.distribute(
+                    new PlanNode.TableWrite(input, target, input.getOutputColumns()), scope));
     return new WritePlan(
         FORMAT_VERSION,
         writeId,
@@ -212,10 +208,11 @@ public record WritePlan(
         target.directory(),
         readsTable,
         replacedLocation,
-        replacement == null ? List.of() : List.copyOf(replacement.affectedFiles()),
+        List.of(),
         scope.transaction().get(Relations.LAST_REWRITES, table.id()).orElse(null),
-        replacement == null ? null : replacement.commandTag(),
-        replacement == null ? job : replacement.restrictSplits(job));
+        null,
+        rowCommand,
+        job);
   }
 
   boolean createsTable() {
@@ -229,19 +226,20 @@ public record WritePlan(
     return createsTable() ? requireNonNull(table.directory()) : fileDirectory;
   }
 
-  /** Returns the id of the target if the write replaces some of its files. */
+  /** Returns the id of the target if the write can replace some of its files. */
   public @Nullable String getRewrittenTableId() {
-    return replacedFiles.isEmpty() ? null : table.id();
+    return mode == Mode.REPLACE ? table.id() : null;
   }
 
-  /** For REPLACE WHERE, the count includes the rows that were written again. */
-  public String formatCommandTag(List<WrittenFile> files) {
+  public String formatCommandTag(WriteResult result) {
     if (commandTag != null) {
       return commandTag;
     }
+    if (rowCommand != null && rowCommand != Statement.RowCommand.INSERT) {
+      return rowCommand + " " + result.changedRowCount();
+    }
     String appendTag = mode == Mode.COPY ? "COPY " : "INSERT 0 ";
-    return (createsTable() ? "SELECT " : appendTag)
-        + files.stream().mapToLong(WrittenFile::rowCount).sum();
+    return (createsTable() ? "SELECT " : appendTag) + result.changedRowCount();
   }
 
   /** Returns the metadata locations of the scanned table versions, and that of the target. */
@@ -252,20 +250,20 @@ public record WritePlan(
   }
 
   /**
-   * Returns the change that publishes {@code files} and ends the write's intent.
+   * Returns the change that publishes {@code result} and ends the write's intent.
    *
    * @param mayHaveStrayFiles whether attempts that did not commit may have written files too
    */
   public Consumer<MetadataTransaction> buildCommit(
-      SqlTransaction owner,
-      TableStore tableStore,
-      List<WrittenFile> files,
-      boolean mayHaveStrayFiles) {
+      SqlTransaction owner, TableStore tableStore, WriteResult result, boolean mayHaveStrayFiles) {
+    List<WrittenFile> files = result.files();
+    List<String> removedFiles =
+        Stream.concat(replacedFiles.stream(), result.replacedFiles().stream()).toList();
     TableCommit commit =
         new TableCommit(
             owner,
             tableStore,
-            new TableChange(files, replacedFiles, List.of(), mode == Mode.OVERWRITE));
+            new TableChange(files, removedFiles, List.of(), mode == Mode.OVERWRITE));
     return transaction -> {
       if (transaction.get(WriteIntent.KEYSPACE, writeId).isEmpty()) {
         throw createConflict("its master lost contact with the others, which aborted the write");
@@ -289,7 +287,10 @@ public record WritePlan(
         Relations.checkNameAvailable(transaction, table.schemaName(), table.name());
       }
       if (mode == Mode.REPLACE) {
-        recordRewrite(transaction, tableStore.loadTable(requireNonNull(target.metadataLocation())));
+        recordRewrite(
+            transaction,
+            removedFiles,
+            tableStore.loadTable(requireNonNull(target.metadataLocation())));
       }
       commit.applyTo(transaction, target);
       transaction.remove(WriteIntent.KEYSPACE, writeId);
@@ -319,13 +320,14 @@ public record WritePlan(
    * Rewrites of one table are serializable. An append that commits first is ordered after the
    * rewrite, which leaves its rows as they are.
    */
-  private void recordRewrite(MetadataTransaction transaction, IcebergTable current) {
+  private void recordRewrite(
+      MetadataTransaction transaction, List<String> removedFiles, IcebergTable current) {
     Set<String> currentFiles =
         current.listDataFiles().stream().map(DataFileInfo::path).collect(Collectors.toSet());
     if (!transaction
             .get(Relations.LAST_REWRITES, table.id())
             .equals(Optional.ofNullable(lastRewrite))
-        || !currentFiles.containsAll(replacedFiles)) {
+        || !currentFiles.containsAll(removedFiles)) {
       throw new RewriteConflictException(table.name());
     }
     transaction.put(Relations.LAST_REWRITES, table.id(), new Relations.Rewrite(writeId));

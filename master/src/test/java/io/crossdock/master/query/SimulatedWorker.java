@@ -9,6 +9,7 @@ import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.table.WriteResult;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.ClassUsage;
@@ -243,7 +244,7 @@ final class SimulatedWorker implements Connection {
             isWrite ? null : output,
             partitionBytes,
             partitionBytes,
-            isWrite ? List.of(file) : List.of(),
+            new WriteResult(isWrite ? List.of(file) : List.of(), List.of(), 0),
             METRICS);
     finished.put(attempt, report);
     outbox.add(report);

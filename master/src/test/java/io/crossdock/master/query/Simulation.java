@@ -373,6 +373,7 @@ final class Simulation {
       } else {
         job.getCompletion()
             .resultNow()
+            .files()
             .forEach(file -> outputs.add(new SegmentId(jobId, file.path())));
         checkEachInputOnce(outputs, Simulation.this);
         Lineage result = new Lineage(new HashMap<>());

@@ -18,6 +18,8 @@ class IcebergStreamTablesTest {
                 sizeBytes,
                 1,
                 List.of(new ScalarValue.LongValue(partition)),
+                null,
+                null,
                 null));
   }
 

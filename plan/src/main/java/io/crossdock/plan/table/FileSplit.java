@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param contentVersion part of the key of cached file contents; 0 for a table's own files, which
  *     are immutable, and a hash that identifies the import for its registered or added files
  * @param rowCount an estimate, for sizing tasks
+ * @param firstRowId the id that the first row of the file inherits; see {@link RowLineage}
+ * @param sequenceNumber the data sequence number of the file
  */
 public record FileSplit(
     String path,
@@ -17,7 +19,31 @@ public record FileSplit(
     long endOffset,
     long rowCount,
     @Nullable DeletionVectorLocation deletionVector,
-    @Nullable FileProjection projection) {
+    @Nullable FileProjection projection,
+    @Nullable Long firstRowId,
+    @Nullable Long sequenceNumber) {
+  /** Creates a split of a file without row lineage. */
+  public FileSplit(
+      String path,
+      long fileSizeBytes,
+      long contentVersion,
+      long startOffset,
+      long endOffset,
+      long rowCount,
+      @Nullable DeletionVectorLocation deletionVector,
+      @Nullable FileProjection projection) {
+    this(
+        path,
+        fileSizeBytes,
+        contentVersion,
+        startOffset,
+        endOffset,
+        rowCount,
+        deletionVector,
+        projection,
+        null,
+        null);
+  }
 
   /** Returns a split of all rows of an immutable file that are not in {@code deletionVector}. */
   public static FileSplit ofFile(

@@ -32,6 +32,11 @@ public record TableColumn(
     this(fieldId, name, type, nullable, children, null);
   }
 
+  /** Returns true if the field id is in the range that Iceberg reserves for metadata columns. */
+  public boolean isMetadata() {
+    return fieldId > Integer.MAX_VALUE - 200;
+  }
+
   public TableColumn withModifier(@Nullable TypeModifier newModifier) {
     return new TableColumn(fieldId, name, type, nullable, children, newModifier);
   }

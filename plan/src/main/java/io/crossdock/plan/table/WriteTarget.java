@@ -55,6 +55,17 @@ public record WriteTarget(
         directory, columns, List.of(), List.of(), Compression.ZSTD, DEFAULT_FILE_SIZE_BYTES);
   }
 
+  /** Returns the target of a write that moves rows between files. */
+  public WriteTarget withRowLineage() {
+    return new WriteTarget(
+        directory,
+        RowLineage.appendColumns(columns),
+        partitionFields,
+        sortFields,
+        compression,
+        targetFileSizeBytes);
+  }
+
   public WriteTarget withDirectory(String newDirectory) {
     return new WriteTarget(
         newDirectory, columns, partitionFields, sortFields, compression, targetFileSizeBytes);

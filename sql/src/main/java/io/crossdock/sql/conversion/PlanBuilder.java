@@ -8,6 +8,7 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Assignment;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
+import io.crossdock.sql.decorrelation.ElementOrder;
 import io.crossdock.sql.decorrelation.LogicalNodes;
 import io.crossdock.sql.syntax.Construct;
 import java.util.ArrayList;
@@ -36,12 +37,14 @@ final class PlanBuilder {
   private final Map<Expression, Column> computedColumns = new HashMap<>();
   private final Map<RexNode, Column> sharedColumns = new HashMap<>();
   private final List<SortKey> inputOrder;
+  private final PlanNode input;
   private PlanNode node;
   private @Nullable Set<Column> nodeColumns;
 
   PlanBuilder(QueryContext context, PlanNode node) {
     this.context = context;
     this.node = node;
+    input = node;
     inputOrder = LogicalNodes.findOrder(node);
   }
 
@@ -51,6 +54,10 @@ final class PlanBuilder {
    */
   List<SortKey> getInputOrder() {
     return inputOrder;
+  }
+
+  List<SortKey> findWindowOrder() {
+    return ElementOrder.findWindowOrder(input);
   }
 
   PlanNode getNode() {

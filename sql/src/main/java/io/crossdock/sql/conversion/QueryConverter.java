@@ -11,15 +11,14 @@ import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.decorrelation.OuterColumns;
 import io.crossdock.sql.validation.AnalyzedQuery;
+import io.crossdock.sql.validation.AnalyzedRowChange;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.logical.LogicalProject;
 
 /** Converts one analyzed query, and gives its plan the columns that the statement requires. */
 public final class QueryConverter {
@@ -49,46 +48,16 @@ public final class QueryConverter {
 
   public LogicalPlan convertInsert(
       AnalyzedQuery query, List<TableColumn> tableColumns, List<String> columnNames) {
-    List<String> tableColumnNames = tableColumns.stream().map(TableColumn::name).toList();
-    List<String> targetNames = columnNames.isEmpty() ? tableColumnNames : columnNames;
-    int valueCount = query.columnNames().size();
-    if (valueCount > targetNames.size()
-        || (valueCount < targetNames.size() && !columnNames.isEmpty())) {
-      throw new QueryException(
-          SqlState.SYNTAX_ERROR,
-          "INSERT has %d expressions for %d target columns"
-              .formatted(valueCount, targetNames.size()));
-    }
-    List<DataType.Field> targets = new ArrayList<>();
-    for (String name : targetNames.subList(0, valueCount)) {
-      if (!tableColumnNames.contains(name)) {
-        throw new QueryException(
-            SqlState.UNDEFINED_COLUMN,
-            "column \"" + name + "\" of the target table does not exist");
-      } else if (targetNames.indexOf(name) < targets.size()) {
-        throw new QueryException(
-            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
-      }
-      targets.add(
-          new DataType.Field(
-              "column \"" + name + "\"", tableColumns.get(tableColumnNames.indexOf(name)).type()));
-    }
-    ConvertedPlan plan =
-        query.root() instanceof LogicalProject project && ValuesConverter.isValues(project)
-            ? new ValuesConverter(context).convertValues(project, targets)
-            : new RelationConverter(context).convertNode(query.root());
-    List<Expression> values = new ArrayList<>();
-    for (TableColumn column : tableColumns) {
-      int index = targetNames.indexOf(column.name());
-      values.add(
-          index < 0 || index >= valueCount
-              ? Expression.Literal.ofNull(column.type())
-              : context.coercions.applyModifier(
-                  context.coercions.convertForAssignment(
-                      plan.getUntypedField(index), targets.get(index)),
-                  column.modifier()));
-    }
-    return createPlan(plan.node(), tableColumnNames, values);
+    PlanNode rows =
+        new AssignmentConverter(context, tableColumns).convertRows(query.root(), columnNames);
+    return createPlan(
+        rows, tableColumns.stream().map(TableColumn::name).toList(), rows.getOutputColumns());
+  }
+
+  public LogicalPlan convertRowChange(AnalyzedRowChange change) {
+    PlanNode rows = new RowChangeConverter(context, change).convertChange();
+    List<Column> columns = rows.getOutputColumns();
+    return createPlan(rows, columns.stream().map(Column::name).toList(), columns);
   }
 
   private LogicalPlan createPlan(

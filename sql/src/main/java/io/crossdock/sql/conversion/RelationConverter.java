@@ -12,6 +12,7 @@ import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.sql.Relation;
 import io.crossdock.sql.decorrelation.Decorrelator;
+import io.crossdock.sql.decorrelation.ElementOrder;
 import io.crossdock.sql.decorrelation.LogicalNodes;
 import io.crossdock.sql.decorrelation.PlanCopier;
 import io.crossdock.sql.syntax.Construct;
@@ -91,7 +92,11 @@ final class RelationConverter {
     ResolvedRelation resolved = relationScan.getRelation();
     PlanNode node;
     switch (resolved.relation()) {
-case Relation.View view -> { RelNode query = Objects.requireNonNull(resolved.viewQuery()).root(); return context.withQueries.convertView(relationScan, () -> context.coercions.runInTimeZone(view.timeZone(), () -> convertNode(query)));
+      case Relation.View view -> {
+        RelNode query = Objects.requireNonNull(resolved.viewQuery()).root();
+        return context.withQueries.convertView(
+            relationScan,
+            () -> context.coercions.runInTimeZone(view.timeZone(), () -> convertNode(query)));
       }
       case Relation.Scan scan ->
           node =
@@ -147,8 +152,9 @@ case Relation.View view -> { RelNode query = Objects.requireNonNull(resolved.vie
       fields.add(column);
     }
     // Sort keys that are not select items stay available to an enclosing query.
-    builder
-        .getInputOrder()
+    Stream.concat(
+            builder.getInputOrder().stream(),
+            ElementOrder.findWindowOrder(builder.getNode()).stream())
         .forEach(key ->
             assignments.putIfAbsent(key.column(), new Assignment(key.column(), key.column())));
     return new ConvertedPlan(
@@ -325,7 +331,12 @@ case Relation.View view -> { RelNode query = Objects.requireNonNull(resolved.vie
     }
     node = sortKeys.isEmpty() ? node : new PlanNode.Sort(node, sortKeys);
     return input.withNode(
-        offset == 0 && count == Long.MAX_VALUE ? node : new PlanNode.Limit(node, offset, count));
+        offset == 0 && count == Long.MAX_VALUE
+            ? node
+            : new PlanNode.Limit(
+                ElementOrder.truncateSeries(node, LongMath.saturatedAdd(offset, count)),
+                offset,
+                count));
   }
 
   private OptionalLong evaluateRowCount(

@@ -134,7 +134,14 @@ public final class RowMultiplier {
                     new PlanNode.ScanColumn(value, TableColumn.of(value.name(), value.type())))));
       } else {
         builder.setNode(
-            new PlanNode.Unnest(builder.getNode(), arrays, elements, ordinality, false));
+            new PlanNode.Unnest(
+                builder.getNode(),
+                arrays,
+                elements,
+                ordinality == null
+                    ? context.createColumn("ordinality", DataType.BIGINT)
+                    : ordinality,
+                false));
       }
     }
   }

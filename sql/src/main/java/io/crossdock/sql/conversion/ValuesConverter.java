@@ -50,6 +50,15 @@ final class ValuesConverter {
       fields.add(context.createColumn("column" + (fields.size() + 1), values.getFirst().type()));
     }
 
+    int fieldCount = fields.size();
+    if (targets == null && rowCount > 1) {
+      // ElementOrder finds this column.
+      fields.add(context.createColumn("row_index", DataType.BIGINT));
+      columnValues.add(
+          IntStream.range(0, rowCount)
+              .<Expression>mapToObj(index -> Literal.ofLong(DataType.BIGINT, index))
+              .toList());
+    }
     // Consecutive constant rows share a Values node, and each other row is a projection.
     List<PlanNode> parts = new ArrayList<>();
     List<List<ScalarValue>> constantRows = null;
@@ -76,7 +85,7 @@ final class ValuesConverter {
       }
     }
     PlanNode node = parts.size() == 1 ? parts.getFirst() : new PlanNode.UnionAll(parts, fields);
-    return new ConvertedPlan(node, node.getOutputColumns());
+    return new ConvertedPlan(node, node.getOutputColumns().subList(0, fieldCount));
   }
 
   private List<Expression> convertColumn(

@@ -82,11 +82,13 @@ final class WindowConverter {
 
     Column output = context.createColumn(function.name(), signature.resultType());
     List<SortKey> sortKeys = builder.computeSortKeys(sortValues, window.sortOrders());
+    List<SortKey> inputOrder = builder.findWindowOrder();
     if (sortKeys.isEmpty()
-        && !builder.getInputOrder().isEmpty()
+        && !inputOrder.isEmpty()
         && frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
-        && !Repeatability.PEER_FUNCTIONS.contains(function.name())) {
-      sortKeys = builder.getInputOrder();
+        && !Repeatability.ignoresTies(
+            new WindowCall(output, function.name(), arguments, null, false, frame))) {
+      sortKeys = inputOrder;
       // Without ORDER BY all rows are peers, so a RANGE frame is the whole partition.
       frame = frame.mode() == WindowCall.FrameMode.ROWS ? frame : WHOLE_PARTITION;
     }

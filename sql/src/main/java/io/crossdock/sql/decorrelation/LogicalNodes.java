@@ -97,7 +97,7 @@ public final class LogicalNodes {
           findOrder(project.input()).stream()
               .takeWhile(key -> project.getOutputColumns().contains(key.column()))
               .toList();
-      default -> List.of();
+      default -> ElementOrder.findSequenceOrder(node);
     };
   }
 

@@ -16,7 +16,12 @@ public final class Materializer {
   public PlanNode prepareForCopies(PlanNode node) {
     return node instanceof PlanNode.Materialize || Repeatability.isRepeatable(node)
         ? node
-        : createReference(createId(), node);
+        : materializeRows(node);
+  }
+
+  /** Like {@link #prepareForCopies}, but a repeatable plan is also computed once. */
+  public PlanNode materializeRows(PlanNode node) {
+    return createReference(createId(), node);
   }
 
   /** Returns a reference to the rows {@code id}, which {@code node} computes, in their order. */

@@ -16,7 +16,7 @@ import java.util.Set;
  */
 public final class Repeatability {
   /** The window functions that have one result for all rows that tie in the order. */
-  public static final Set<String> PEER_FUNCTIONS =
+  private static final Set<String> PEER_FUNCTIONS =
       Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
 
   private Repeatability() {}
@@ -27,10 +27,12 @@ public final class Repeatability {
           case PlanNode.TableScan scan -> !(scan.source() instanceof ScanSource.Kafka);
           // Rows that tie in all their columns are interchangeable.
           case PlanNode.Limit limit ->
-              LogicalNodes.findOrder(limit).stream()
-                  .map(SortKey::column)
-                  .toList()
-                  .containsAll(limit.getOutputColumns());
+              limit.getOutputColumns().isEmpty()
+                  || (limit.input() instanceof PlanNode.Sort sort
+                      && sort.keys().stream()
+                          .map(SortKey::column)
+                          .toList()
+                          .containsAll(limit.getOutputColumns()));
           case PlanNode.Window window ->
               window.calls().stream().allMatch(Repeatability::ignoresTies);
           case PlanNode.Aggregate aggregate ->
@@ -50,7 +52,8 @@ public final class Repeatability {
     return !OuterColumns.getExpressions(node).stream().allMatch(FunctionRegistry::isDeterministic);
   }
 
-  private static boolean ignoresTies(WindowCall call) {
+  /** Returns true if the result does not depend on the order of the rows that tie. */
+  public static boolean ignoresTies(WindowCall call) {
     WindowCall.Frame frame = call.frame();
     boolean includesAllPeers =
         frame.mode() != WindowCall.FrameMode.ROWS

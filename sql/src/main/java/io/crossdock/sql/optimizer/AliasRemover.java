@@ -105,7 +105,12 @@ final class AliasRemover {
           new TableWrite(
               node.input(),
               node.target(),
-              node.columns().stream().map(this::resolveColumn).toList());
+              node.columns().stream().map(this::resolveColumn).toList(),
+              node.changes() == null
+                  ? null
+                  : new PlanNode.ChangeColumns(
+                      resolveColumn(node.changes().replacedFile()),
+                      resolveColumn(node.changes().changedRowCount())));
       case PlanNode node -> node;
     };
   }

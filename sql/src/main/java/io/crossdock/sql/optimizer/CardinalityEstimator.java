@@ -26,6 +26,7 @@ import io.crossdock.plan.PlanNode.Window;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.TableStatistics;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
 import java.util.Collections;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class CardinalityEstimator {
   private static final double BOUNDED_TOPIC_ROW_COUNT = 1e7;
   private static final double UNBOUNDED_ROW_COUNT = 1e24;
+  private static final double FILE_ROW_COUNT = 4e6;
 
   private final ScanPlanner scanPlanner;
   private final boolean isStream;
@@ -185,8 +187,16 @@ final class CardinalityEstimator {
             || scan.source() instanceof ScanSource.ParquetFiles;
     Map<Column, ColumnEstimate> columns = new HashMap<>();
     for (ScanColumn column : scan.columns()) {
+      if (column.source().equals(TableColumn.FILE_PATH)) {
+        columns.put(
+            column.column(),
+            ColumnEstimate.ofDomain(Math.ceil(rowCount / FILE_ROW_COUNT), rowCount));
+        continue;
+      }
       TableStatistics.ColumnStatistics known =
-          hasStatistics ? getStatistics(scan.source()).columns().get(column.source().name()) : null;
+          hasStatistics && !column.source().isMetadata()
+              ? getStatistics(scan.source()).columns().get(column.source().name())
+              : null;
       // A stream's keys are taken to be few, so that no join or filter makes it look smaller than a
       // table.
       columns.put(

@@ -123,12 +123,17 @@ final class ColumnPruner {
             selectIndexes(union.outputs(), indexes));
       }
       case Unnest unnest ->
-          node.mapInputs(input -> pruneToSet(input, addReferences(required, unnest.arrays())));
+          new Unnest(
+              pruneToSet(unnest.input(), addReferences(required, unnest.arrays())),
+              unnest.arrays(),
+              unnest.elementColumns(),
+              required.contains(unnest.ordinalityColumn()) ? unnest.ordinalityColumn() : null,
+              unnest.isOuter());
       case TimeWindow window ->
           node.mapInputs(
               input -> pruneToSet(input, addReferences(required, List.of(window.timeColumn()))));
       case TableWrite write ->
-          node.mapInputs(input -> pruneNode(input, new HashSet<>(write.columns())));
+          node.mapInputs(input -> pruneNode(input, new HashSet<>(write.listUsedColumns())));
     };
   }
 

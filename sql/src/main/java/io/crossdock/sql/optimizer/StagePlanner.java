@@ -27,9 +27,12 @@ import io.crossdock.plan.PlanNode.Unnest;
 import io.crossdock.plan.PlanNode.Values;
 import io.crossdock.plan.PlanNode.Window;
 import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.optimizer.CostModel.InputSize;
 import io.crossdock.sql.optimizer.Fragment.Distribution;
+import io.crossdock.vector.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +41,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the distribution of each node and cuts the plan into stages at the exchanges. */
 final class StagePlanner {
@@ -53,6 +57,9 @@ final class StagePlanner {
 
   /** The fragment that starts with each read of a shared stage. */
   private final Map<ExchangeRead, Fragment> sharedReaders = new HashMap<>();
+
+  /** The rows that a row change writes. The first input reads the rewritten files. */
+  private @Nullable UnionAll rowChangeUnion;
 
   StagePlanner(
       ScanPlanner scanPlanner,
@@ -76,6 +83,9 @@ final class StagePlanner {
   }
 
   List<Stage> planStages(PlanNode plan) {
+    if (plan instanceof TableWrite write && write.changes() != null) {
+      rowChangeUnion = write.findNodes(UnionAll.class).stream().findFirst().orElse(null);
+    }
     stages.addStage(planNode(plan), List.of(), 0);
     return stages.buildStages();
   }
@@ -346,6 +356,11 @@ final class StagePlanner {
   private Fragment planUnion(UnionAll union) {
     List<Fragment> inputs = new ArrayList<>(union.inputs().stream().map(this::planNode).toList());
     Distribution distribution = inputs.getFirst().distribution();
+    if (union == rowChangeUnion && distribution == Distribution.SPLITS) {
+      for (int i = 1; i < inputs.size(); i++) {
+        inputs.set(i, attachToSplit(inputs.get(i), union.inputs().get(i)));
+      }
+    }
     // Each input with key ranges has its own.
     if (inputs.stream().anyMatch(input -> input.distribution() == Distribution.RANGES)
         || inputs.stream().map(Fragment::distribution).distinct().count() > 1) {
@@ -367,6 +382,29 @@ final class StagePlanner {
     return new Fragment(
         new UnionAll(inputs.stream().map(Fragment::root).toList(), union.outputs()),
         distribution,
+        List.of());
+  }
+
+  /**
+   * Makes one task of a scan stage return the rows of a small {@code input}, by a join with a scan
+   * of one row. The stage's other rows then need no shuffle, and keep the order of their files.
+   */
+  private Fragment attachToSplit(Fragment input, PlanNode logicalNode) {
+    if (input.distribution() == Distribution.SPLITS
+        || !costModel.fitsBroadcast(estimator.getSize(logicalNode))) {
+      return input;
+    }
+    Column value = idAllocator.createColumn("value", DataType.BIGINT);
+    TableScan oneRow =
+        TableScan.of(
+            idAllocator.createScanId(),
+            new ScanSource.Series(0, 1, 1),
+            List.of(new PlanNode.ScanColumn(value, TableColumn.of(value.name(), value.type()))));
+    PlanNode rows = stages.addExchange(input, List.of(), 0).root();
+    return new Fragment(
+        new Join(
+            JoinType.INNER, oneRow, rows, List.of(), null, null, rows.getOutputColumns(), true),
+        Distribution.SPLITS,
         List.of());
   }
 

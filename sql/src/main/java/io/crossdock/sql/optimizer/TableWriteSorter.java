@@ -58,7 +58,8 @@ final class TableWriteSorter {
     return new TableWrite(
         new Sort(Plans.addColumns(write.input(), partitionValues), keys),
         write.target(),
-        write.columns());
+        write.columns(),
+        write.changes());
   }
 
   private static Expression createPartitionKey(Column column, WriteTarget.PartitionField field) {

@@ -1,80 +1,125 @@
 package io.crossdock.sql.parser;
 
 import com.google.common.base.Ascii;
-import io.crossdock.sql.ParsedExpression;
+import com.google.common.base.Enums;
 import io.crossdock.sql.QualifiedName;
-import io.crossdock.sql.Statement;
-import io.crossdock.sql.Statement.MatchKind;
 import io.crossdock.sql.Statement.RowAction;
-import io.crossdock.sql.Statement.RowClause;
-import io.crossdock.sql.conversion.RowMultiplier;
+import io.crossdock.sql.Statement.RowCommand;
 import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.RowChange;
+import io.crossdock.sql.syntax.RowChange.Clause;
+import io.crossdock.sql.syntax.RowChange.MatchKind;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.jspecify.annotations.Nullable;
 
-/** Parses UPDATE, DELETE and MERGE. */
+/** Parses UPDATE, DELETE, MERGE and INSERT ... REPLACE WHERE. */
 final class RowChangeParser {
-  private static final ParsedExpression TRUE = new ParsedExpression("TRUE");
-
   private final QueryGrammar cursor;
-  private final StatementParser statementParser;
 
-  RowChangeParser(QueryGrammar cursor, StatementParser statementParser) {
+  RowChangeParser(QueryGrammar cursor) {
     this.cursor = cursor;
-    this.statementParser = statementParser;
   }
 
-  Statement parseChange(String withClause) throws ParseException {
-    String command = Ascii.toUpperCase(cursor.readToken().image);
-    if (!command.equals("UPDATE")) {
-      cursor.expectTokens(command.equals("MERGE") ? "into" : "from");
+  RowChange parseChange() throws ParseException {
+    SqlNodeList withItems = cursor.isAt("with") ? cursor.WithList() : null;
+    RowCommand command =
+        Enums.getIfPresent(RowCommand.class, Ascii.toUpperCase(cursor.readToken().getKeyword()))
+            .toJavaUtil()
+            .orElseThrow(ParseException::new);
+    if (command != RowCommand.UPDATE) {
+      cursor.expectTokens(command == RowCommand.DELETE ? "from" : "into");
     }
     cursor.acceptTokens("only");
     QualifiedName table = cursor.parseQualifiedName();
+    if (command == RowCommand.INSERT) {
+      return parseReplacement(withItems, table);
+    }
     String alias =
         cursor.acceptTokens("as") || (cursor.peekToken().isIdentifier() && !cursor.isAt("set"))
             ? cursor.parseIdentifier()
             : table.name();
-    if (command.equals("MERGE")) {
+    if (command == RowCommand.MERGE) {
       cursor.expectTokens("using");
-      String sourceSql = parseSource();
+      RowChange.Source source = parseSource();
       cursor.expectTokens("on");
-      return new Statement.ChangeRows(
+      return new RowChange(
           command,
-          withClause,
+          withItems,
           table,
           alias,
-          sourceSql,
-          statementParser.parseExpression(),
-          parseMergeClauses());
+          source,
+          parseRowExpression("JOIN conditions"),
+          parseMergeClauses(),
+          null);
     }
-    boolean isUpdate = command.equals("UPDATE");
-    RowClause clause =
-        isUpdate
-            ? parseAssignments(MatchKind.MATCHED, TRUE)
-            : new RowClause(MatchKind.MATCHED, TRUE, RowAction.DELETE, List.of(), List.of());
-    String sourceSql = cursor.acceptTokens(isUpdate ? "from" : "using") ? parseSource() : null;
+    boolean isUpdate = command == RowCommand.UPDATE;
+    Clause clause =
+        isUpdate ? parseAssignments(MatchKind.MATCHED, createTrue()) : createDeleteClause();
+    RowChange.Source source =
+        cursor.acceptTokens(isUpdate ? "from" : "using") ? parseSource() : null;
     cursor.refuseTokens("where", "current", "of");
-    return new Statement.ChangeRows(
-        command, withClause, table, alias, sourceSql, parseCondition("where"), List.of(clause));
+    return new RowChange(
+        command,
+        withItems,
+        table,
+        alias,
+        source,
+        cursor.acceptTokens("where") ? parseRowExpression("WHERE") : createTrue(),
+        List.of(clause),
+        null);
   }
 
-  private String parseSource() throws ParseException {
-    SqlToken first = cursor.peekToken();
-    cursor.fromParser.parseFromList();
-    return statementParser.getTextFrom(first);
+  private RowChange parseReplacement(@Nullable SqlNodeList withItems, QualifiedName table)
+      throws ParseException {
+    List<String> columnNames = cursor.parseColumnNames();
+    cursor.expectTokens("replace", "where");
+    List<SqlNode> conditions = parseTwice(() -> parseRowExpression("REPLACE WHERE"));
+    SqlNode query =
+        cursor.acceptTokens("default", "values")
+            ? TextParser.parseQuery("VALUES (DEFAULT)")
+            : cursor.FullQuery();
+    cursor.refuseTokens("on", "conflict");
+    return new RowChange(
+        RowCommand.INSERT,
+        withItems,
+        table,
+        table.name(),
+        null,
+        conditions.getFirst(),
+        List.of(createDeleteClause()),
+        new RowChange.NewRows(columnNames, query, conditions.getLast()));
   }
 
-  private ParsedExpression parseCondition(String keyword) throws ParseException {
-    return cursor.acceptTokens(keyword) ? statementParser.parseExpression() : TRUE;
+  private RowChange.Source parseSource() throws ParseException {
+    List<SqlNode> trees = parseTwice(cursor.fromParser::parseFromList);
+    return new RowChange.Source(trees.getFirst(), trees.getLast());
   }
 
-  private List<RowClause> parseMergeClauses() throws ParseException {
-    List<RowClause> clauses = new ArrayList<>();
+  /** Returns two trees of the same tokens. */
+  private List<SqlNode> parseTwice(TokenCursor.ElementParser<SqlNode> parser)
+      throws ParseException {
+    SqlToken previous = cursor.getPreviousToken();
+    SqlNode firstTree = parser.parseElement();
+    cursor.token = previous;
+    return List.of(firstTree, parser.parseElement());
+  }
+
+  private static Clause createDeleteClause() {
+    return new Clause(MatchKind.MATCHED, createTrue(), RowAction.DELETE, List.of(), List.of());
+  }
+
+  private static SqlNode createTrue() {
+    return SyntaxNodes.createConstant(Construct.ConstantKind.BOOLEAN, "true");
+  }
+
+  private List<Clause> parseMergeClauses() throws ParseException {
+    List<Clause> clauses = new ArrayList<>();
     do {
       cursor.expectTokens("when");
       clauses.add(parseMergeClause(parseMatchKind()));
@@ -92,37 +137,37 @@ final class RowChangeParser {
         : MatchKind.NOT_MATCHED_BY_TARGET;
   }
 
-  private RowClause parseMergeClause(MatchKind match) throws ParseException {
-    ParsedExpression condition = parseCondition("and");
+  private Clause parseMergeClause(MatchKind match) throws ParseException {
+    SqlNode condition =
+        cursor.acceptTokens("and") ? parseRowExpression("WHEN conditions") : createTrue();
     cursor.expectTokens("then");
     if (cursor.acceptTokens("do", "nothing")) {
-      return new RowClause(match, condition, RowAction.NOTHING, List.of(), List.of());
+      return new Clause(match, condition, RowAction.NOTHING, List.of(), List.of());
     } else if (match == MatchKind.NOT_MATCHED_BY_TARGET) {
       cursor.expectTokens("insert");
       if (cursor.acceptTokens("default", "values")) {
-        return new RowClause(
-            match, condition, RowAction.INSERT, List.of(), List.of(new ParsedExpression("NULL")));
+        return new Clause(
+            match, condition, RowAction.INSERT, List.of(), List.of(SyntaxNodes.createNull()));
       }
       List<String> columnNames = cursor.parseColumnNames();
       cursor.expectTokens("values");
-      return new RowClause(
+      return new Clause(
           match,
           condition,
           RowAction.INSERT,
           columnNames,
           cursor.parseParenthesizedList(this::parseValue));
     } else if (cursor.acceptTokens("delete")) {
-      return new RowClause(match, condition, RowAction.DELETE, List.of(), List.of());
+      return new Clause(match, condition, RowAction.DELETE, List.of(), List.of());
     }
     cursor.expectTokens("update");
     return parseAssignments(match, condition);
   }
 
-  private RowClause parseAssignments(MatchKind match, ParsedExpression condition)
-      throws ParseException {
+  private Clause parseAssignments(MatchKind match, SqlNode condition) throws ParseException {
     cursor.expectTokens("set");
     List<String> columnNames = new ArrayList<>();
-    List<ParsedExpression> values = new ArrayList<>();
+    List<SqlNode> values = new ArrayList<>();
     do {
       if (cursor.isAt("(")) {
         columnNames.addAll(cursor.parseParenthesizedList(cursor::parseIdentifier));
@@ -145,31 +190,26 @@ final class RowChangeParser {
         throw TokenCursor.createSyntaxError("number of columns does not match number of values");
       }
     } while (cursor.acceptTokens(","));
-    return new RowClause(match, condition, RowAction.UPDATE, columnNames, values);
+    return new Clause(match, condition, RowAction.UPDATE, columnNames, values);
   }
 
   /** Every column's default is NULL. */
-  private ParsedExpression parseValue() throws ParseException {
-    if (cursor.acceptTokens("default")) {
-      return new ParsedExpression("NULL");
-    }
-    SqlToken first = cursor.peekToken();
+  private SqlNode parseValue() throws ParseException {
+    return cursor.acceptTokens("default")
+        ? SyntaxNodes.createNull()
+        : parseRowExpression("an assigned value");
+  }
+
+  /** Parses an expression that depends on one row only. */
+  private SqlNode parseRowExpression(String clauseName) throws ParseException {
     SqlNode value = cursor.expressionParser.parseExpression();
-    // The value becomes an item of a select list, where these would change the number of rows or
-    // depend on other rows.
     if (SyntaxNodes.containsConstruct(value, Construct.WindowFunction.class::isInstance)) {
       throw new QueryException(
-          SqlState.WINDOWING_ERROR, "window functions are not allowed in an assigned value");
+          SqlState.WINDOWING_ERROR, "window functions are not allowed in " + clauseName);
     } else if (SyntaxNodes.containsConstruct(value, Construct.Aggregate.class::isInstance)) {
       throw new QueryException(
-          SqlState.GROUPING_ERROR, "aggregate functions are not allowed in an assigned value");
-    } else if (SyntaxNodes.containsConstruct(
-        value,
-        construct ->
-            construct instanceof Construct.Function(String name)
-                && RowMultiplier.isSetReturning(name))) {
-      throw QueryException.createUnsupported("set-returning functions in an assigned value");
+          SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + clauseName);
     }
-    return new ParsedExpression(statementParser.getTextFrom(first));
+    return value;
   }
 }

@@ -1,14 +1,15 @@
 package io.crossdock.sql.parser;
 
 import com.google.common.base.Ascii;
-import io.crossdock.sql.ParsedExpression;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.parser.SqlToken.Category;
+import io.crossdock.sql.syntax.RowChange;
 import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -74,12 +75,6 @@ final class StatementParser {
     return new ParsedQuery(getTextFrom(first));
   }
 
-  ParsedExpression parseExpression() throws ParseException {
-    SqlToken first = cursor.peekToken();
-    cursor.expressionParser.parseExpression();
-    return new ParsedExpression(getTextFrom(first));
-  }
-
   /** Returns the text from {@code first} to the last consumed token. */
   String getTextFrom(SqlToken first) {
     return text.substring(first.startOffset, cursor.getPreviousToken().endOffset);
@@ -102,12 +97,10 @@ final class StatementParser {
       return new DefinitionParser(cursor, this).parseDrop();
     } else if (cursor.acceptTokens("alter")) {
       return new DefinitionParser(cursor, this).parseAlter();
-    } else if (WRITE_COMMANDS.contains(cursor.peekToken().getKeyword())) {
-      return parseWrite("");
-    } else if (isAtWriteAfterWith()) {
-      SqlToken first = cursor.peekToken();
-      cursor.WithList();
-      return parseWrite(getTextFrom(first));
+    } else if (WRITE_COMMANDS.contains(cursor.peekToken().getKeyword()) || isAtWriteAfterWith()) {
+      Statement write = parseWrite();
+      cursor.refuseTokens("returning");
+      return write;
     } else if (cursor.isAt("grant") || cursor.isAt("revoke")) {
       return new AccessParser(cursor).parseGrant();
     } else if (cursor.acceptTokens("copy")) {
@@ -138,13 +131,26 @@ final class StatementParser {
     return new Statement.Query(parseQuery());
   }
 
-  private Statement parseWrite(String withClause) throws ParseException {
-    Statement statement =
-        cursor.acceptTokens("insert")
-            ? parseInsert(withClause)
-            : new RowChangeParser(cursor, this).parseChange(withClause);
-    cursor.refuseTokens("returning");
-    return statement;
+  private Statement parseWrite() throws ParseException {
+    SqlToken previous = cursor.getPreviousToken();
+    SqlToken first = cursor.peekToken();
+    String withClause = "";
+    if (cursor.isAt("with")) {
+      cursor.WithList();
+      withClause = getTextFrom(first);
+    }
+    Statement insert = cursor.acceptTokens("insert") ? parseInsert(withClause) : null;
+    if (insert != null) {
+      return insert;
+    }
+    cursor.token = previous;
+    RowChange change = new RowChangeParser(cursor).parseChange();
+    Set<Statement.RowAction> actions = EnumSet.noneOf(Statement.RowAction.class);
+    change.clauses().forEach(clause -> actions.add(clause.action()));
+    if (change.newRows() != null) {
+      actions.add(Statement.RowAction.INSERT);
+    }
+    return new Statement.ChangeRows(change.command(), change.table(), actions, getTextFrom(first));
   }
 
   private boolean isAtWriteAfterWith() {
@@ -162,7 +168,8 @@ final class StatementParser {
     return false;
   }
 
-  private Statement.Insert parseInsert(String withClause) throws ParseException {
+  /** Returns null for REPLACE WHERE, which is a row change. */
+  private Statement.@Nullable Insert parseInsert(String withClause) throws ParseException {
     boolean isOverwrite = cursor.acceptTokens("overwrite");
     if (!isOverwrite) {
       cursor.expectTokens("into");
@@ -171,8 +178,9 @@ final class StatementParser {
     }
     QualifiedName table = cursor.parseQualifiedName();
     List<String> columnNames = cursor.parseColumnNames();
-    ParsedExpression replaceCondition =
-        !isOverwrite && cursor.acceptTokens("replace", "where") ? parseExpression() : null;
+    if (!isOverwrite && cursor.isAt("replace", "where")) {
+      return null;
+    }
     ParsedQuery query =
         cursor.acceptTokens("default", "values")
             ? new ParsedQuery("VALUES (DEFAULT)")
@@ -182,7 +190,6 @@ final class StatementParser {
         table,
         columnNames,
         isOverwrite,
-        replaceCondition,
         withClause.isEmpty() ? query : new ParsedQuery(withClause + " (" + query.sql() + ")"));
   }
 

@@ -8,6 +8,7 @@ import io.crossdock.sql.Statement;
 import io.crossdock.sql.parser.SqlToken.Category;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Queries;
+import io.crossdock.sql.syntax.RowChange;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -71,6 +72,10 @@ public final class TextParser {
         yield select;
       }
     };
+  }
+
+  public static RowChange parseRowChange(String text) {
+    return parseText(text, grammar -> new RowChangeParser(grammar).parseChange());
   }
 
   /** Parses an expression in which {@code argumentFinder} supplies the tree of each {@code $n}. */

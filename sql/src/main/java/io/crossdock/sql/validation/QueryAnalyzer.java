@@ -6,6 +6,7 @@ import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Relation;
 import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.parser.TextParser;
+import io.crossdock.sql.syntax.RowChange;
 import io.crossdock.sql.syntax.TableReference;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -51,12 +52,22 @@ public final class QueryAnalyzer {
   }
 
   public AnalyzedQuery analyzeQuery(ParsedQuery parsed) {
+    return analyzeTree(TextParser.parseQuery(parsed));
+  }
+
+  /** {@code target} is the statement's table, with its schema. */
+  public AnalyzedRowChange analyzeRowChange(String sql, QualifiedName target) {
+    RowChange change = TextParser.parseRowChange(sql);
+    return new AnalyzedRowChange(change, analyzeTree(change.createScopeQuery(target)).root());
+  }
+
+  private AnalyzedQuery analyzeTree(SqlNode tree) {
     try {
       CatalogReader catalog =
           new CatalogReader(identifier -> resolveRelation(identifier).columnNames());
       QueryValidator validator =
           new QueryValidator(catalog, this::resolveRelation, resolver::qualifyName, typeDeriver);
-      SqlNode query = validator.validate(TextParser.parseQuery(parsed));
+      SqlNode query = validator.validate(tree);
       RelNode root = validator.createConverter().convertToAlgebra(query);
       return new AnalyzedQuery(
           root, RowTypes.getColumnNames(validator.getValidatedNodeType(query)));

@@ -6,18 +6,21 @@ import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.pipeline.TaskExecutor;
 import io.crossdock.execution.scheduler.CooperativeTask;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.RowLineage;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.worker.TaskContext;
 import io.crossdock.worker.WorkerContext;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -69,16 +72,17 @@ final class CompactionTask implements CooperativeTask {
   private SourceOperator createRewrite(List<FileSplit> files) {
     WriteTarget target = command.target();
     IdAllocator ids = new IdAllocator();
-    List<PlanNode.ScanColumn> scanColumns =
-        target.columns().stream()
-            .map(column ->
-                new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
-            .toList();
     PlanNode.TableScan scan =
-        PlanNode.TableScan.of(
-            ids.createScanId(),
-            new ScanSource.IcebergTable("compaction", target.directory()),
-            scanColumns);
+        RowLineage.createScan(
+            new ScanSource.IcebergTable("compaction", target.directory()), target.columns(), ids);
+    List<PlanNode.Assignment> assignments =
+        new ArrayList<>(
+            PlanNode.Project.ofColumns(scan, scan.outputs().subList(0, target.columns().size()))
+                .assignments());
+    for (Expression value : RowLineage.createValues(scan)) {
+      assignments.add(new PlanNode.Assignment(ids.createColumn("lineage", value.type()), value));
+    }
+    PlanNode rows = new PlanNode.Project(scan, assignments);
     List<SortKey> sortKeys =
         target.sortFields().stream()
             .map(field ->
@@ -89,7 +93,9 @@ final class CompactionTask implements CooperativeTask {
             .toList();
     PlanNode write =
         new PlanNode.TableWrite(
-            sortKeys.isEmpty() ? scan : new PlanNode.Sort(scan, sortKeys), target, scan.outputs());
+            sortKeys.isEmpty() ? rows : new PlanNode.Sort(rows, sortKeys),
+            target.withRowLineage(),
+            rows.getOutputColumns());
     return SplitOperatorFactory.createSource(
         write,
         List.of(
@@ -98,6 +104,6 @@ final class CompactionTask implements CooperativeTask {
         worker,
         builds,
         context,
-        writtenFiles::add);
+        result -> writtenFiles.addAll(result.files()));
   }
 }

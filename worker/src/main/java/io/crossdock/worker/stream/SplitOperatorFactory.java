@@ -11,7 +11,7 @@ import io.crossdock.execution.pipeline.TaskOperatorFactory;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
-import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.plan.table.WriteResult;
 import io.crossdock.worker.Connectors;
 import io.crossdock.worker.TaskContext;
 import io.crossdock.worker.WorkerContext;
@@ -28,18 +28,18 @@ final class SplitOperatorFactory implements TaskOperatorFactory {
   private final Connectors connectors;
   private final Map<Integer, BoundScan> scans;
   private final TaskContext context;
-  private final Consumer<WrittenFile> fileListener;
+  private final Consumer<WriteResult> resultListener;
 
   private SplitOperatorFactory(
       Connectors connectors,
       List<BoundScan> scans,
       TaskContext context,
-      Consumer<WrittenFile> fileListener) {
+      Consumer<WriteResult> resultListener) {
     this.connectors = connectors;
     this.scans =
         scans.stream().collect(Collectors.toMap(bound -> bound.scan().scanId(), bound -> bound));
     this.context = context;
-    this.fileListener = fileListener;
+    this.resultListener = resultListener;
   }
 
   /** Returns the rows of {@code root}. {@code builds} holds the tables of its broadcast joins. */
@@ -49,9 +49,9 @@ final class SplitOperatorFactory implements TaskOperatorFactory {
       WorkerContext worker,
       SharedJoinBuilds builds,
       TaskContext context,
-      Consumer<WrittenFile> fileListener) {
+      Consumer<WriteResult> resultListener) {
     return new PlanCompiler(
-            new SplitOperatorFactory(worker.connectors(), scans, context, fileListener),
+            new SplitOperatorFactory(worker.connectors(), scans, context, resultListener),
             builds,
             context)
         .createSource(root);
@@ -65,7 +65,7 @@ final class SplitOperatorFactory implements TaskOperatorFactory {
 
   @Override
   public Operator createTableWrite(PlanNode.TableWrite write) {
-    return connectors.createTableWrite(write, context, fileListener);
+    return connectors.createTableWrite(write, context, resultListener);
   }
 
   @Override
