@@ -13,7 +13,6 @@ import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -50,18 +49,10 @@ final class ParquetFileFinder {
   }
 
   ParquetFileSet openFiles(String pattern) {
-    int directoryLength = getDirectory(pattern).length();
     return new ParquetFileSet(
         ConcurrentCalls.mapAll(
             findFiles(pattern, InputFormat.PARQUET::acceptsFile),
-            file ->
-                new ParquetFileSet.File(
-                    file,
-                    loadFooter(file),
-                    file.location().equals(pattern)
-                        ? Map.of()
-                        : PartitionDirectories.parsePath(
-                            file.location().substring(directoryLength)))));
+            file -> new ParquetFileSet.File(file, loadFooter(file), pattern)));
   }
 
   /**
@@ -132,7 +123,7 @@ final class ParquetFileFinder {
   }
 
   /** Returns the part of {@code pattern} that has no wildcards, with a slash at the end. */
-  private static String getDirectory(String pattern) {
+  static String getDirectory(String pattern) {
     int wildcardIndex = WILDCARDS.indexIn(pattern);
     return wildcardIndex < 0
         ? CharMatcher.is('/').trimTrailingFrom(pattern) + "/"

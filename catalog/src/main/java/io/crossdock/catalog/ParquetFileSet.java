@@ -23,9 +23,7 @@ import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -34,8 +32,8 @@ import org.apache.parquet.format.Statistics;
 
 /** The files of one {@code read_parquet} call. Their columns are united by name. */
 public final class ParquetFileSet {
-  /** {@code partitionValues} is the result of {@link PartitionDirectories#parsePath}. */
-  record File(BlobInfo info, ParquetFooter footer, Map<String, String> partitionValues) {}
+  /** A file that {@code pattern} matches. */
+  record File(BlobInfo info, ParquetFooter footer, String pattern) {}
 
   private final List<File> files;
   private final List<TableColumn> columns = new ArrayList<>();
@@ -43,21 +41,15 @@ public final class ParquetFileSet {
   ParquetFileSet(List<File> files) {
     this.files = files;
     List<DataType.Field> fields = List.of();
-    Map<String, List<String>> partitionValues = new LinkedHashMap<>();
     for (File file : files) {
       fields = ParquetTypes.uniteFields(fields, getDeclaredFields(file));
-      file.partitionValues()
-          .forEach((name, value) ->
-              partitionValues.computeIfAbsent(name, _ -> new ArrayList<>()).add(value));
     }
     fields.forEach(field ->
         columns.add(TableColumn.of(field.name(), ParquetTypes.resolveUnknown(field.type()))));
     files.forEach(this::checkColumns);
-    partitionValues.forEach((name, values) -> {
-      if (columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(name))) {
-        columns.add(TableColumn.of(name, PartitionDirectories.inferType(values)));
-      }
-    });
+    columns.addAll(
+        PartitionDirectories.inferColumns(
+            files.getFirst().pattern(), files.stream().map(File::info).toList(), columns));
   }
 
   /**
@@ -132,7 +124,7 @@ public final class ParquetFileSet {
     for (File file : files) {
       ParquetField field = ParquetFooter.findField(file.footer().fields(), column);
       if (field == null) {
-        ScalarValue constant = PartitionDirectories.getValue(file, column);
+        ScalarValue constant = getConstant(file, column);
         bounds = bounds.merge(column.type(), ColumnBounds.ofConstant(constant));
         nullCount += constant.isNull() ? file.footer().rowCount() : 0;
         continue;
@@ -208,21 +200,25 @@ public final class ParquetFileSet {
    * have.
    */
   static Map<String, ScalarValue> getPartitionValues(File file, Collection<TableColumn> columns) {
-    Map<String, ScalarValue> values = new LinkedHashMap<>();
-    for (TableColumn column : columns) {
-      if (file.partitionValues().containsKey(column.name().toLowerCase(Locale.ROOT))
-          && ParquetFooter.findField(file.footer().fields(), column) == null) {
-        values.put(column.name(), PartitionDirectories.getValue(file, column));
-      }
-    }
-    return values;
+    return PartitionDirectories.getValues(
+        file.pattern(),
+        file.info().location(),
+        columns.stream()
+            .filter(column -> ParquetFooter.findField(file.footer().fields(), column) == null)
+            .toList());
+  }
+
+  /** Returns the value of a column that {@code file} does not store. */
+  private static ScalarValue getConstant(File file, TableColumn column) {
+    return getPartitionValues(file, List.of(column))
+        .getOrDefault(column.name(), ScalarValue.ofNull());
   }
 
   static ColumnBounds findBounds(File file, RowGroupMetadata rowGroup, TableColumn column) {
     ParquetFooter footer = file.footer();
     ParquetField field = ParquetFooter.findField(footer.fields(), column);
     if (field == null) {
-      return ColumnBounds.ofConstant(PartitionDirectories.getValue(file, column));
+      return ColumnBounds.ofConstant(getConstant(file, column));
     } else if (field.type().isNested() || column.type().isNested()) {
       return ColumnBounds.UNKNOWN;
     }

@@ -2,6 +2,7 @@ package io.crossdock.catalog;
 
 import io.crossdock.parquet.format.ParquetFormatException;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.BlobInfo;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -11,6 +12,8 @@ import io.crossdock.vector.text.ValueText;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -22,7 +25,7 @@ import java.util.regex.Pattern;
 /**
  * The column values in directory names such as {@code day=2026-03-15}, which Hive and Spark write.
  */
-final class PartitionDirectories {
+public final class PartitionDirectories {
   private static final Pattern DIRECTORY = Pattern.compile("(?<![^/])([^/=]+)=([^/]*)/");
   private static final Pattern ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})+");
   private static final Pattern INTEGER = Pattern.compile("0|-?[1-9]\\d{0,17}");
@@ -31,8 +34,12 @@ final class PartitionDirectories {
 
   private PartitionDirectories() {}
 
-  /** Returns the values in {@code relativePath} in order, by column name in lower case. */
-  static Map<String, String> parsePath(String relativePath) {
+  /** Returns, by column name in lower case, the values below the directory of {@code pattern}. */
+  private static Map<String, String> parsePath(String pattern, String location) {
+    String relativePath =
+        location.equals(pattern)
+            ? ""
+            : location.substring(ParquetFileFinder.getDirectory(pattern).length());
     Map<String, String> values = new LinkedHashMap<>();
     for (MatchResult directory : DIRECTORY.matcher(relativePath).results().toList()) {
       String name = decodeEscapes(directory.group(1)).toLowerCase(Locale.ROOT);
@@ -53,10 +60,39 @@ final class PartitionDirectories {
             Matcher.quoteReplacement(URLDecoder.decode(escapes.group(), StandardCharsets.UTF_8)));
   }
 
+  /** Returns the columns that the directories of {@code files} add to {@code storedColumns}. */
+  public static List<TableColumn> inferColumns(
+      String pattern, List<BlobInfo> files, List<TableColumn> storedColumns) {
+    Map<String, List<String>> values = new LinkedHashMap<>();
+    for (BlobInfo file : files) {
+      parsePath(pattern, file.location())
+          .forEach(
+              (name, value) -> values.computeIfAbsent(name, _ -> new ArrayList<>()).add(value));
+    }
+    storedColumns.forEach(column -> values.remove(column.name().toLowerCase(Locale.ROOT)));
+    return values.entrySet().stream()
+        .map(entry -> TableColumn.of(entry.getKey(), inferType(entry.getValue())))
+        .toList();
+  }
+
+  /** Returns, by name, the values of those {@code columns} that a directory of the file names. */
+  public static Map<String, ScalarValue> getValues(
+      String pattern, String location, Collection<TableColumn> columns) {
+    Map<String, String> texts = parsePath(pattern, location);
+    Map<String, ScalarValue> values = new LinkedHashMap<>();
+    for (TableColumn column : columns) {
+      String text = texts.get(column.name().toLowerCase(Locale.ROOT));
+      if (text != null) {
+        values.put(column.name(), parseValue(text, column, location));
+      }
+    }
+    return values;
+  }
+
   /**
    * Returns a type that holds all of {@code texts} without a change. Codes such as 007 stay text.
    */
-  static DataType inferType(List<String> texts) {
+  private static DataType inferType(List<String> texts) {
     List<String> values = texts.stream().filter(text -> !text.equals(NULL_TEXT)).toList();
     if (values.isEmpty()) {
       return DataType.TEXT;
@@ -66,10 +102,7 @@ final class PartitionDirectories {
     return values.stream().allMatch(DATE.asMatchPredicate()) ? DataType.DATE : DataType.TEXT;
   }
 
-  /** Returns NULL if no directory of {@code file} names {@code column}. */
-  static ScalarValue getValue(ParquetFileSet.File file, TableColumn column) {
-    String text =
-        file.partitionValues().getOrDefault(column.name().toLowerCase(Locale.ROOT), NULL_TEXT);
+  private static ScalarValue parseValue(String text, TableColumn column, String location) {
     if (text.equals(NULL_TEXT)) {
       return ScalarValue.ofNull();
     } else if (column.type().isNested()
@@ -83,7 +116,7 @@ final class PartitionDirectories {
     try {
       return ValueText.parse(column.type(), text, ZoneOffset.UTC);
     } catch (QueryException failure) {
-      throw ParquetFormatException.describeFailure(file.info().location(), failure);
+      throw ParquetFormatException.describeFailure(location, failure);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.crossdock.plan;
 
 import io.crossdock.plan.table.TableColumn;
 import java.util.List;
+import java.util.Objects;
 
 /** What a scan reads. */
 public sealed interface ScanSource {
@@ -25,10 +26,20 @@ public sealed interface ScanSource {
    * CSV, text or JSON files. A split is one whole file.
    *
    * @param isClientData whether the one file holds the input of COPY FROM STDIN
+   * @param partitionColumns the columns whose values are in directory names
    */
   record TextFiles(
-      String pattern, TextFormat format, List<TableColumn> columns, boolean isClientData)
-      implements ScanSource {}
+      String pattern,
+      TextFormat format,
+      List<TableColumn> columns,
+      boolean isClientData,
+      List<TableColumn> partitionColumns)
+      implements ScanSource {
+    public TextFiles {
+      // A stored plan can lack the component.
+      partitionColumns = Objects.requireNonNullElse(partitionColumns, List.of());
+    }
+  }
 
   /** A Kafka topic: up to its current end in a query, unbounded in a stream. */
   record Kafka(SourceDefinition definition) implements ScanSource {}

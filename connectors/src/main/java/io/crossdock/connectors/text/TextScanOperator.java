@@ -11,16 +11,23 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TextFormat;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.text.TimeZones;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +40,8 @@ public final class TextScanOperator implements SourceOperator {
   private final ScanSource.TextFiles source;
   private final BlobStore blobStore;
   private final ZoneId zone;
-  private final Iterator<String> paths;
+  private final Iterator<FileSplit> files;
+  private final List<TableColumn> columns;
   private final List<Integer> columnIndexes;
   private final Operator filter;
   private @Nullable CompletableFuture<Optional<RowBatch>> pendingBatch;
@@ -42,15 +50,16 @@ public final class TextScanOperator implements SourceOperator {
   // Only the thread of pendingBatch uses these.
   private @Nullable TextInput input;
   private @Nullable BatchReader reader;
+  private Map<String, ScalarValue> partitionValues = Map.of();
 
   public TextScanOperator(
       PlanNode.TableScan scan, List<Split> splits, BlobStore blobStore, OperatorContext context) {
     source = (ScanSource.TextFiles) scan.source();
     this.blobStore = blobStore;
     zone = TimeZones.parseZone(context.getEvaluationContext().timeZone());
-    paths = splits.stream().map(split -> ((Split.File) split).file().path()).iterator();
-    columnIndexes =
-        scan.columns().stream().map(column -> source.columns().indexOf(column.source())).toList();
+    files = splits.stream().map(split -> ((Split.File) split).file()).iterator();
+    columns = scan.columns().stream().map(PlanNode.ScanColumn::source).toList();
+    columnIndexes = columns.stream().map(source.columns()::indexOf).toList();
     filter =
         new FilterProjectOperator(
             scan.columns().stream().map(PlanNode.ScanColumn::column).toList(),
@@ -73,8 +82,7 @@ public final class TextScanOperator implements SourceOperator {
       isFinished = true;
       return null;
     }
-    filter.addInput(
-        new RowBatch(columnIndexes.stream().map(batch::getColumn).toList(), batch.rowCount()));
+    filter.addInput(batch);
     return filter.pollOutput();
   }
 
@@ -82,11 +90,11 @@ public final class TextScanOperator implements SourceOperator {
     try {
       while (true) {
         RowBatch batch = reader == null ? null : reader.readBatch();
-        if (batch != null || !paths.hasNext()) {
-          return Optional.ofNullable(batch);
+        if (batch != null || !files.hasNext()) {
+          return Optional.ofNullable(batch).map(this::projectColumns);
         }
         closeInput();
-        openFile(paths.next());
+        openFile(files.next());
       }
     } catch (IOException | UncheckedIOException failure) {
       throw new QueryException(
@@ -96,7 +104,24 @@ public final class TextScanOperator implements SourceOperator {
     }
   }
 
-  private void openFile(String path) throws IOException {
+  private RowBatch projectColumns(RowBatch batch) {
+    List<ColumnVector> vectors = new ArrayList<>();
+    for (int i = 0; i < columns.size(); i++) {
+      TableColumn column = columns.get(i);
+      vectors.add(
+          columnIndexes.get(i) >= 0
+              ? batch.getColumn(columnIndexes.get(i))
+              : ConstantVector.of(
+                  column.type(),
+                  partitionValues.getOrDefault(column.name(), ScalarValue.ofNull()),
+                  batch.rowCount()));
+    }
+    return new RowBatch(vectors, batch.rowCount());
+  }
+
+  private void openFile(FileSplit file) throws IOException {
+    String path = file.path();
+    partitionValues = file.projection() == null ? Map.of() : file.projection().constants();
     TextFormat format = source.format();
     input =
         new TextInput(

@@ -419,4 +419,21 @@ class TextFileTest {
     }
     assertThat(output).content(UTF_8).isEqualTo(content);
   }
+
+  @Test
+  void readsHiveStyleDirectory() throws Exception {
+    for (int day = 15; day <= 16; day++) {
+      Files.createDirectory(directory.resolve("day=2026-03-" + day));
+      writeFile("day=2026-03-%d/000000_0".formatted(day), "");
+      writeFile("day=2026-03-%d/000001_0".formatted(day), "id\n%d\n".formatted(day));
+      writeFile("day=2026-03-%d/.a.csv".formatted(day), "id\n0\n");
+    }
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT * FROM read_csv('%s') WHERE day > '2026-03-15'".formatted(directory)))
+          .containsExactly("16|2026-03-16");
+    }
+  }
 }

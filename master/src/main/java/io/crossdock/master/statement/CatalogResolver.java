@@ -39,6 +39,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the planner's names against a statement's view of the metadata. */
@@ -260,7 +261,9 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
               pattern,
               options,
               scope.services().context());
-      return new Scan(files, files.columns());
+      return new Scan(
+          files,
+          Stream.concat(files.columns().stream(), files.partitionColumns().stream()).toList());
     } else if (!options.isEmpty()) {
       throw QueryException.createUnsupported("options of read_parquet");
     }

@@ -82,7 +82,8 @@ final class CopyStatements {
                     requireNonNull(copy.path()),
                     parseFormat(copy.options()),
                     columns,
-                    copy.isStdin()),
+                    copy.isStdin(),
+                    List.of()),
                 columns));
     IdAllocator ids = new IdAllocator();
     return new PlannedQuery(

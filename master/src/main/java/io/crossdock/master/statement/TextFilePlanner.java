@@ -1,12 +1,14 @@
 package io.crossdock.master.statement;
 
 import io.crossdock.catalog.InputFormat;
+import io.crossdock.catalog.PartitionDirectories;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.execution.text.ColumnInference;
 import io.crossdock.execution.text.TextInput;
 import io.crossdock.master.MasterContext;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.TextFormat;
+import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.SqlParser;
@@ -31,16 +33,16 @@ final class TextFilePlanner {
     Map<String, String> options = new HashMap<>(arguments);
     String columnList = options.remove("columns");
     TextFormat format = TextFormat.parseOptions(options, kind, false);
+    List<BlobInfo> files = findFiles(pattern, format, context.tableStore());
     if (columnList != null) {
-      return new ScanSource.TextFiles(
+      return createSource(
           pattern,
           format,
           SqlParser.parseColumns(columnList).stream()
               .map(column -> TableColumn.of(column.name(), column.type(), !column.isNotNull()))
               .toList(),
-          false);
+          files);
     }
-    List<BlobInfo> files = findFiles(pattern, format, context.tableStore());
     String path =
         files.stream()
             .filter(file -> file.sizeBytes() > 0)
@@ -48,27 +50,44 @@ final class TextFilePlanner {
             .orElse(files.getFirst())
             .location();
     try (TextInput input = new TextInput(context.blobStore(), path, path, format.encoding())) {
-      return new ScanSource.TextFiles(
+      return createSource(
           pattern,
           format.header() == TextFormat.Header.FALSE && format.kind() != TextFormat.Kind.JSON
               ? format
               : format.withHeader(TextFormat.Header.MATCH),
           ColumnInference.inferColumns(input, format),
-          false);
+          files);
     } catch (IOException | UncheckedIOException failure) {
       throw new QueryException(
           SqlState.IO_ERROR, "could not read '%s': %s".formatted(path, failure), failure);
     }
   }
 
+  private static ScanSource.TextFiles createSource(
+      String pattern, TextFormat format, List<TableColumn> columns, List<BlobInfo> files) {
+    return new ScanSource.TextFiles(
+        pattern,
+        format,
+        columns,
+        false,
+        PartitionDirectories.inferColumns(pattern, files, columns));
+  }
+
   static List<FileSplit> planSplits(ScanSource.TextFiles source, TableStore store) {
     return findFiles(source.pattern(), source.format(), store).stream()
         .map(file ->
-            FileSplit.ofFile(
+            new FileSplit(
                 file.location(),
                 file.sizeBytes(),
+                file.contentVersion(),
+                0,
+                file.sizeBytes(),
                 1 + file.sizeBytes() / ASSUMED_FIELD_BYTES / source.columns().size(),
-                null))
+                null,
+                FileProjection.of(
+                    PartitionDirectories.getValues(
+                        source.pattern(), file.location(), source.partitionColumns()),
+                    List.of())))
         .toList();
   }
 
