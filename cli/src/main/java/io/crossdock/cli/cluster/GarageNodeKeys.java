@@ -40,11 +40,14 @@ final class GarageNodeKeys {
     return Files.readString(getKeyFile(directory, node)).substring(2 * KEY_PART_BYTES);
   }
 
-  /** Writes the key to the file from which Garage reads it. */
+  /** Writes the key to the files from which Garage reads it. */
   static void installKey(ClusterDirectory directory, Node node) throws IOException {
     ClusterDirectory.writeFile(
         directory.getDataDirectory(node).resolve("metadata/node_key"),
         HexFormat.of().parseHex(Files.readString(getKeyFile(directory, node))));
+    ClusterDirectory.writeFile(
+        directory.getDataDirectory(node).resolve("metadata/node_key.pub"),
+        HexFormat.of().parseHex(readNodeId(directory, node)));
   }
 
   private static Path getKeyFile(ClusterDirectory directory, Node node) {

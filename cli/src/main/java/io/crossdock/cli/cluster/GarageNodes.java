@@ -3,9 +3,11 @@ package io.crossdock.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.net.InetAddresses;
 import io.crossdock.cli.CommandException;
 import io.crossdock.cli.cluster.ClusterDirectory.Secret;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,7 +72,7 @@ final class GarageNodes {
     for (Node node : runningNodes) {
       for (Node peer : nodeIds.keySet()) {
         if (!peer.equals(node)) {
-          String peerAddress = spec.getAddress(Endpoint.GARAGE_RPC, peer);
+          String peerAddress = resolveAddress(Endpoint.GARAGE_RPC, peer);
           waitUntilSuccessful(node, "node", "connect", nodeIds.get(peer) + "@" + peerAddress);
         }
       }
@@ -100,9 +102,16 @@ final class GarageNodes {
     ClusterDirectory.syncPath(directory.getDataDirectory(node));
   }
 
-  private String buildConfig(Node node) {
+  /** Garage accepts no host name as a listen address. */
+  private String resolveAddress(Endpoint endpoint, Node node) throws IOException {
+    return InetAddresses.toUriString(InetAddress.getByName(spec.getHost(node)))
+        + ":"
+        + spec.getPort(endpoint, node);
+  }
+
+  private String buildConfig(Node node) throws IOException {
     Path dataDirectory = directory.getDataDirectory(node);
-    String rpcAddress = spec.getAddress(Endpoint.GARAGE_RPC, node);
+    String rpcAddress = resolveAddress(Endpoint.GARAGE_RPC, node);
     return """
     metadata_dir = %s
     data_dir = %s
@@ -131,7 +140,7 @@ final class GarageNodes {
             rpcAddress,
             quotePath(directory.getSecretFile(Secret.GARAGE_RPC_SECRET)),
             REGION,
-            spec.getAddress(Endpoint.S3, node));
+            resolveAddress(Endpoint.S3, node));
   }
 
   /** A JSON string is also a TOML basic string. */
