@@ -47,7 +47,8 @@ final class SnapshotWriter {
 
   void applyChange(Table table, TableChange change) {
     SnapshotUpdate<?> update =
-        change.isAppend() || metadata.currentSnapshot() == null
+        change.isAppend()
+                || (metadata.currentSnapshot() == null && change.deletionVectors().isEmpty())
             ? createAppend(table, change)
             : createRowDelta(table, change);
     commitUpdate(update);
@@ -77,9 +78,10 @@ final class SnapshotWriter {
 
   private RowDelta createRowDelta(Table table, TableChange change) {
     // The master's compare-and-swap detects conflicts, so no history is validated.
-    RowDelta delta =
-        table.newRowDelta().validateFromSnapshot(metadata.currentSnapshot().snapshotId());
-    change.addedFiles().forEach(file -> delta.addRows(toDataFile(file)));
+    RowDelta delta = table.newRowDelta();
+    if (metadata.currentSnapshot() != null) {
+      delta.validateFromSnapshot(metadata.currentSnapshot().snapshotId());
+    }
     Map<String, WrittenDeletionVector> newVectors = new HashMap<>();
     for (WrittenDeletionVector vector : change.deletionVectors()) {
       if (newVectors.put(vector.dataFilePath(), vector) != null) {
@@ -88,6 +90,14 @@ final class SnapshotWriter {
       }
     }
     change.removedFilePaths().forEach(newVectors::remove);
+    for (WrittenFile written : change.addedFiles()) {
+      DataFile file = toDataFile(written);
+      delta.addRows(file);
+      WrittenDeletionVector vector = newVectors.get(file.location());
+      if (vector != null) {
+        delta.addDeletes(toDeleteFile(file, vector));
+      }
+    }
     for (DataFile file : findChangedFiles(change)) {
       DeleteFile oldVector = base.findDeletionVector(file);
       if (oldVector != null) {
@@ -108,8 +118,10 @@ final class SnapshotWriter {
     if (change.isAppend()) {
       return List.of();
     }
-    Set<String> missingPaths = new HashSet<>(change.removedFilePaths());
+    Set<String> missingPaths = new HashSet<>();
     change.deletionVectors().forEach(vector -> missingPaths.add(vector.dataFilePath()));
+    change.addedFiles().forEach(file -> missingPaths.remove(file.path()));
+    missingPaths.addAll(change.removedFilePaths());
     List<DataFile> files =
         base.getManifests().stream()
             .flatMap(manifest -> manifest.getDataFiles().stream())

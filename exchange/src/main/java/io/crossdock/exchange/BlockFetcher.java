@@ -60,6 +60,7 @@ final class BlockFetcher {
   private int unrequestedQueueCount;
   private @Nullable CompletableFuture<Void> blockingFuture;
   private @Nullable RuntimeException failure;
+  private boolean hasFailedCopy;
   private boolean isClosed;
 
   BlockFetcher(
@@ -104,6 +105,10 @@ final class BlockFetcher {
     return block;
   }
 
+  synchronized boolean hasFailedCopy() {
+    return hasFailedCopy;
+  }
+
   synchronized boolean isFinished() {
     return failure == null && readyBlocks.isEmpty() && idleQueues.isEmpty() && requestedBytes == 0;
   }
@@ -143,6 +148,7 @@ final class BlockFetcher {
               cursors.stream().mapToInt(cursor -> cursor.frameCount).toArray(),
               options.firstPartition(),
               options.endPartition(),
+              options.blockNumbers(),
               getNextPageBytes(),
               options.ioClass());
       requestedBytes += request.maxBytes();
@@ -236,6 +242,7 @@ final class BlockFetcher {
   }
 
   private void moveToNextSource(Cursor cursor, String error) {
+    hasFailedCopy = true;
     cursor.errors.add(error);
     cursor.sources.remove();
     if (cursor.sources.isEmpty() && failure == null) {

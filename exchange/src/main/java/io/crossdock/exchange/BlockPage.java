@@ -74,13 +74,18 @@ record BlockPage(PageHeader header, List<ByteBuffer> frames) {
     }
 
     private Outcome addFrames(int segmentIndex, SegmentContents segment) throws IOException {
-      SegmentIndex index =
+      SegmentIndex fullIndex =
           mayBlock
               ? segment.loadIndexRange(request.firstPartition(), request.endPartition())
               : segment.getCachedIndex();
-      if (index == null) {
+      if (fullIndex == null) {
         return Outcome.WOULD_BLOCK;
       }
+      int[] blockNumbers = request.blockNumbers();
+      SegmentIndex index =
+          blockNumbers == null
+              ? fullIndex
+              : fullIndex.selectFrames(request.firstPartition(), blockNumbers);
       int first =
           index.findFirstFrame(request.firstPartition()) + request.skipCounts()[segmentIndex];
       int rangeEnd = index.findFirstFrame(request.endPartition());

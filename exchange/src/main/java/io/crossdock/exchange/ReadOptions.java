@@ -1,6 +1,7 @@
 package io.crossdock.exchange;
 
 import io.crossdock.storage.IoClass;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link SegmentReader} reads of each segment, and how.
@@ -9,9 +10,21 @@ import io.crossdock.storage.IoClass;
  * @param isOrdered true to return the segments in list order; false to read from all holders at
  *     once
  * @param prefetchBytes the bound on fetched blocks that the consumer has not yet taken
+ * @param blockNumbers the ascending numbers, within the partitions, of the blocks to read; null for
+ *     all
  */
 public record ReadOptions(
-    int firstPartition, int endPartition, IoClass ioClass, boolean isOrdered, int prefetchBytes) {
+    int firstPartition,
+    int endPartition,
+    IoClass ioClass,
+    boolean isOrdered,
+    int prefetchBytes,
+    int @Nullable [] blockNumbers) {
+  public ReadOptions(
+      int firstPartition, int endPartition, IoClass ioClass, boolean isOrdered, int prefetchBytes) {
+    this(firstPartition, endPartition, ioClass, isOrdered, prefetchBytes, null);
+  }
+
   /** Reads all partitions of all segments in order. */
   public static ReadOptions forAllInOrder(IoClass ioClass) {
     return new ReadOptions(0, Integer.MAX_VALUE, ioClass, true, 1 << 20);

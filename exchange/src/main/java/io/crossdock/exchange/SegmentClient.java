@@ -85,7 +85,7 @@ public final class SegmentClient {
     synchronized (suspectedWorkers) {
       suspectedWorkers.add(worker);
     }
-    ReadBlocks probe = new ReadBlocks(List.of(), new int[0], 0, 0, 0, IoClass.QUERY);
+    ReadBlocks probe = new ReadBlocks(List.of(), new int[0], 0, 0, null, 0, IoClass.QUERY);
     transport
         .getConnection(worker)
         .request(Lane.CONTROL, probe, PageHeader.class, PROBE_TIMEOUT)

@@ -24,6 +24,20 @@ record SegmentIndex(long[] positions, int[] lengths, int[] partitions) {
     return countSmaller(partitions, partition);
   }
 
+  /** Returns the frames whose {@code numbers}, from the start of {@code partition}, are given. */
+  SegmentIndex selectFrames(int partition, int[] numbers) {
+    int firstFrame = findFirstFrame(partition);
+    SegmentIndex selected =
+        new SegmentIndex(
+            new long[numbers.length], new int[numbers.length], new int[numbers.length]);
+    for (int i = 0; i < numbers.length; i++) {
+      selected.positions[i] = positions[firstFrame + numbers[i]];
+      selected.lengths[i] = lengths[firstFrame + numbers[i]];
+      selected.partitions[i] = partitions[firstFrame + numbers[i]];
+    }
+    return selected;
+  }
+
   static int countSmaller(int[] sortedValues, int value) {
     int low = 0;
     int high = sortedValues.length;

@@ -13,6 +13,7 @@ sealed interface SegmentMessage {
    * a {@link PageHeader} and the frames.
    *
    * @param skipCounts per segment, the frames of the range that the reader already has
+   * @param blockNumbers see {@link ReadOptions}
    * @param maxBytes the size of the reply, which only a single frame may exceed
    */
   record ReadBlocks(
@@ -20,6 +21,7 @@ sealed interface SegmentMessage {
       int[] skipCounts,
       int firstPartition,
       int endPartition,
+      int @Nullable [] blockNumbers,
       int maxBytes,
       IoClass ioClass)
       implements SegmentMessage {}

@@ -43,6 +43,11 @@ public final class SegmentReader implements AutoCloseable {
     return fetcher.getBlockingFuture();
   }
 
+  /** Returns true if a copy of a segment was missing, unreachable or damaged. */
+  public boolean hasFailedCopy() {
+    return fetcher.hasFailedCopy();
+  }
+
   @Override
   public void close() {
     fetcher.close();

@@ -4,6 +4,7 @@ import io.crossdock.exchange.SegmentMessage.Acknowledgement;
 import io.crossdock.exchange.SegmentMessage.AppendReplica;
 import io.crossdock.exchange.SegmentMessage.DeleteReplicas;
 import io.crossdock.exchange.SegmentMessage.ReadBlocks;
+import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
@@ -270,6 +271,35 @@ public final class SegmentStore implements AutoCloseable {
       }
       writer.commit();
     }
+  }
+
+  /** Returns true if this worker has a complete copy of the segment. */
+  public boolean hasSegment(SegmentId id) {
+    StoredSegment segment = findSegment(id);
+    return segment != null && segment.isReadable();
+  }
+
+  /**
+   * Copies a snapshot from the blob store to the local disk, unless that has been started already.
+   * The future also completes if the copy is deleted meanwhile.
+   */
+  public CompletableFuture<Void> downloadSegment(SegmentId id, String blobLocation) {
+    StoredSegment segment;
+    synchronized (this) {
+      StoredSegment existing = findSegment(id);
+      if (existing != null) {
+        return existing.getWrittenFuture().exceptionally(_ -> null);
+      }
+      segment = addSegment(id, SegmentOptions.forSnapshot(blobLocation), null);
+    }
+    return new SegmentDownload(segment, blobStore, blobLocation, resources.ioScheduler())
+        .copyRemainingBytes()
+        .exceptionallyCompose(failure -> {
+          deleteAll(List.of(segment));
+          return Failures.unwrap(failure) instanceof SegmentDeletedException
+              ? CompletableFuture.completedFuture(null)
+              : CompletableFuture.failedFuture(failure);
+        });
   }
 
   /** Returns the jobs of which this worker has a shuffle segment, a spill or a replica. */

@@ -15,17 +15,17 @@ import org.jspecify.annotations.Nullable;
  * blocks, so callers pass many rows at a time, and wait for {@link #getBlockingFuture} between
  * appends.
  */
-public final class SegmentWriter implements AutoCloseable {
+public final class SegmentWriter implements PartitionWriter, AutoCloseable {
   /** Chunks stay below half of G1's smallest region, so that they are not humongous objects. */
-  private static final int CHUNK_BYTES = 192 * 1024;
+  static final int CHUNK_BYTES = 192 * 1024;
 
   private final SegmentStore store;
   private final StoredSegment segment;
-  private final BlockEncoder encoder;
   private final SegmentIndex.Builder indexBuilder = new SegmentIndex.Builder();
   private final ByteSink chunk = new ByteSink();
   private final long[] partitionBytes;
   private final long[] partitionRowCounts;
+  private BlockEncoder encoder;
   private long chunkPosition;
   private boolean isSealed;
 
@@ -38,6 +38,16 @@ public final class SegmentWriter implements AutoCloseable {
     partitionRowCounts = new long[partitionCount];
   }
 
+  /** Sets the column types of later rows, for a segment whose partitions differ in them. */
+  public void setTypes(List<DataType> types) {
+    encoder = new BlockEncoder(types);
+  }
+
+  public long getPartitionBytes(int partition) {
+    return partitionBytes[partition];
+  }
+
+  @Override
   public void appendBatch(int partition, RowBatch batch) {
     appendRange(partition, batch, 0, batch.rowCount());
   }
@@ -52,7 +62,7 @@ public final class SegmentWriter implements AutoCloseable {
     }
   }
 
-  /** Appends the rows {@code rows[offset]} to {@code rows[offset + count - 1]} of {@code batch}. */
+  @Override
   public void appendRows(int partition, RowBatch batch, int[] rows, int offset, int count) {
     for (int done = 0; done < count; done += RowBatch.MAX_ROW_COUNT) {
       int rowCount = Math.min(count - done, RowBatch.MAX_ROW_COUNT);

@@ -134,6 +134,10 @@ final class StoredSegment extends SegmentContents {
     return writtenBytes + copiedBytes;
   }
 
+  synchronized boolean isFullyWritten() {
+    return writtenBytes == sizeBytes;
+  }
+
   synchronized boolean isReadable() {
     return isSealed && failure == null;
   }

@@ -27,17 +27,6 @@ public enum Defence {
   /** A running statement delays the deletion of only the table versions that it reads. */
   NARROW_PINS,
 
-  /** Adjacent ranges of old stream windows merge, with their files. */
-  RANGE_MERGING,
-
-  /** A stream's source task combines the rows of a key before it sends them. */
-  PRE_AGGREGATION,
-
-  /**
-   * A stream channel sends only with credits, and gets none while its barrier awaits the others.
-   */
-  CHANNEL_CREDITS,
-
   /** A stream job leaves a worker that is far slower than the others. */
   SLOW_WORKER_AVOIDANCE,
 

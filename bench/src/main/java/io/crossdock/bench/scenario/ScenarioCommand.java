@@ -11,6 +11,8 @@ import picocli.CommandLine.Command;
     description = "Run a failure or overload scenario, and check its answers and its targets.",
     subcommands = {
       AlwaysOnScenario.class,
+      CheckpointCostScenario.class,
+      LargeStateScenario.class,
       SlowConsumerScenario.class,
       StreamHotKeyScenario.class,
       StreamRescaleScenario.class,

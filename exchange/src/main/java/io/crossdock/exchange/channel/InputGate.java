@@ -11,7 +11,6 @@ import io.crossdock.exchange.channel.ChannelMessage.ToGate;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
-import io.crossdock.storage.Defence;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -44,17 +43,10 @@ public final class InputGate implements AutoCloseable {
   /** The gates of a worker share this limit on their credits, but each gets at least one. */
   private static final long MAX_WORKER_CREDIT_BYTES = 12 << 20;
 
-  private static final boolean USES_CREDITS = Defence.CHANNEL_CREDITS.isEnabled();
-
   private static final class InputChannel {
     final ChannelId id;
     final Connection connection;
     final Deque<Long> barriers = new ArrayDeque<>();
-
-    /**
-     * The blocks after the channel's barrier. Empty unless {@link Defence#CHANNEL_CREDITS} is off.
-     */
-    final Deque<Entry> heldBlocks = new ArrayDeque<>();
 
     int requestedCreditCount;
 
@@ -169,8 +161,7 @@ public final class InputGate implements AutoCloseable {
           enqueueIfWaiting(channel);
         }
         case ChannelData _ -> {
-          (channel.barriers.isEmpty() ? entries : channel.heldBlocks)
-              .add(new Entry(senderIndex, context.getPayload(), null));
+          entries.add(new Entry(senderIndex, context.getPayload(), null));
           maxBlockBytes = Math.max(maxBlockBytes, context.getPayload().length);
           bufferedBytes += context.getPayload().length;
           maxBufferedBytes = Math.max(maxBufferedBytes, bufferedBytes);
@@ -191,7 +182,7 @@ public final class InputGate implements AutoCloseable {
   }
 
   private void enqueueIfWaiting(InputChannel channel) {
-    if (channel.requestedCreditCount > 0 && (channel.barriers.isEmpty() || !USES_CREDITS)) {
+    if (channel.requestedCreditCount > 0 && channel.barriers.isEmpty()) {
       waitingChannels.add(channel);
     }
   }
@@ -225,19 +216,14 @@ public final class InputGate implements AutoCloseable {
               new byte[0],
               new GateEvent.AlignedBarrier(
                   checkpointIds.first(), nowNanos - alignmentStartNanos, maxBufferedBytes)));
-      for (InputChannel channel : channels.values()) {
-        entries.addAll(channel.heldBlocks);
-        channel.heldBlocks.clear();
-      }
+
       alignmentStartNanos = nowNanos;
       maxBufferedBytes = bufferedBytes;
     }
   }
 
   private int getCreditLimit() {
-    if (!USES_CREDITS) {
-      return Integer.MAX_VALUE;
-    }
+
     long gateBytes = MAX_WORKER_CREDIT_BYTES / Math.max(1, workerGateCount.getAsInt());
     return Math.clamp(
         gateBytes / maxBlockBytes,

@@ -55,15 +55,17 @@ public final class OutputChannel implements AutoCloseable {
     return connection;
   }
 
-  /** Queues a copy of {@code batch}, or returns false if {@link #getBlockingFuture} is not null. */
-  public boolean trySend(RowBatch batch) {
-    if (getBlockingFuture() != null) {
-      return false;
+  /**
+   * Queues a copy of the rows {@code rows[offset]} to {@code rows[offset + count - 1]} of {@code
+   * batch}. Callers wait for {@link #getBlockingFuture} between batches.
+   */
+  public void sendRows(RowBatch batch, int[] rows, int offset, int count) {
+    for (int done = 0; done < count; done += RowBatch.MAX_ROW_COUNT) {
+      sink.clear();
+      encoder.encodeRows(
+          batch, rows, offset + done, Math.min(count - done, RowBatch.MAX_ROW_COUNT), sink);
+      enqueue(new QueuedBlock(sink.toByteArray()));
     }
-    sink.clear();
-    encoder.encodeRange(batch, 0, batch.rowCount(), sink);
-    enqueue(new QueuedBlock(sink.toByteArray()));
-    return true;
   }
 
   /** Queues a barrier behind all earlier rows. Always succeeds. */

@@ -59,9 +59,8 @@ class ChannelTest {
   }
 
   private static void sendValue(OutputChannel channel, long value) {
-    while (!channel.trySend(createBatch(value))) {
-      Optional.ofNullable(channel.getBlockingFuture()).ifPresent(CompletableFuture::join);
-    }
+    Optional.ofNullable(channel.getBlockingFuture()).ifPresent(CompletableFuture::join);
+    channel.sendRows(createBatch(value), new int[] {0}, 0, 1);
   }
 
   private static GateEvent takeEvent(InputGate gate) {
@@ -109,13 +108,13 @@ class ChannelTest {
     OutputChannel slow = openChannel(remoteSender, 1);
     fast.sendBarrier(1);
     while (fast.getBlockingFuture() == null) {
-      fast.trySend(createBatch(-1));
+      sendValue(fast, -1);
     }
     for (int row = 0; row < 200; row++) {
       sendValue(slow, row);
       assertThat(takeValue(gate)).isEqualTo(row);
     }
-    assertThat(fast.trySend(createBatch(-1))).isFalse();
+    assertThat(fast.getBlockingFuture()).isNotDone();
     slow.sendBarrier(1);
     assertThat(((GateEvent.AlignedBarrier) takeEvent(gate)).maxBufferedBytes()).isLessThan(40);
     assertThat(takeValue(gate)).isEqualTo(-1);

@@ -69,6 +69,10 @@ final class AggregateSet {
     }
   }
 
+  void addArguments(int[] groupIds, int callIndex, RowBatch arguments) {
+    calls.get(callIndex).accumulator.addRows(groupIds, arguments.columns(), arguments.rowCount());
+  }
+
   /** {@code states} has the layout of {@link #getStateTypes}. */
   void mergeStates(int[] groupIds, List<? extends ColumnVector> states, int rowCount) {
     for (BoundCall call : calls) {

@@ -77,11 +77,6 @@ public final class AggregationTable {
     return keyCount == 0 ? 1 : table.getGroupCount();
   }
 
-  /** Returns a key that equals each group's, indexed by group id. */
-  public RowBatch getAllKeys() {
-    return table.getKeys();
-  }
-
   boolean isIndexedDirectly() {
     return table.isIndexedDirectly();
   }
@@ -115,6 +110,11 @@ public final class AggregationTable {
   /** Adds row {@code i} of {@code batch} to the group {@code ids[i]}. */
   public void addRows(int[] ids, RowBatch batch) {
     aggregates.addRows(ids, batch);
+  }
+
+  /** Like {@link #addRows} for one call, with a batch of its arguments and without its filter. */
+  public void addArguments(int[] ids, int callIndex, RowBatch arguments) {
+    aggregates.addArguments(ids, callIndex, arguments);
   }
 
   /** Merges a state batch, and returns the group id of each row. */

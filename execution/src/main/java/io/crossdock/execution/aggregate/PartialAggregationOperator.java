@@ -25,6 +25,7 @@ public final class PartialAggregationOperator implements Operator {
 
   private final PlanNode.Aggregate node;
   private final OperatorContext context;
+  private final long maxTableBytes;
   private final OperatorMemory memory;
   private NodeAggregator aggregator;
   private @Nullable RowBatch bypassedBatch;
@@ -37,9 +38,15 @@ public final class PartialAggregationOperator implements Operator {
   private boolean isInputFinished;
 
   public PartialAggregationOperator(PlanNode.Aggregate node, OperatorContext context) {
+    this(node, context, context.getWorkingSetBytes());
+  }
+
+  public PartialAggregationOperator(
+      PlanNode.Aggregate node, OperatorContext context, long maxTableBytes) {
     this.node = node;
+    this.maxTableBytes = maxTableBytes;
     this.context = context;
-    aggregator = new NodeAggregator(node, context.getWorkingSetBytes());
+    aggregator = new NodeAggregator(node, maxTableBytes);
     memory = new OperatorMemory(context);
   }
 
@@ -59,7 +66,7 @@ public final class PartialAggregationOperator implements Operator {
     aggregator.addBatch(batch);
     tableRowCount += batch.rowCount();
     int groupCount = aggregator.getGroupCount();
-    isOverLimit = aggregator.getRetainedBytes() > context.getWorkingSetBytes();
+    isOverLimit = aggregator.getRetainedBytes() > maxTableBytes;
     if (isOverLimit) {
       // Flushing before this size from now on lets the arrays be reused.
       maxGroupCount = Math.max(RowBatch.MAX_ROW_COUNT, groupCount - 2 * RowBatch.MAX_ROW_COUNT);
@@ -75,6 +82,11 @@ public final class PartialAggregationOperator implements Operator {
       remainingBypassRowCount = BYPASS_ROWS_PER_SAMPLED_ROW * tableRowCount;
       isFlushing = true;
     }
+  }
+
+  /** Makes the operator return all groups before it needs input again. */
+  public void flushOutput() {
+    isFlushing = true;
   }
 
   @Override
@@ -94,7 +106,7 @@ public final class PartialAggregationOperator implements Operator {
         tableRowCount = 0;
         if (isOverLimit) {
           isOverLimit = false;
-          aggregator = new NodeAggregator(node, context.getWorkingSetBytes());
+          aggregator = new NodeAggregator(node, maxTableBytes);
           memory.forceReserve(0);
         }
       }

@@ -1,6 +1,6 @@
 package io.crossdock.execution.shuffle;
 
-import io.crossdock.exchange.SegmentWriter;
+import io.crossdock.exchange.PartitionWriter;
 import io.crossdock.execution.hash.BucketSorter;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
@@ -34,7 +34,7 @@ final class ShuffleBuffer {
   private final List<DataType> types;
   private final int partitionCount;
   private final long limitBytes;
-  private final SegmentWriter writer;
+  private final PartitionWriter writer;
   private final RowPartitioner partitioner;
 
   /** A group has {@code 1 << groupShift} partitions. */
@@ -55,7 +55,7 @@ final class ShuffleBuffer {
   private long addedBytes;
 
   ShuffleBuffer(
-      List<DataType> types, RowPartitioner partitioner, long limitBytes, SegmentWriter writer) {
+      List<DataType> types, RowPartitioner partitioner, long limitBytes, PartitionWriter writer) {
     this.types = types;
     partitionCount = partitioner.getPartitionCount();
     this.limitBytes =

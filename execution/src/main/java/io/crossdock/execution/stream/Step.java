@@ -1,8 +1,10 @@
 package io.crossdock.execution.stream;
 
+import io.crossdock.exchange.SegmentReader;
 import io.crossdock.vector.RowBatch;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,19 @@ public interface Step {
         return blocker.get();
       }
     };
+  }
+
+  /** Returns a step that reads all batches. Each is valid until the steps that it adds have run. */
+  static Step ofBatches(SegmentReader reader, Consumer<RowBatch> consumer) {
+    return ofLoop(
+        () -> {
+          RowBatch batch = reader.pollBatch();
+          if (batch != null) {
+            consumer.accept(batch);
+          }
+          return reader.isFinished();
+        },
+        reader::getBlockingFuture);
   }
 
   /** Returns a step that covers {@code rowCount} rows, one batch at a time. */

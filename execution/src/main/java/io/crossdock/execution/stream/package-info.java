@@ -1,2 +1,2 @@
-/** Keyed state, pre-aggregation and error isolation for materialized views. */
+/** The operators of stream tasks: error isolation, partial aggregation and resumable steps. */
 package io.crossdock.execution.stream;

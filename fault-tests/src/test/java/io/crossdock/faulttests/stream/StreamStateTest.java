@@ -18,14 +18,11 @@ class StreamStateTest {
       SELECT window_start, k, count(*) AS n, sum(v) AS total, max(ts) AS last_time
       FROM TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND, INTERVAL '40' SECOND)) GROUP BY window_start, k\
       """;
-  private static final int OLD_WINDOW_COUNT = 6;
-  private static final String OLD_QUERY =
+  private static final String DISTINCT_QUERY =
       """
-      SELECT window_start, k, count(*) AS n
-      FROM TABLE(TUMBLE(TABLE old_events, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) GROUP BY window_start, k\
+      SELECT window_start, count(DISTINCT repeat('x', 100) || k) AS n, sum(DISTINCT v) AS total
+      FROM TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '10' MINUTE, INTERVAL '20' MINUTE)) GROUP BY window_start\
       """;
-  private static final String OLD_CHECKSUM =
-      "SELECT count(*), sum(n * (k + 1)), sum(n * extract(epoch FROM window_start)) FROM ";
   private static final String CHECKSUM =
       "SELECT count(*), sum(n), sum(total * (k + 1)), sum(n * extract(epoch FROM window_start)), sum(extract(epoch FROM last_time)) FROM ";
 
@@ -40,15 +37,15 @@ class StreamStateTest {
   }
 
   @Test
-  void evictsAndReloadsWindowsForLateEvents() throws Exception {
+  void updatesStoredWindowsThroughRescalesAndWorkerLoss() throws Exception {
     try (StreamFixture fixture =
         new StreamFixture("stream-state", "--masters=1", "--worker-memory=320MB")) {
       fixture.createSource("events", 2, "k BIGINT, v BIGINT");
       List<Path> directories = fixture.createTables("CREATE MATERIALIZED VIEW totals AS " + QUERY);
       fixture.executeSql(
           "CREATE MATERIALIZED VIEW unwindowed WITH (parallelism = 1) AS " + UNWINDOWED_QUERY);
-      List<Path> oldDirectories = createOldWindows(fixture);
-      // These two make one range span all later events, so it has to be split.
+      fixture.executeSql("CREATE MATERIALIZED VIEW distinct_keys AS " + DISTINCT_QUERY);
+      // These two make one file overlap all later ones.
       fixture.sendEvents("events", 0, formatEvent(0, 1), formatEvent(2_000_000_000, 1));
       fixture.waitUntilCommitted("totals");
       fixture.executeSql("PAUSE JOB totals");
@@ -81,11 +78,8 @@ class StreamStateTest {
         verifyView(fixture);
       }
 
-      fixture.sendEvents("old_events", 0, formatEvent(1_000_000, 1));
-      // Once the watermark has passed them, the 2.4 million rows settle in one segment and one file
-      // per range.
       TestCluster.waitUntil(
-          "the cold ranges are compacted",
+          "the 2.4 million rows have merged into few files",
           () -> {
             fixture.sendEvents("events", 0, formatEvent(2_000_000_100, 1));
             return StreamFixture.countFiles(directories, ".segment") < 40
@@ -93,7 +87,6 @@ class StreamStateTest {
           });
       fixture.sendEvents("events", 1, formatEvent(0, 0));
       verifyView(fixture);
-      verifyOldRangesMerge(fixture, oldDirectories);
       assertThat(
               fixture.queryRows(
                   "SELECT error FROM system.checkpoints WHERE error LIKE '%memory%' OR error LIKE '%heap%'"))
@@ -101,51 +94,10 @@ class StreamStateTest {
     }
   }
 
-  /** Creates a view with one range for each old window. */
-  private static List<Path> createOldWindows(StreamFixture fixture) throws Exception {
-    fixture.createSource("old_events", 1, "k BIGINT, v BIGINT");
-    List<Path> directories =
-        fixture.createTables(
-            "CREATE MATERIALIZED VIEW old_totals WITH (parallelism = 1) AS " + OLD_QUERY);
-    for (int window = 0; window < OLD_WINDOW_COUNT; window++) {
-      long seconds = 60L * window;
-      // A backlog takes few checkpoints, so a range with one segment also has one file.
-      fixture.executeSql("PAUSE JOB old_totals");
-      fixture.sendEvents(
-          "old_events",
-          0,
-          LongStream.range(0, 100_000)
-              .mapToObj(key -> formatEvent(seconds, key))
-              .toArray(String[]::new));
-      fixture.executeSql("RESUME JOB old_totals");
-      fixture.waitUntilCommitted("old_totals");
-    }
-    return directories;
-  }
-
-  private static void verifyOldRangesMerge(StreamFixture fixture, List<Path> directories)
-      throws Exception {
-
-    fixture.waitUntilCommitted("old_totals");
-    TestCluster.waitUntil(
-        "the ranges are compact or have begun to merge",
-        () -> StreamFixture.countFiles(directories, ".segment") <= OLD_WINDOW_COUNT + 1);
-    // A restored range counts as idle, so the test need not wait ten minutes.
-    fixture.executeSql("PAUSE JOB old_totals", "RESUME JOB old_totals");
-    fixture.sendEvents("old_events", 0, formatEvent(1_000_000, 2));
-    fixture.waitUntilCommitted("old_totals");
-    // The latest window now has two segments.
-    TestCluster.waitUntil(
-        "old ranges have merged",
-        () -> StreamFixture.countFiles(directories, ".segment") < OLD_WINDOW_COUNT + 2);
-    fixture.sendEvents("old_events", 0, formatEvent(60, 5));
-    fixture.waitUntilCommitted("old_totals");
-    assertThat(fixture.queryRows(OLD_CHECKSUM + "old_totals"))
-        .isEqualTo(fixture.queryRows(OLD_CHECKSUM + "(" + OLD_QUERY + ") AS expected"));
-  }
-
   private static void verifyView(StreamFixture fixture) throws Exception {
-    fixture.waitUntilCommitted("totals", "unwindowed");
+    fixture.waitUntilCommitted("totals", "unwindowed", "distinct_keys");
+    assertThat(fixture.queryRows("SELECT * FROM distinct_keys"))
+        .containsExactlyInAnyOrderElementsOf(fixture.queryRows(DISTINCT_QUERY));
     assertThat(fixture.queryRows(UNWINDOWED_CHECKSUM + "unwindowed"))
         .isEqualTo(
             fixture.queryRows(UNWINDOWED_CHECKSUM + "(" + UNWINDOWED_QUERY + ") AS expected"));

@@ -331,11 +331,6 @@ final class CheckpointCoordinator {
               environment.getMonotonicMillis() + history.getCheckpointTimeout().toMillis();
         }
       }
-      case StreamReport.CheckpointRequested request -> {
-        if (request.checkpointId() == interval.checkpointId()) {
-          requestCheckpoint();
-        }
-      }
       case StreamReport.Acknowledgement acknowledgement -> {
         if (pending != null && pending.addAcknowledgement(acknowledgement)) {
           history.recordCpuTime(acknowledgement.cpuNanos());

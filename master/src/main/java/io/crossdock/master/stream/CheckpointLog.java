@@ -14,8 +14,8 @@ import io.crossdock.master.statement.CommitQueue;
 import io.crossdock.master.stream.StreamTables.PreparedCommit;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.protocol.stream.FileChanges;
-import io.crossdock.protocol.stream.RangeManifest;
 import io.crossdock.protocol.stream.StreamReport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -132,7 +132,7 @@ final class CheckpointLog {
   }
 
   /**
-   * The commit point: one entry with the offsets, the range manifests and the metadata of every
+   * The commit point: one entry with the offsets, the state manifests and the metadata of every
    * changed table. If this throws, the outcome may be unknown, and the epoch must end.
    */
   void commitCheckpoint(
@@ -159,7 +159,7 @@ final class CheckpointLog {
         Garbage.addDirectory(transaction, compaction.directory());
       }
       writeOffsets(transaction, checkpoint);
-      writeRanges(transaction, checkpoint);
+      writeState(transaction, checkpoint);
       JobProgress previous = transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
       if (previous.nextCheckpointId() != checkpoint.getId()) {
         throw new IllegalStateException(
@@ -294,19 +294,25 @@ final class CheckpointLog {
     }
   }
 
-  private static void writeRanges(MetadataTransaction transaction, PendingCheckpoint checkpoint) {
-    List<String> obsoleteSegments = new ArrayList<>();
+  private static void writeState(MetadataTransaction transaction, PendingCheckpoint checkpoint) {
+    List<String> obsoletePaths = new ArrayList<>();
     for (StreamReport.KeyGroupCheckpointed keyed : checkpoint.getKeyGroups()) {
       for (String rangeId : keyed.changes().removedRangeIds()) {
         transaction.remove(
-            StreamCatalog.RANGES, StreamCatalog.buildRangeKey(keyed.outputId(), rangeId));
+            StreamCatalog.RANGES, StreamCatalog.buildStateKey(keyed.outputId(), rangeId));
       }
-      for (RangeManifest range : keyed.changes().updatedRanges()) {
+      for (String name : keyed.changes().removedFileNames()) {
+        transaction.remove(
+            StreamCatalog.STATE_FILES, StreamCatalog.buildStateKey(keyed.outputId(), name));
+      }
+      for (StateFileManifest file : keyed.changes().updatedFiles()) {
         transaction.put(
-            StreamCatalog.RANGES, StreamCatalog.buildRangeKey(keyed.outputId(), range.id()), range);
+            StreamCatalog.STATE_FILES,
+            StreamCatalog.buildStateKey(keyed.outputId(), file.segment().name()),
+            file);
       }
-      obsoleteSegments.addAll(keyed.changes().obsoleteSegments());
+      obsoletePaths.addAll(keyed.changes().obsoletePaths());
     }
-    Garbage.addFiles(transaction, obsoleteSegments);
+    Garbage.addFiles(transaction, obsoletePaths);
   }
 }

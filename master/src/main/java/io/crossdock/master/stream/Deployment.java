@@ -4,11 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.plan.stream.SourceOffsets;
-import io.crossdock.protocol.stream.RangeManifest;
+import io.crossdock.protocol.stream.StoredState;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.rpc.NodeAddress;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,20 +40,22 @@ record Deployment(
       throw new OutputFailedException(output.getId(), "the target table was dropped");
     }
     List<Integer> workerIndexes = requireNonNull(keyGroupWorkers.get(output.getId()));
-    Map<Integer, List<RangeManifest>> ranges = new HashMap<>();
-    for (RangeManifest range : StreamCatalog.listRanges(snapshot, output.getId()).values()) {
-      IntStream.rangeClosed(
-              range.getFirstKeyGroup(workerIndexes.size()),
-              range.getLastKeyGroup(workerIndexes.size()))
-          .map(workerIndexes::get)
-          .distinct()
-          .forEach(index -> ranges.computeIfAbsent(index, _ -> new ArrayList<>()).add(range));
-    }
+    StoredState state =
+        new StoredState(
+            List.copyOf(
+                StreamCatalog.listState(snapshot, StreamCatalog.STATE_FILES, output.getId())
+                    .values()),
+            List.copyOf(
+                StreamCatalog.listState(snapshot, StreamCatalog.RANGES, output.getId()).values()));
     SourceOffsets offsets = StreamCatalog.getOffsets(snapshot, output.getId());
     return IntStream.range(0, workers.size())
         .mapToObj(i ->
             new StreamCommand.OutputState(
-                output.spec(), offsets, workerIndexes, ranges.getOrDefault(i, List.of())))
+                output.spec(),
+                offsets,
+                workerIndexes,
+                state.selectKeyGroups(
+                    workerIndexes.size(), keyGroup -> workerIndexes.get(keyGroup) == i)))
         .toList();
   }
 }

@@ -9,6 +9,7 @@ import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.protocol.stream.RangeManifest;
 import io.crossdock.sql.QualifiedName;
 import java.util.ArrayList;
@@ -47,18 +48,24 @@ final class StreamCatalog {
   static final Keyspace<DroppedSink> DROPPED_SINKS =
       new Keyspace<>("stream_dropped_sinks", DroppedSink.class);
 
-  /** By {@link #buildRangeKey}, so that a checkpoint writes only the ranges that it changed. */
+  /** By {@link #buildStateKey}, so that a checkpoint writes only the files that it changed. */
+  static final Keyspace<StateFileManifest> STATE_FILES =
+      new Keyspace<>("stream_state_files", StateFileManifest.class);
+
+  /** By {@link #buildStateKey}. */
   static final Keyspace<RangeManifest> RANGES =
       new Keyspace<>("stream_ranges", RangeManifest.class);
 
   private StreamCatalog() {}
 
-  static String buildRangeKey(String outputId, String rangeId) {
-    return outputId + "/" + rangeId;
+  static String buildStateKey(String outputId, String name) {
+    return outputId + "/" + name;
   }
 
-  static SortedMap<String, RangeManifest> listRanges(MetadataView view, String outputId) {
-    return view.list(RANGES).subMap(outputId + "/", outputId + (char) ('/' + 1));
+  /** Returns an output's entries of {@link #STATE_FILES} or {@link #RANGES}. */
+  static <V> SortedMap<String, V> listState(
+      MetadataView view, Keyspace<V> keyspace, String outputId) {
+    return view.list(keyspace).subMap(outputId + "/", outputId + (char) ('/' + 1));
   }
 
   static List<StreamOutput> listOutputs(MetadataView view, String jobId) {

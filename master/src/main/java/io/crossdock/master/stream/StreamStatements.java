@@ -9,6 +9,7 @@ import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.job.DurableJob;
 import io.crossdock.master.job.JobKind;
 import io.crossdock.master.job.JobLease;
+import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.statement.StatementContext;
 import io.crossdock.plan.SourceDefinition;
@@ -259,9 +260,10 @@ final class StreamStatements {
 
   /**
    * Reading the progress makes a concurrent checkpoint a conflict, so the output's offsets and
-   * ranges are final.
+   * state are final.
    */
   private void discardUncommittedFiles(StreamOutput output) {
+
     StreamCatalog.discardUncommittedFiles(
         transaction,
         output.spec(),
@@ -270,9 +272,12 @@ final class StreamStatements {
 
   private void dropOutput(StreamOutput output) {
     discardUncommittedFiles(output);
-    StreamCatalog.listRanges(transaction.getSnapshot(), output.getId())
-        .keySet()
-        .forEach(key -> transaction.remove(StreamCatalog.RANGES, key));
+
+    for (Keyspace<?> keyspace : List.of(StreamCatalog.STATE_FILES, StreamCatalog.RANGES)) {
+      StreamCatalog.listState(transaction.getSnapshot(), keyspace, output.getId())
+          .keySet()
+          .forEach(key -> transaction.remove(keyspace, key));
+    }
     if (output.sinkName() == null) {
       Relations.dropRelation(transaction, getTable(output.tableId()));
     } else {

@@ -330,9 +330,8 @@ final class CheckpointSimulation {
   }
 
   private static List<String> listSegments(MetadataSnapshot snapshot) {
-    return StreamCatalog.listRanges(snapshot, "view").values().stream()
-        .flatMap(range -> range.getSegments().stream())
-        .map(segment -> requireNonNull(segment.blobLocation()))
+    return StreamCatalog.listState(snapshot, StreamCatalog.STATE_FILES, "view").values().stream()
+        .map(file -> file.segment().blobLocation())
         .toList();
   }
 

@@ -3,14 +3,13 @@ package io.crossdock.master.stream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.exchange.SegmentId;
-import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.plan.stream.StateKey;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.JobEpoch;
-import io.crossdock.protocol.stream.RangeManifest;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
@@ -44,7 +43,7 @@ final class SimulatedWorkers {
     final StreamCommand.Deploy deploy;
     final Consumer<StreamReport> master;
     final Map<String, SourceOffsets> offsets = new HashMap<>();
-    final Map<String, RangeManifest> ranges = new HashMap<>();
+    final Map<String, StateFileManifest> stateFiles = new HashMap<>();
     final Set<String> snapshotted = new HashSet<>();
     long triggeredId;
 
@@ -54,8 +53,10 @@ final class SimulatedWorkers {
       for (StreamCommand.OutputState output : deploy.outputs()) {
         offsets.put(output.spec().outputId(), output.offsets());
         output
-            .ranges()
-            .forEach(range -> ranges.put(output.spec().outputId() + range.keyGroup(), range));
+            .state()
+            .files()
+            .forEach(
+                file -> stateFiles.put(output.spec().outputId() + file.segment().name(), file));
       }
     }
   }
@@ -182,11 +183,9 @@ final class SimulatedWorkers {
   }
 
   private void writeKeyGroup(Tasks tasks, OutputSpec spec, int keyGroup, List<List<Long>> inputs) {
-    RangeManifest previous = tasks.ranges.get(spec.outputId() + keyGroup);
+    StateFileManifest previous = tasks.stateFiles.get(spec.outputId() + keyGroup);
     List<String> previousSegments =
-        previous == null
-            ? List.of()
-            : List.of(requireNonNull(previous.getSegments().getFirst().blobLocation()));
+        previous == null ? List.of() : List.of(previous.segment().blobLocation());
     List<Long> state = previous == null ? List.of() : tables.readFile(previousSegments.getFirst());
     if (state == null) {
       tasks.master.accept(
@@ -205,36 +204,39 @@ final class SimulatedWorkers {
                     .flatMap(List::stream)
                     .filter(id -> id % spec.keyGroupCount() == keyGroup))
             .toList();
-    SegmentRef base =
-        new SegmentRef(
-            new SegmentId("job", "base"),
-            List.of(),
-            tables
-                .writeFile(
-                    spec.getKeyedDirectory(spec.stateDirectory(), tasks.triggeredId), eventIds)
-                .path(),
-            null);
+    String location =
+        tables
+            .writeFile(spec.getKeyedDirectory(spec.stateDirectory(), tasks.triggeredId), eventIds)
+            .path();
     WrittenFile file =
         tables.writeFile(
             spec.getKeyedDirectory(spec.table().directory(), tasks.triggeredId), eventIds);
-    RangeManifest range =
-        new RangeManifest(
-            keyGroup,
+    long hashCount = 1L << (Long.SIZE - StateKey.HASH_SHIFT);
+    StateKey key = new StateKey(0, hashCount / (2L * spec.keyGroupCount()) * (2L * keyGroup + 1));
+    StateFileManifest stateFile =
+        new StateFileManifest(
+            new StateFileManifest.Segment(
+                Integer.toString(keyGroup),
+                location,
+                0,
+                0,
+                eventIds.size(),
+                key,
+                key.hash(),
+                key.hash()),
             spec.keyGroupCount(),
-            Integer.toString(keyGroup),
+            0,
+            key,
             0,
             0,
-            eventIds.size(),
-            0,
-            base,
-            List.of(),
-            0,
-            List.of(file.path()),
-            List.of());
-    tasks.ranges.put(spec.outputId() + keyGroup, range);
+            List.of(
+                new StateFileManifest.RowFile(StateFileManifest.Table.DATA, file.path(), null)));
+    tasks.stateFiles.put(spec.outputId() + keyGroup, stateFile);
     FileChanges changes =
         new FileChanges(
-            List.of(file), previous == null ? List.of() : previous.dataFiles(), List.of());
+            List.of(file),
+            previous == null ? List.of() : List.of(previous.rowFiles().getFirst().path()),
+            List.of());
     tasks.master.accept(
         new StreamReport.KeyGroupCheckpointed(
             tasks.deploy.job(),
@@ -242,7 +244,13 @@ final class SimulatedWorkers {
             spec.outputId(),
             keyGroup,
             new StreamReport.StateChanges(
-                List.of(range), List.of(), previousSegments, changes, FileChanges.NONE, 0),
+                List.of(stateFile),
+                List.of(),
+                List.of(),
+                previousSegments,
+                changes,
+                FileChanges.NONE,
+                0),
             0,
             0,
             0,

@@ -6,15 +6,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The durable form of the groups of one key group whose window numbers are from {@code firstWindow}
- * to {@code lastWindow}. The ranges of a key group are disjoint.
+ * State of the first format version, which a view's next checkpoint converts: the groups of one key
+ * group whose window numbers are from {@code firstWindow} to {@code lastWindow}.
  *
  * @param keyGroupCount the view's number of key groups when the range was written
  * @param id unique within the view
- * @param memoryBytes the size of the groups when they were last in memory
  * @param base the aggregate states by window; null if the deltas hold all input
  * @param deltas the partial states, by slice, of each later checkpoint
- * @param deltaRowCount the number of merges that applying the deltas takes
  * @param dataFiles the view's files that hold the rows of these groups, and no others
  * @param errorFiles the error table's files for the groups whose output expression fails
  */
@@ -24,11 +22,8 @@ public record RangeManifest(
     String id,
     long firstWindow,
     long lastWindow,
-    long groupCount,
-    long memoryBytes,
     @Nullable SegmentRef base,
     List<SegmentRef> deltas,
-    long deltaRowCount,
     List<String> dataFiles,
     List<String> errorFiles) {
 

@@ -33,13 +33,10 @@ public sealed interface StreamCommand {
    * An output as of the last completed checkpoint.
    *
    * @param keyGroupWorkers the index of the worker of each key group
-   * @param ranges those of the receiver's key groups
+   * @param state that of the receiver's key groups
    */
   record OutputState(
-      OutputSpec spec,
-      SourceOffsets offsets,
-      List<Integer> keyGroupWorkers,
-      List<RangeManifest> ranges) {}
+      OutputSpec spec, SourceOffsets offsets, List<Integer> keyGroupWorkers, StoredState state) {}
 
   /**
    * Ends the current interval with a barrier. Sent only after the previous checkpoint has

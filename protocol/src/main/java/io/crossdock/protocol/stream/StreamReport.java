@@ -1,6 +1,7 @@
 package io.crossdock.protocol.stream;
 
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.vector.SqlState;
 import java.util.List;
@@ -64,18 +65,16 @@ public sealed interface StreamReport {
   /**
    * The changes of one key group in one checkpoint.
    *
-   * @param obsoleteSegments the blob locations of the segments that no range references any more
+   * @param obsoletePaths the blobs that neither the state nor a table references any more
    */
   record StateChanges(
-      List<RangeManifest> updatedRanges,
+      List<StateFileManifest> updatedFiles,
+      List<String> removedFileNames,
       List<String> removedRangeIds,
-      List<String> obsoleteSegments,
+      List<String> obsoletePaths,
       FileChanges dataChanges,
       FileChanges errorChanges,
       long snapshotBytes) {}
-
-  /** A source task has sent as much as one interval may hold, and waits for the barrier. */
-  record CheckpointRequested(JobEpoch job, long checkpointId) implements StreamReport {}
 
   /**
    * A keyed task is still working on a long checkpoint, such as the first after a large restore.

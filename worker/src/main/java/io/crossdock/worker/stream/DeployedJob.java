@@ -1,8 +1,8 @@
 package io.crossdock.worker.stream;
 
 import io.crossdock.exchange.SegmentId;
-import io.crossdock.exchange.SegmentRef;
 import io.crossdock.exchange.channel.GateId;
+import io.crossdock.exchange.channel.OutputChannel;
 import io.crossdock.execution.scheduler.CooperativeTask;
 import io.crossdock.execution.scheduler.TaskHandle;
 import io.crossdock.plan.EvaluationContext;
@@ -13,6 +13,7 @@ import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.Lane;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
@@ -77,6 +78,19 @@ final class DeployedJob {
     return new GateId(getEpoch().jobId(), getEpoch().epoch(), firstIndex + keyGroup);
   }
 
+  /** Opens this worker's channel to each key group of {@code output}. */
+  List<OutputChannel> openChannels(StreamCommand.OutputState output, List<DataType> types) {
+    List<OutputChannel> channels = new ArrayList<>();
+    for (int receiverIndex : output.keyGroupWorkers()) {
+      GateId gate = getGateId(output.spec().outputId(), channels.size());
+      channels.add(
+          worker
+              .channels()
+              .openChannel(gate, deploy.workerIndex(), deploy.workers().get(receiverIndex), types));
+    }
+    return channels;
+  }
+
   TaskContext createContext(WorkloadClass workloadClass, EvaluationContext evaluationContext) {
     String name =
         "task-%d-%d-%d"
@@ -85,13 +99,13 @@ final class DeployedJob {
         worker, new SegmentId(getEpoch().jobId(), name), workloadClass, evaluationContext);
   }
 
-  void startTasks() {
+  void startTasks(StateBudget budget) {
     deleteUnreferencedSegments();
     tasks.add(new SourceTask(this));
     for (StreamCommand.OutputState output : deploy.outputs()) {
       for (int keyGroup = 0; keyGroup < output.keyGroupWorkers().size(); keyGroup++) {
         if (output.keyGroupWorkers().get(keyGroup) == deploy.workerIndex()) {
-          tasks.add(new KeyedTask(this, output, keyGroup));
+          tasks.add(new KeyedTask(this, output, keyGroup, budget));
         }
       }
     }
@@ -166,16 +180,13 @@ final class DeployedJob {
 
   /** Local copies only speed up a restore: every referenced snapshot is also in the blob store. */
   private void deleteUnreferencedSegments() {
-    Set<SegmentId> referenced =
+    Set<String> referenced =
         deploy.outputs().stream()
-            .flatMap(output ->
-                output.ranges().stream()
-                    .filter(range -> range.keyGroupCount() == output.spec().keyGroupCount()))
-            .flatMap(range -> range.getSegments().stream())
-            .map(SegmentRef::id)
+            .flatMap(output -> output.state().files().stream())
+            .map(file -> file.segment().name())
             .collect(Collectors.toSet());
     worker.segmentStore().listSegments(getEpoch().jobId()).stream()
-        .filter(id -> !referenced.contains(id))
+        .filter(id -> !referenced.contains(id.name()))
         .forEach(worker.segmentStore()::deleteSegment);
   }
 }

@@ -30,7 +30,7 @@ final class ErrorAppender implements AutoCloseable {
   private long bufferedBytes;
 
   ErrorAppender(DeployedJob job, WriteTarget target) {
-    topic = ScalarValue.ofText(KafkaSettings.getTopic(job.getDeploy().source()));
+    topic = getTopic(job);
     files = new FileAppender(job.getWorker(), target);
   }
 
@@ -43,8 +43,10 @@ final class ErrorAppender implements AutoCloseable {
         reason);
   }
 
-  void addGroupError(String keys, String reason) {
-    addRow(ScalarValue.ofNull(), ScalarValue.ofNull(), keys, reason);
+  /** Returns the row of a group whose output fails. */
+  static List<ScalarValue> buildGroupRow(DeployedJob job, String keys, String reason) {
+    return List.of(
+        getTopic(job), ScalarValue.ofNull(), ScalarValue.ofNull(), toText(keys), toText(reason));
   }
 
   void addWaitStep(StepQueue steps) {
@@ -90,6 +92,10 @@ final class ErrorAppender implements AutoCloseable {
             && !text.startsWith(HEX_PREFIX)
             && Arrays.equals(bytes, text.getBytes(StandardCharsets.UTF_8));
     return isPlainText ? text : HEX_PREFIX + HexFormat.of().formatHex(bytes);
+  }
+
+  private static ScalarValue getTopic(DeployedJob job) {
+    return ScalarValue.ofText(KafkaSettings.getTopic(job.getDeploy().source()));
   }
 
   private void flushRows() {

@@ -7,10 +7,12 @@ import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.TransformOperator;
 import io.crossdock.execution.stream.IsolatingPipeline;
+import io.crossdock.execution.stream.PartialAggregation;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.execution.stream.StreamOperators;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StreamPlan;
@@ -50,7 +52,7 @@ final class EventPipeline implements AutoCloseable {
   private final OffsetTracker offsets;
   private final JoinTables joinTables;
   private final IsolatingPipeline operators;
-  private final @Nullable StateSender sender;
+  private final @Nullable PartialAggregation sender;
   private final RowSelector retainedRowSelector;
   private final IntVector rowIndexes = new IntVector(DataType.INTEGER);
   private @Nullable IntervalFiles files;
@@ -82,10 +84,18 @@ final class EventPipeline implements AutoCloseable {
             plan.getOutputTypes(),
             StreamOperators.canMultiplyRows(plan));
     retainedRowSelector = new RowSelector(plan.getOutputTypes());
+    AggregationPlan aggregation = spec.plan().aggregation();
+    long maxTableBytes =
+        Math.clamp(job.getWorker().memoryPool().getCapacityBytes() / 64, 1L << 20, 32L << 20);
     sender =
-        spec.plan().aggregation() == null
+        aggregation == null
             ? null
-            : new StateSender(job, output, plan.getOutputColumns());
+            : new PartialAggregation(
+                aggregation,
+                plan.getOutputColumns(),
+                context,
+                maxTableBytes,
+                types -> job.openChannels(output, types));
   }
 
   String getOutputId() {
@@ -108,11 +118,6 @@ final class EventPipeline implements AutoCloseable {
 
   OffsetTracker.ReadPosition getReadPosition() {
     return offsets.getReadPosition();
-  }
-
-  /** Returns true if the output takes no more events before the next barrier. */
-  boolean isIntervalFull() {
-    return sender != null && sender.isIntervalFull();
   }
 
   void startInterval(CheckpointInterval interval, StepQueue steps) {
@@ -158,7 +163,7 @@ final class EventPipeline implements AutoCloseable {
     }
     operators.processBatch(selectColumns(events), firstRow, new EventListener(events, output));
     if (sender != null) {
-      sender.addFlushStepsIfFull(steps);
+      sender.addSendStep(steps);
     }
     output.rows().addFlushSteps(steps);
     output.errors().addWaitStep(steps);

@@ -5,95 +5,120 @@ import static java.util.Objects.requireNonNull;
 import io.crossdock.exchange.channel.GateEvent;
 import io.crossdock.exchange.channel.InputGate;
 import io.crossdock.execution.operator.Resources;
-import io.crossdock.execution.stream.GroupState;
+import io.crossdock.execution.state.KeyedAggregation;
+import io.crossdock.execution.state.StateContext;
+import io.crossdock.execution.state.StateSnapshot;
 import io.crossdock.execution.stream.StepQueue;
-import io.crossdock.plan.stream.AggregationPlan;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.plan.stream.StateFileManifest.Table;
+import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.RangeManifest;
+import io.crossdock.protocol.stream.StoredState;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
-import io.crossdock.vector.memory.MemoryClass;
+import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryReservation;
+import io.crossdock.worker.TaskContext;
 import io.crossdock.worker.WorkerContext;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maintains one key group of a view. Input is merged into a delta table by slice. At an aligned
- * barrier the table is frozen and applied to the windows, while the next interval's input goes to a
- * second table, so that senders never wait for a snapshot.
+ * Maintains one key group of a view. It takes no input while it writes state, so a backlog stays in
+ * the log.
  */
 final class KeyedTask extends StreamTask {
   private static final long PROGRESS_REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** The unit of the reservation, so that most steps do not take the pool's lock. */
+  private static final long RESERVATION_UNIT_BYTES = 256 << 10;
+
   private final DeployedJob job;
   private final StreamCommand.OutputState output;
   private final int keyGroup;
-  private final AggregationPlan plan;
+  private final StateBudget budget;
   private final StepQueue steps = new StepQueue();
+  private final ViewWriter viewWriter;
   private @Nullable OpenState state;
   private GateEvent.@Nullable AlignedBarrier barrier;
-  private @Nullable GroupState activeDelta;
-  private @Nullable GroupState frozenDelta;
+  private long lastReportNanos = System.nanoTime();
+  private boolean hasUnspilledInput;
 
-  private long lastReportNanos;
+  private record OpenState(
+      InputGate gate,
+      KeyedAggregation aggregation,
+      RangeMigration migration,
+      MemoryReservation memory,
+      TaskContext context) {}
 
-  private record OpenState(InputGate gate, KeyGroupState windows, MemoryReservation deltaMemory) {}
-
-  KeyedTask(DeployedJob job, StreamCommand.OutputState output, int keyGroup) {
+  KeyedTask(DeployedJob job, StreamCommand.OutputState output, int keyGroup, StateBudget budget) {
     this.job = job;
     this.output = output;
     this.keyGroup = keyGroup;
-    plan = requireNonNull(output.spec().plan().aggregation());
+    this.budget = budget;
+    viewWriter = new ViewWriter(job, output.spec());
   }
 
   @Override
   void open() {
-    GroupState delta = new GroupState(plan, List.of());
-    activeDelta = delta;
-    frozenDelta = new GroupState(plan, List.of());
-    int keyGroupCount = output.spec().keyGroupCount();
-    List<RangeManifest> ranges =
-        output.ranges().stream()
-            .filter(range ->
-                range.getFirstKeyGroup(keyGroupCount) <= keyGroup
-                    && keyGroup <= range.getLastKeyGroup(keyGroupCount))
-            .toList();
-    if (plan.isGlobal() && ranges.isEmpty()) {
-      delta.addEmptyGroup();
-    }
-    KeyGroupState windows = new KeyGroupState(job, output.spec(), keyGroup, ranges, this::wakeUp);
     WorkerContext worker = job.getWorker();
-    state =
-        new OpenState(
-            worker
-                .channels()
-                .openGate(
-                    job.getGateId(output.spec().outputId(), keyGroup),
-                    job.getDeploy().workers().size(),
-                    delta.getStateTypes()),
-            windows,
-            worker.memoryPool().createReservation(MemoryClass.STREAM));
+    OutputSpec spec = output.spec();
+    StoredState stored =
+        output.state().selectKeyGroups(spec.keyGroupCount(), candidate -> candidate == keyGroup);
+    StateContext stateContext =
+        new StateContext(
+            spec, keyGroup, worker.segmentStore(), viewWriter, steps, budget::getTaskBytes);
+    TaskContext context = job.createContext(WorkloadClass.STREAM, spec.plan().context());
+    CheckpointInterval interval = job.getDeploy().interval();
+    KeyedAggregation aggregation =
+        new KeyedAggregation(
+            stateContext, context, stored.files(), interval.checkpointId(), interval.nowMicros());
+    RangeMigration migration = new RangeMigration(stateContext, aggregation);
+    stored.ranges().forEach(migration::addMigrationSteps);
+    if (requireNonNull(spec.plan().aggregation()).isGlobal() && stored.files().isEmpty()) {
+      aggregation.addEmptyGroup();
+    }
+    InputGate gate =
+        worker
+            .channels()
+            .openGate(
+                job.getGateId(spec.outputId(), keyGroup),
+                job.getDeploy().workers().size(),
+                aggregation.getInputTypes());
+    state = new OpenState(gate, aggregation, migration, context.createReservation(), context);
+    state.memory().setRevocationListener(this::wakeUp);
+    budget.addTask();
   }
 
   @Override
   boolean makeProgress(List<CompletableFuture<?>> blockers) {
     OpenState open = requireNonNull(state);
-    boolean madeProgress = barrier == null && readInput(open, blockers);
+    long unitCount = Math.ceilDiv(open.aggregation().getRetainedBytes(), RESERVATION_UNIT_BYTES);
+    open.memory().forceResize(unitCount * RESERVATION_UNIT_BYTES);
     if (!steps.isEmpty()) {
-      return continueCheckpoint(blockers) || madeProgress;
+      return continueSteps(blockers);
     }
-    open.windows().releaseRevokedMemory();
-    // The barrier can overtake the trigger, which has the values of the next interval.
-    StreamCommand.TriggerCheckpoint trigger = barrier == null ? null : takeTrigger();
-    if (trigger != null) {
-      addCheckpoint(open, requireNonNull(barrier), trigger);
-      barrier = null;
-      lastReportNanos = System.nanoTime();
+    if (hasUnspilledInput && open.memory().isRevocationRequested()) {
+      hasUnspilledInput = false;
+      open.aggregation().addSpillSteps();
       return true;
     }
-    return madeProgress;
+    if (barrier == null) {
+      return readInput(open, blockers);
+    }
+    // The barrier can overtake the trigger, which has the values of the next interval.
+    StreamCommand.TriggerCheckpoint trigger = takeTrigger();
+    if (trigger != null) {
+      addCheckpoint(open, barrier, trigger);
+      barrier = null;
+    }
+    return trigger != null;
   }
 
   @Override
@@ -104,11 +129,13 @@ final class KeyedTask extends StreamTask {
   @Override
   public void close() {
     if (state != null) {
-      Resources.closeAll(state.gate(), state.windows(), state.deltaMemory());
+      budget.removeTask();
+      Resources.closeAll(
+          state.gate(), state.migration(), state.aggregation(), state.memory(), state.context());
     }
   }
 
-  private boolean continueCheckpoint(List<CompletableFuture<?>> blockers) {
+  private boolean continueSteps(List<CompletableFuture<?>> blockers) {
     boolean madeProgress = runStep(steps, blockers);
     if (madeProgress && System.nanoTime() - lastReportNanos > PROGRESS_REPORT_NANOS) {
       lastReportNanos = System.nanoTime();
@@ -124,11 +151,8 @@ final class KeyedTask extends StreamTask {
       }
       case GateEvent.AlignedBarrier aligned -> barrier = aligned;
       case GateEvent.Rows rows -> {
-        requireNonNull(activeDelta).mergeStates(rows.batch());
-        open.deltaMemory()
-            .forceResize(
-                requireNonNull(activeDelta).getRetainedBytes()
-                    + requireNonNull(frozenDelta).getRetainedBytes());
+        hasUnspilledInput = true;
+        open.aggregation().addInputSteps(rows.batch());
       }
     }
     return true;
@@ -142,36 +166,41 @@ final class KeyedTask extends StreamTask {
               .formatted(aligned.checkpointId(), trigger.checkpointId()));
     }
     long startNanos = System.nanoTime();
-    GroupState delta = requireNonNull(activeDelta);
-    activeDelta = frozenDelta;
-    frozenDelta = delta;
-    open.windows()
-        .addCheckpointSteps(
-            delta,
-            trigger,
-            steps,
-            changes -> {
-              // A table that a backlog has inflated is not kept for reuse.
-              if (delta.getRetainedBytes() > job.getWorker().memoryPool().getCapacityBytes() / 64) {
-                frozenDelta = new GroupState(plan, List.of());
-              } else {
-                delta.clear();
-              }
-              open.deltaMemory()
-                  .forceResize(
-                      requireNonNull(activeDelta).getRetainedBytes()
-                          + requireNonNull(frozenDelta).getRetainedBytes());
-              job.sendReport(
-                  new StreamReport.KeyGroupCheckpointed(
-                      job.getEpoch(),
-                      aligned.checkpointId(),
-                      output.spec().outputId(),
-                      keyGroup,
-                      changes,
-                      aligned.alignmentNanos(),
-                      aligned.maxBufferedBytes(),
-                      System.nanoTime() - startNanos,
-                      takeCpuNanos()));
-            });
+    Consumer<StateSnapshot> listener =
+        snapshot ->
+            job.sendReport(
+                new StreamReport.KeyGroupCheckpointed(
+                    job.getEpoch(),
+                    aligned.checkpointId(),
+                    output.spec().outputId(),
+                    keyGroup,
+                    collectChanges(snapshot, open.migration().takeRemovedRanges()),
+                    aligned.alignmentNanos(),
+                    aligned.maxBufferedBytes(),
+                    System.nanoTime() - startNanos,
+                    takeCpuNanos()));
+    CheckpointInterval next = trigger.nextInterval();
+    open.aggregation().addCheckpointSteps(next.nowMicros(), next.watermarkMicros(), listener);
+  }
+
+  private StreamReport.StateChanges collectChanges(
+      StateSnapshot snapshot, List<RangeManifest> migratedRanges) {
+    List<String> obsoletePaths = new ArrayList<>();
+    snapshot.removedSegments().forEach(segment -> obsoletePaths.add(segment.blobLocation()));
+    for (RangeManifest range : migratedRanges) {
+      range
+          .getSegments()
+          .forEach(segment -> obsoletePaths.add(requireNonNull(segment.blobLocation())));
+    }
+    FileChanges dataChanges = viewWriter.takeChanges(Table.DATA, obsoletePaths);
+    FileChanges errorChanges = viewWriter.takeChanges(Table.ERRORS, obsoletePaths);
+    return new StreamReport.StateChanges(
+        snapshot.updatedFiles(),
+        snapshot.removedSegments().stream().map(StateFileManifest.Segment::name).toList(),
+        migratedRanges.stream().map(RangeManifest::id).toList(),
+        obsoletePaths,
+        dataChanges,
+        errorChanges,
+        snapshot.writtenBytes());
   }
 }

@@ -26,7 +26,6 @@ final class SourceTask extends StreamTask {
   private List<String> activeOutputIds = List.of();
   private long checkpointId;
   private long eventCount;
-  private boolean isCheckpointRequested;
   private int nextReaderIndex;
 
   SourceTask(DeployedJob job) {
@@ -81,13 +80,6 @@ final class SourceTask extends StreamTask {
   }
 
   private boolean readChunk(SharedReader reader, List<CompletableFuture<?>> blockers) {
-    if (reader.getPipelines().stream().anyMatch(EventPipeline::isIntervalFull)) {
-      if (!isCheckpointRequested) {
-        isCheckpointRequested = true;
-        job.sendReport(new StreamReport.CheckpointRequested(job.getEpoch(), checkpointId));
-      }
-      return false;
-    }
     activeOutputIds = reader.getOutputIds();
     List<SharedReader.Events> decoded = reader.pollEvents();
     if (decoded.isEmpty()) {
@@ -138,7 +130,6 @@ final class SourceTask extends StreamTask {
 
   private void addIntervalStart(CheckpointInterval interval) {
     checkpointId = interval.checkpointId();
-    isCheckpointRequested = false;
     addForEach(pipelines, pipeline -> pipeline.startInterval(interval, steps));
   }
 

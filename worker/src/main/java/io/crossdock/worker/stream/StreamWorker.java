@@ -16,6 +16,7 @@ import java.util.Set;
  */
 public final class StreamWorker implements AutoCloseable {
   private final WorkerContext context;
+  private final StateBudget budget;
   private final Map<String, DeployedJob> jobs = new HashMap<>();
   private final Map<String, Long> minimumEpochs = new HashMap<>();
   private final Set<Connection> watchedConnections = new HashSet<>();
@@ -23,6 +24,7 @@ public final class StreamWorker implements AutoCloseable {
   /** Registers the handler of stream commands with the transport. */
   public StreamWorker(WorkerContext context) {
     this.context = context;
+    budget = new StateBudget(context.memoryPool());
     context
         .transport()
         .registerHandler(
@@ -61,7 +63,7 @@ public final class StreamWorker implements AutoCloseable {
         stopJob(job.jobId());
         DeployedJob started = new DeployedJob(context, deploy, master);
         jobs.put(job.jobId(), started);
-        started.startTasks();
+        started.startTasks(budget);
         if (watchedConnections.add(master)) {
           master.getCloseFuture().thenRun(() -> removeMaster(master));
         }

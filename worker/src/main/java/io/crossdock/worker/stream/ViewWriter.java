@@ -1,235 +1,178 @@
 package io.crossdock.worker.stream;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.Maps;
 import io.crossdock.connectors.parquet.DataFileWriter;
 import io.crossdock.connectors.parquet.DeletionVectors;
 import io.crossdock.execution.operator.Resources;
-import io.crossdock.execution.stream.ResultProjector;
-import io.crossdock.execution.stream.RowLocations;
-import io.crossdock.execution.stream.Step;
-import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.execution.state.ViewSink;
 import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.StateFileManifest.Table;
+import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.plan.table.WrittenDeletionVector;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.storage.IoClass;
-import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryReservation;
 import io.crossdock.worker.WorkerContext;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BitSetUtil;
-import org.roaringbitmap.RoaringBitmap;
 
-/**
- * Writes the changes of one key group to its view and error table in one checkpoint. Not
- * thread-safe.
- */
-final class ViewWriter implements AutoCloseable {
+/** Writes the files of one key group to its view and error table, and collects their changes. */
+final class ViewWriter implements ViewSink {
   private final DeployedJob job;
   private final WorkerContext worker;
-  private final boolean isCopyOnWrite;
-  private final WriteTarget dataTarget;
-  private final WriteTarget errorTarget;
-  private final ResultProjector projector;
-  private final StepQueue steps;
-  private final PendingWrites pendingWrites;
-  private final Map<String, RoaringBitmap> deletedRows = new LinkedHashMap<>();
-  private final FileChanges dataChanges =
-      new FileChanges(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-  private final FileChanges errorChanges =
-      new FileChanges(new ArrayList<>(), new ArrayList<>(), List.of());
-  private @Nullable DataFileWriter dataFile;
-  private @Nullable MemoryReservation dataFileMemory;
-  private @Nullable ErrorAppender errorFile;
+  private final OutputSpec spec;
+  private final Map<Table, FileChanges> changesByTable = new EnumMap<>(Table.class);
 
-  ViewWriter(
-      DeployedJob job,
-      OutputSpec spec,
-      long checkpointId,
-      ResultProjector projector,
-      StepQueue steps,
-      PendingWrites pendingWrites) {
+  ViewWriter(DeployedJob job, OutputSpec spec) {
     this.job = job;
-    this.projector = projector;
-    this.steps = steps;
-    this.pendingWrites = pendingWrites;
+    this.spec = spec;
     worker = job.getWorker();
-    isCopyOnWrite = spec.isCopyOnWrite();
-    dataTarget =
-        spec.table().withDirectory(spec.getKeyedDirectory(spec.table().directory(), checkpointId));
-    errorTarget =
-        spec.errorTable()
-            .withDirectory(spec.getKeyedDirectory(spec.errorTable().directory(), checkpointId));
-  }
-
-  /**
-   * Adds the steps that write the changed groups of {@code range}, or with {@code isFinal} all
-   * groups.
-   */
-  void writeRange(WindowRange range, boolean isFinal) {
-    WindowRange.Contents contents = range.getContents();
-    int groupCount = contents.groups.getGroupCount();
-    SortedMap<Integer, String> previousErrors = new TreeMap<>(contents.errors);
-    if (!contents.hasLocations) {
-      removeFiles(range);
-      contents.changedGroups.set(0, groupCount);
-      contents.hasLocations = true;
-    }
-    contents.errors.keySet().removeIf(contents.changedGroups::get);
-    RowLocations.Rewrite rewrite =
-        contents.locations.planRewrite(
-            contents.changedGroups, groupCount, isFinal || isCopyOnWrite);
-    contents.changedGroups.clear();
-    dataChanges.removedFiles().addAll(rewrite.removedFiles());
-    rewrite
-        .deletedRows()
-        .forEach((path, positions) -> deletedRows.put(path, BitSetUtil.bitmapOf(positions)));
-    RowListener listener = new RowListener(contents, isFinal);
-    steps.addStep(
-        Step.ofChunks(
-            rewrite.groupIds().length,
-            (offset, count) ->
-                projector.projectGroups(
-                    contents.groups, rewrite.groupIds(), offset, count, listener),
-            () -> dataFile == null ? null : dataFile.getBlockedFuture()));
-    steps.addAction(() -> {
-      finishDataFile();
-      range.dataFiles = contents.locations.getFilePaths();
-      if (!contents.errors.equals(previousErrors)) {
-        writeErrors(range);
-      }
-    });
-  }
-
-  void removeFiles(WindowRange range) {
-    dataChanges.removedFiles().addAll(range.dataFiles);
-    range.dataFiles = List.of();
-    removeErrorFiles(range);
-  }
-
-  /** Starts the write of one file with the deletion vectors of all ranges. */
-  void writeDeletionVectors() {
-    if (!deletedRows.isEmpty()) {
-      pendingWrites.addWrite(
-          worker
-              .ioScheduler()
-              .submit(
-                  IoClass.CHECKPOINT,
-                  () ->
-                      DeletionVectors.writeVectors(
-                          worker.blobStore(), dataTarget.directory(), deletedRows)),
-          dataChanges.deletionVectors()::addAll);
-    }
-  }
-
-  /** Complete once the pending writes have been handled. */
-  FileChanges getDataChanges() {
-    return dataChanges;
-  }
-
-  FileChanges getErrorChanges() {
-    return errorChanges;
   }
 
   @Override
-  public void close() {
-    Resources.closeAll(dataFile, dataFileMemory, errorFile);
+  public RowFileWriter createFile(Table table, long checkpointId, boolean isCompressed) {
+    WriteTarget target = getTarget(table, checkpointId);
+    return new ParquetWriter(
+        table,
+        isCompressed
+            ? target
+            : new WriteTarget(
+                target.directory(),
+                target.columns(),
+                List.of(),
+                List.of(),
+                WriteTarget.Compression.NONE,
+                target.targetFileSizeBytes()));
   }
 
-  private void finishDataFile() {
-    DataFileWriter finishing = dataFile;
-    MemoryReservation memory = dataFileMemory;
-    if (finishing != null) {
-      pendingWrites.addWrite(
-          finishing.finish().whenComplete((_, _) -> Resources.closeAll(finishing, memory)),
-          dataChanges.addedFiles()::add);
-      dataFile = null;
-      dataFileMemory = null;
-    }
+  @Override
+  public void removeFile(Table table, String path) {
+    updateChanges(table, changes -> changes.removedFiles().add(path));
   }
 
-  private void removeErrorFiles(WindowRange range) {
-    errorChanges.removedFiles().addAll(range.errorFiles);
-    range.errorFiles = List.of();
+  @Override
+  public List<ScalarValue> buildErrorRow(String keys, String reason) {
+    return ErrorAppender.buildGroupRow(job, keys, reason);
+  }
+
+  @Override
+  public CompletableFuture<BitSet> readDeletionVector(DeletionVectorLocation location) {
+    return worker
+        .ioScheduler()
+        .submit(
+            IoClass.CHECKPOINT,
+            () -> BitSetUtil.bitsetOf(DeletionVectors.readVector(worker.blobStore(), location)));
+  }
+
+  @Override
+  public CompletableFuture<List<WrittenDeletionVector>> writeDeletionVectors(
+      Table table, long checkpointId, Map<String, BitSet> positionsByPath) {
+    Callable<List<WrittenDeletionVector>> write =
+        () -> {
+          List<WrittenDeletionVector> vectors =
+              DeletionVectors.writeVectors(
+                  worker.blobStore(),
+                  getTarget(table, checkpointId).directory(),
+                  Maps.transformValues(positionsByPath, BitSetUtil::bitmapOf));
+          updateChanges(table, changes -> changes.deletionVectors().addAll(vectors));
+          return vectors;
+        };
+    return worker.ioScheduler().submit(IoClass.CHECKPOINT, write);
   }
 
   /**
-   * Replaces the range's error rows, so that there is exactly one for each group that fails now.
+   * Returns the changes since the previous call. Requires that all writes have completed.
+   *
+   * @param obsoletePaths receives the files that were both added and removed
    */
-  private void writeErrors(WindowRange range) {
-    removeErrorFiles(range);
-    WindowRange.Contents contents = range.getContents();
-    ErrorAppender appender = new ErrorAppender(job, errorTarget);
-    errorFile = appender;
-    List<Map.Entry<Integer, String>> errors = List.copyOf(contents.errors.entrySet());
-    steps.addStep(
-        Step.ofChunks(
-            errors.size(),
-            (offset, count) -> {
-              errors
-                  .subList(offset, offset + count)
-                  .forEach(error ->
-                      appender.addGroupError(
-                          projector.describeGroup(contents.groups, error.getKey()),
-                          error.getValue()));
-              appender.addWaitStep(steps);
-            }));
-    steps.addAction(() ->
-        pendingWrites.addWrite(
-            appender.finish(),
-            files -> {
-              errorChanges.addedFiles().addAll(files);
-              range.errorFiles = files.stream().map(WrittenFile::path).toList();
-            }));
+  synchronized FileChanges takeChanges(Table table, List<String> obsoletePaths) {
+    FileChanges changes =
+        Objects.requireNonNullElse(changesByTable.remove(table), FileChanges.NONE);
+    Set<String> removedPaths = new LinkedHashSet<>(changes.removedFiles());
+    List<WrittenFile> addedFiles = new ArrayList<>();
+    for (WrittenFile file : changes.addedFiles()) {
+      if (removedPaths.remove(file.path())) {
+        obsoletePaths.add(file.path());
+      } else {
+        addedFiles.add(file);
+      }
+    }
+    return new FileChanges(addedFiles, List.copyOf(removedPaths), changes.deletionVectors());
   }
 
-  private final class RowListener implements ResultProjector.Listener {
-    private final WindowRange.Contents contents;
-    private final boolean isFinal;
+  /** Writes complete on I/O threads. */
+  private synchronized void updateChanges(Table table, Consumer<FileChanges> update) {
+    update.accept(
+        changesByTable.computeIfAbsent(
+            table, _ -> new FileChanges(new ArrayList<>(), new ArrayList<>(), new ArrayList<>())));
+  }
 
-    RowListener(WindowRange.Contents contents, boolean isFinal) {
-      this.contents = contents;
-      this.isFinal = isFinal;
+  private WriteTarget getTarget(Table table, long checkpointId) {
+    WriteTarget target = table == Table.DATA ? spec.table() : spec.errorTable();
+    return target.withDirectory(spec.getKeyedDirectory(target.directory(), checkpointId));
+  }
+
+  private final class ParquetWriter implements RowFileWriter {
+    private final Table table;
+    private final DataFileWriter writer;
+    private final MemoryReservation memory =
+        worker.memoryPool().createReservation(MemoryClass.STREAM);
+
+    ParquetWriter(Table table, WriteTarget target) {
+      this.table = table;
+      writer =
+          new DataFileWriter(
+              target, List.of(), worker.blobStore(), worker.ioScheduler(), IoClass.CHECKPOINT);
     }
 
     @Override
-    public void onRows(RowBatch rows, ColumnVector groupIds) {
-      if (dataFile == null) {
-        // Most files of a range that still changes are replaced within seconds, so they are not
-        // worth compressing.
-        WriteTarget target =
-            isFinal
-                ? dataTarget
-                : new WriteTarget(
-                    dataTarget.directory(),
-                    dataTarget.columns(),
-                    List.of(),
-                    List.of(),
-                    WriteTarget.Compression.NONE,
-                    dataTarget.targetFileSizeBytes());
-        dataFile =
-            new DataFileWriter(
-                target, List.of(), worker.blobStore(), worker.ioScheduler(), IoClass.CHECKPOINT);
-        dataFileMemory = worker.memoryPool().createReservation(MemoryClass.STREAM);
-        contents.locations.addFile(dataFile.getPath());
-      }
-      dataFile.appendBatch(rows);
-      requireNonNull(dataFileMemory).forceResize(dataFile.getRetainedBytes());
-      contents.locations.addRows(groupIds, rows.rowCount());
+    public String getPath() {
+      return writer.getPath();
     }
 
     @Override
-    public void onError(int groupId, String reason) {
-      contents.errors.put(groupId, reason);
+    public int getRowCount() {
+      return Math.toIntExact(writer.getRowCount());
+    }
+
+    @Override
+    public void appendBatch(RowBatch rows) {
+      writer.appendBatch(rows);
+      memory.forceResize(writer.getRetainedBytes());
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> getBlockingFuture() {
+      return writer.getBlockedFuture();
+    }
+
+    @Override
+    public CompletableFuture<?> finish() {
+      return writer
+          .finish()
+          .thenAccept(file -> updateChanges(table, changes -> changes.addedFiles().add(file)))
+          .whenComplete((_, _) -> close());
+    }
+
+    @Override
+    public void close() {
+      Resources.closeAll(writer, memory);
     }
   }
 }

@@ -1,10 +1,13 @@
-package io.crossdock.execution.stream;
+package io.crossdock.execution.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.execution.aggregate.AggregationTable;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.TransformOperator;
+import io.crossdock.execution.stream.IsolatingPipeline;
+import io.crossdock.execution.stream.StreamOperators;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.AggregationPlan;
@@ -29,13 +32,14 @@ import org.jspecify.annotations.Nullable;
  * Computes the view rows of groups: aggregate results, {@code HAVING} and the select list. Not
  * thread-safe.
  */
-public final class ResultProjector implements AutoCloseable {
+final class ResultProjector implements AutoCloseable {
   /** Receives the outcome of groups. A group that {@code HAVING} rejects has none. */
-  public interface Listener {
+  interface Listener {
     /** Row {@code i} of {@code rows} belongs to the group in row {@code i} of {@code groupIds}. */
     void onRows(RowBatch rows, ColumnVector groupIds);
 
-    void onError(int groupId, String reason);
+    /** {@code keys} is for example {@code window_start=2026-01-01 00:00:00, hub_id=7}. */
+    void onError(int groupId, String keys, String reason);
   }
 
   private final AggregationPlan plan;
@@ -44,9 +48,9 @@ public final class ResultProjector implements AutoCloseable {
   private final IntVector inputIds = new IntVector(DataType.INTEGER);
   private final IntVector idScratch = new IntVector(DataType.INTEGER);
   private final Map<Column, LongVector> boundVectors = new HashMap<>();
-  private @Nullable GroupState state;
+  private @Nullable AggregationTable state;
 
-  public ResultProjector(AggregationPlan plan, OperatorContext context) {
+  ResultProjector(AggregationPlan plan, OperatorContext context) {
     this.plan = plan;
     aggregateColumns = StreamPlan.findLeaf(plan.output()).getOutputColumns();
     PlanNode output = StreamOperators.addOriginColumn(plan.output());
@@ -67,15 +71,12 @@ public final class ResultProjector implements AutoCloseable {
             operatorFactory, List.of(DataType.INTEGER), output.getOutputTypes(), false);
   }
 
-  /**
-   * Projects the groups {@code ids[offset]} to {@code ids[offset + count - 1]}, at most one batch,
-   * in order.
-   */
-  public void projectGroups(
-      GroupState groups, int[] ids, int offset, int count, Listener listener) {
+  /** Projects the groups {@code ids}, at most one batch, in order. */
+  void projectGroups(AggregationTable groups, int[] ids, Listener listener) {
+    int count = ids.length;
     state = groups;
     inputIds.reset(count);
-    System.arraycopy(ids, offset, inputIds.getValues(), 0, count);
+    System.arraycopy(ids, 0, inputIds.getValues(), 0, count);
     pipeline.processBatch(
         RowBatch.of(count, inputIds),
         0,
@@ -89,17 +90,13 @@ public final class ResultProjector implements AutoCloseable {
 
           @Override
           public void onError(int inputRow, String reason) {
-            listener.onError(ids[offset + inputRow], reason);
+            listener.onError(ids[inputRow], describeGroup(groups, ids[inputRow]), reason);
           }
         });
     state = null;
   }
 
-  /**
-   * Returns the keys of a group as text, for example {@code window_start=2026-01-01 00:00:00,
-   * hub_id=7}.
-   */
-  public String describeGroup(GroupState groups, int groupId) {
+  private String describeGroup(AggregationTable groups, int groupId) {
     List<ColumnVector> keys = readKeyColumns(groups, new int[] {groupId}, 1);
     return IntStream.range(0, keys.size())
         .mapToObj(i ->
@@ -120,16 +117,14 @@ public final class ResultProjector implements AutoCloseable {
    * Returns the keys in the order of the aggregation's output, with window numbers converted to
    * bounds.
    */
-  private List<ColumnVector> readKeyColumns(GroupState groups, int[] ids, int count) {
-    RowBatch keys = groups.readKeys(ids, count);
+  private List<ColumnVector> readKeyColumns(AggregationTable groups, int[] ids, int count) {
+    List<ColumnVector> keys = groups.readKeys(ids, count);
     List<ColumnVector> columns = new ArrayList<>();
     for (Column column :
         aggregateColumns.subList(0, aggregateColumns.size() - plan.calls().size())) {
       int keyIndex = plan.groupKeys().indexOf(column);
       columns.add(
-          keyIndex >= 0
-              ? keys.getColumn(keyIndex + 1)
-              : computeBounds(column, (LongVector) keys.getColumn(0)));
+          keyIndex >= 0 ? keys.get(keyIndex + 1) : computeBounds(column, (LongVector) keys.get(0)));
     }
     return columns;
   }
@@ -156,7 +151,7 @@ public final class ResultProjector implements AutoCloseable {
     @Override
     protected RowBatch transformBatch(RowBatch batch) {
       releaseInput();
-      GroupState groups = requireNonNull(state);
+      AggregationTable groups = requireNonNull(state);
       IntVector ids = (IntVector) batch.getColumn(0).flatten(idScratch);
       List<ColumnVector> columns = readKeyColumns(groups, ids.getValues(), batch.rowCount());
       columns.addAll(groups.readResults(ids.getValues(), batch.rowCount()));

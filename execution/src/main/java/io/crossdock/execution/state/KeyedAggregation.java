@@ -1,0 +1,233 @@
+package io.crossdock.execution.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.execution.aggregate.AggregationTable;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.stream.Step;
+import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.AggregateCall;
+import io.crossdock.plan.stream.AggregationPlan;
+import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.ConstantVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * The final aggregation of one key group of a view. It merges partial states into stores of any
+ * size, within a memory budget, and maintains the view's rows. Its methods add steps to the
+ * context's queue, and require that the earlier ones have run. Not thread-safe.
+ */
+public final class KeyedAggregation implements AutoCloseable {
+  private final StateContext context;
+  private final StepQueue steps;
+  private final AggregationPlan plan;
+  private final StateStore.SharedResources shared;
+  private final ResultProjector projector;
+  private final StateStore groups;
+  private final WindowMerger windowMerger;
+  private final Map<Integer, DistinctValues> distinctValuesByCall = new TreeMap<>();
+
+  /** In the order of flushing: the distinct values add to the groups. */
+  private final List<StateStore> stores = new ArrayList<>();
+
+  /** By call, its stored state for a group without rows. */
+  private final List<RowBatch> emptyStates = new ArrayList<>();
+
+  /** If windows overlap, it combines the senders' rows of a slice before they go to each window. */
+  private AggregationTable slices;
+
+  private long firstRetainedWindow;
+
+  /**
+   * Restores a key group. It reads state only when input needs it.
+   *
+   * @param manifests the files that can have keys of the key group
+   * @param checkpointId the next checkpoint; the ids of later ones are consecutive
+   */
+  public KeyedAggregation(
+      StateContext context,
+      OperatorContext operatorContext,
+      List<StateFileManifest> manifests,
+      long checkpointId,
+      long nowMicros) {
+    this.context = context;
+    steps = context.steps();
+    plan = requireNonNull(context.spec().plan().aggregation());
+    firstRetainedWindow = context.spec().getFirstRetainedWindow(nowMicros);
+    StateFileCache cache = new StateFileCache(context, nowMicros);
+    int distinctCount = (int) plan.calls().stream().filter(AggregateCall::isDistinct).count();
+    shared =
+        new StateStore.SharedResources(
+            context,
+            new CheckpointBuilder(context, cache, checkpointId),
+            cache,
+            distinctCount + (hasOverlappingWindows() ? 2 : 1));
+    projector = new ResultProjector(plan, operatorContext);
+    List<AggregateCall> calls =
+        plan.calls().stream()
+            .map(call -> AggregateCall.of(call.output(), call.name(), call.arguments()))
+            .toList();
+    groups =
+        new StateStore(
+            shared,
+            new StateLayout(0, plan.groupKeys(), List.of(), calls),
+            manifests,
+            projector,
+            new StateStore.FlushListener() {});
+    for (int i = 0; i < calls.size(); i++) {
+      if (plan.calls().get(i).isDistinct()) {
+        DistinctValues values = new DistinctValues(shared, plan, i, manifests, groups);
+        distinctValuesByCall.put(i, values);
+        stores.add(values.getStore());
+      }
+      emptyStates.add(
+          new AggregationTable(List.of(), List.of(calls.get(i)), List.of(), 0)
+              .readStates(new int[1], 1));
+    }
+    stores.add(groups);
+    windowMerger = new WindowMerger(groups);
+    slices = createSliceTable();
+  }
+
+  /** Returns the column types of the input: the slice number, the other keys and the states. */
+  public List<DataType> getInputTypes() {
+    return slices.getStateTypes();
+  }
+
+  /** Adds the only group of a global aggregation, which exists without input. */
+  public void addEmptyGroup() {
+    ColumnVector window = ConstantVector.of(DataType.BIGINT, new ScalarValue.LongValue(0), 1);
+    groups.getTable().addGroups(RowBatch.of(1, window));
+  }
+
+  /** Adds the steps that merge partial states by slice, which must stay valid until they end. */
+  public void addInputSteps(RowBatch states) {
+    if (!hasOverlappingWindows()) {
+      addSliceSteps(states);
+      return;
+    }
+    slices.mergeStates(states);
+    if (slices.getRetainedBytes() > shared.getMaxTableBytes()) {
+      addDrainSteps();
+      steps.addAction(() -> slices = createSliceTable());
+    }
+  }
+
+  /** Like {@link #addInputSteps}, for given windows. */
+  public void addWindowSteps(WindowedStates input) {
+    List<? extends ColumnVector> inputColumns = input.states().columns();
+    int rowCount = input.states().rowCount();
+    int offset = 1 + plan.groupKeys().size();
+    List<ColumnVector> columns = new ArrayList<>(inputColumns.subList(0, offset));
+    for (int i = 0; i < plan.calls().size(); i++) {
+      int end = offset + AggregateRegistry.getStateTypes(plan.calls().get(i)).size();
+      DistinctValues values = distinctValuesByCall.get(i);
+      if (values == null) {
+        columns.addAll(inputColumns.subList(offset, end));
+      } else {
+        values.addInputStep(input, inputColumns.subList(offset, end));
+        for (ColumnVector state : emptyStates.get(i).columns()) {
+          columns.add(new ConstantVector(state.getBase(), rowCount));
+        }
+      }
+      offset = end;
+    }
+    steps.addStep(windowMerger.createMergeStep(input, new RowBatch(columns, rowCount)));
+  }
+
+  /**
+   * Adds the steps that write all input, expire the windows beyond the retention at {@code
+   * nowMicros}, and pass the changes to {@code listener} once they are durable. Runs merge after
+   * that, for the next checkpoint.
+   */
+  public void addCheckpointSteps(
+      long nowMicros, long watermarkMicros, Consumer<StateSnapshot> listener) {
+    addFlushSteps();
+    steps.addAction(() -> {
+      firstRetainedWindow = context.spec().getFirstRetainedWindow(nowMicros);
+      groups.addExpirySteps(firstRetainedWindow);
+      for (DistinctValues values : distinctValuesByCall.values()) {
+        values.getStore().addExpirySteps(values.getPeriod(firstRetainedWindow));
+      }
+    });
+    if (context.spec().isCopyOnWrite()) {
+      steps.addAction(groups::addCopyOnWriteSteps);
+    }
+    steps.addAction(() -> shared.checkpoint().addFinishSteps(listener));
+    steps.addAction(() ->
+        shared.cache().evictColdFiles(nowMicros, file -> precedesWatermark(file, watermarkMicros)));
+    stores.forEach(store -> steps.addAction(store::addMergeSteps));
+  }
+
+  /** Adds the steps that flush the hash tables and free their memory. */
+  public void addSpillSteps() {
+    addFlushSteps();
+    steps.addAction(() -> {
+      slices = createSliceTable();
+      stores.forEach(StateStore::releaseTable);
+    });
+  }
+
+  public long getRetainedBytes() {
+    long byteCount = slices.getRetainedBytes() + shared.cache().getRetainedBytes();
+    for (StateStore store : stores) {
+      byteCount += store.getRetainedBytes();
+    }
+    return byteCount;
+  }
+
+  @Override
+  public void close() {
+    Resources.closeAll(() -> Resources.closeAll(stores), projector);
+  }
+
+  private boolean hasOverlappingWindows() {
+    return plan.getLayout().slicesPerWindow() > plan.getLayout().slicesPerSlide();
+  }
+
+  private boolean precedesWatermark(StateFile file, long watermarkMicros) {
+    if (plan.window() == null || watermarkMicros == Long.MIN_VALUE) {
+      return false;
+    }
+    long openWindow = plan.getLayout().getFirstWindowEndingAfter(watermarkMicros);
+    DistinctValues values = distinctValuesByCall.get(file.getSegment().storeIndex() - 1);
+    return file.getSegment().lastKey().window()
+        < (values == null ? openWindow : values.getPeriod(openWindow));
+  }
+
+  private AggregationTable createSliceTable() {
+    return new StateLayout(0, plan.groupKeys(), List.of(), plan.calls())
+        .createTable(shared.getMaxTableBytes());
+  }
+
+  private void addSliceSteps(RowBatch states) {
+    addWindowSteps(
+        new WindowedStates(states, plan.getLayout(), firstRetainedWindow, Long.MAX_VALUE));
+  }
+
+  private void addDrainSteps() {
+    steps.addStep(
+        Step.ofChunks(
+            slices.getGroupCount(),
+            (offset, count) ->
+                addSliceSteps(
+                    slices.readStates(IntStream.range(offset, offset + count).toArray(), count))));
+    steps.addAction(() -> slices.clear());
+  }
+
+  private void addFlushSteps() {
+    addDrainSteps();
+    stores.forEach(store -> steps.addAction(store::addFlushSteps));
+  }
+}

@@ -1,0 +1,82 @@
+package io.crossdock.execution.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.execution.stream.Step;
+import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.plan.stream.StateFileManifest.Table;
+import io.crossdock.plan.table.DeletionVectorLocation;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A file of a view or of its error table, and its deleted rows. Not thread-safe. */
+final class RowFile {
+  private StateFileManifest.RowFile manifest;
+
+  /** Null while the deletion vector is not in memory. */
+  private @Nullable BitSet deletedRows;
+
+  private boolean hasUnwrittenDeletions;
+
+  RowFile(StateFileManifest.RowFile manifest) {
+    this.manifest = manifest;
+    deletedRows = manifest.deletionVector() == null ? new BitSet() : null;
+  }
+
+  StateFileManifest.RowFile getManifest() {
+    return manifest;
+  }
+
+  Table getTable() {
+    return manifest.table();
+  }
+
+  String getPath() {
+    return manifest.path();
+  }
+
+  /** Adds the steps that read the deletion vector, unless it is in memory. */
+  void addLoadSteps(ViewSink sink, StepQueue steps) {
+    if (deletedRows == null) {
+      CompletableFuture<BitSet> positions =
+          sink.readDeletionVector(requireNonNull(manifest.deletionVector()));
+      steps.addStep(Step.ofFuture(positions));
+      steps.addAction(() -> deletedRows = positions.resultNow());
+    }
+  }
+
+  void unloadDeletionVector() {
+    if (!hasUnwrittenDeletions && manifest.deletionVector() != null) {
+      deletedRows = null;
+    }
+  }
+
+  BitSet getDeletedRows() {
+    return requireNonNull(deletedRows, "the deletion vector is not in memory");
+  }
+
+  /** Returns false if the row was deleted already. */
+  boolean deleteRow(int position) {
+    if (getDeletedRows().get(position)) {
+      return false;
+    }
+    getDeletedRows().set(position);
+    hasUnwrittenDeletions = true;
+    return true;
+  }
+
+  boolean hasUnwrittenDeletions() {
+    return hasUnwrittenDeletions;
+  }
+
+  void setDeletionVector(DeletionVectorLocation location) {
+    manifest = new StateFileManifest.RowFile(getTable(), getPath(), location);
+    hasUnwrittenDeletions = false;
+  }
+
+  long getRetainedBytes() {
+    return deletedRows == null ? 0 : deletedRows.size() / Byte.SIZE;
+  }
+}

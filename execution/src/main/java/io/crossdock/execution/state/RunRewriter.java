@@ -1,0 +1,216 @@
+package io.crossdock.execution.state;
+
+import com.google.common.collect.Comparators;
+import io.crossdock.execution.aggregate.AggregationTable;
+import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.stream.StateKey;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowSelector;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Moves the current rows of adjacent runs into new files of the oldest of them, or discards them,
+ * in key order. The inputs lose the keys that have moved, so the runs are complete after each
+ * output file, and a checkpoint can be taken there. Requires that the store's table is empty. Not
+ * thread-safe.
+ */
+final class RunRewriter {
+  /** Rows in a hash table are up to this many times larger than in a block. */
+  private static final int BUDGET_BYTES_PER_CHUNK_BYTE = 16;
+
+  /** The table of a chunk of this size stays in the CPU cache. */
+  private static final long MAX_CHUNK_BYTES = 512 << 10;
+
+  private final StateContext context;
+  private final StepQueue steps;
+  private final StateStore store;
+  private final StateLayout layout;
+  private final RunSet runs;
+  private final StateFileReader reader;
+  private final RowSelector selector;
+  private final KeyVector blockKeys = new KeyVector();
+  private final int[] selectedRows = new int[StateFileWriter.MAX_BLOCK_ROW_COUNT];
+  private final BitSet rejectedGroups = new BitSet();
+
+  RunRewriter(
+      StateContext context,
+      StateStore store,
+      StateLayout layout,
+      RunSet runs,
+      StateFileReader reader) {
+    this.context = context;
+    this.store = store;
+    this.layout = layout;
+    this.runs = runs;
+    this.reader = reader;
+    steps = context.steps();
+    selector = new RowSelector(layout.getStoredTypes());
+  }
+
+  /** Adds the steps that replace {@code file} by one with only the key group's current rows. */
+  void addRewriteSteps(StateFile file) {
+    steps.addAction(() ->
+        addMergeSteps(
+            List.of(runs.getRun(file.getRunNumber())),
+            file.getFirstKey(),
+            file.getEndKey(),
+            Long.MAX_VALUE,
+            _ -> {}));
+  }
+
+  /**
+   * Adds the steps that write at most one file, with the rows from {@code start} until {@code end}
+   * or {@code maxBytes} is reached. No input file may straddle either key.
+   *
+   * @param inputs newest first
+   * @param listener receives the new file
+   */
+  void addMergeSteps(
+      List<StateRun> inputs,
+      StateKey start,
+      StateKey end,
+      long maxBytes,
+      Consumer<StateFile> listener) {
+    StateFileWriter writer =
+        store.createWriter(inputs.stream().mapToLong(StateRun::estimateLiveBytes).sum());
+    steps.addStep(() -> {
+      List<StateFile> heads = findHeads(inputs, start, end);
+      if (heads.isEmpty() || writer.getSizeBytes() >= maxBytes) {
+        return true;
+      }
+      addChunkSteps(heads, end, this::copyRows);
+      steps.addAction(() -> store.getGroups().addSortSteps(steps));
+      steps.addAction(
+          () -> steps.addStep(writer.createAppendStep(store.getGroups(), rejectedGroups)));
+      steps.addAction(() -> {
+        store.clearTable();
+        rejectedGroups.clear();
+      });
+      return false;
+    });
+    steps.addAction(() ->
+        writer
+            .finishFile()
+            .ifPresent(file -> {
+              runs.addFile(file, inputs.getLast());
+              listener.accept(file);
+            }));
+  }
+
+  /** Adds the steps that delete the state and the rows of all keys before {@code end}. */
+  void addExpirySteps(StateKey end) {
+    for (StateRun run : runs.listRuns()) {
+      steps.addStep(() -> {
+        List<StateFile> heads = findHeads(List.of(run), StateKey.MIN, end);
+        for (StateFile file : heads) {
+          if (end.isBefore(file.getEndKey())) {
+            addChunkSteps(heads, end, (_, _) -> {});
+          } else {
+            runs.removeFile(file);
+          }
+        }
+        return heads.isEmpty();
+      });
+    }
+  }
+
+  private static List<StateFile> findHeads(List<StateRun> inputs, StateKey start, StateKey end) {
+    return inputs.stream().flatMap(run -> run.findFirstFile(start, end).stream()).toList();
+  }
+
+  /**
+   * Adds the steps that trim the first keys of {@code heads}. {@code consumer} receives each block,
+   * and the number of its current rows, whose indexes are in {@code selectedRows}.
+   */
+  private void addChunkSteps(
+      List<StateFile> heads, StateKey end, ObjIntConsumer<RowBatch> consumer) {
+    reader.addLoadSteps(heads);
+    steps.addAction(() -> {
+      long chunkBytes =
+          Math.min(MAX_CHUNK_BYTES, context.getBudgetBytes() / BUDGET_BYTES_PER_CHUNK_BYTE);
+      StateKey chunkEnd =
+          heads.stream()
+              .map(file -> findChunkEnd(file, chunkBytes / heads.size()))
+              .reduce(end, Comparators::min);
+      List<StateFile> files =
+          heads.stream().filter(file -> file.getFirstKey().isBefore(chunkEnd)).toList();
+      reader.addReadSteps(
+          files,
+          file ->
+              IntStream.range(
+                      Math.max(0, countBlocksBefore(file, file.getFirstKey()) - 1),
+                      countBlocksBefore(file, chunkEnd))
+                  .toArray(),
+          (file, stored) -> consumer.accept(stored, trimRows(file, stored, chunkEnd)));
+      steps.addAction(() -> files.forEach(file -> runs.trimFile(file, chunkEnd)));
+    });
+  }
+
+  /** Returns a key that is about {@code byteCount} after the file's first key, and greater. */
+  private StateKey findChunkEnd(StateFile file, long byteCount) {
+    KeyVector firstKeys = reader.getBlockIndex(file);
+    long blockBytes =
+        Math.max(
+            StateFileWriter.TARGET_BLOCK_BYTES,
+            file.getSegment().sizeBytes() / firstKeys.getSize());
+    int block =
+        countBlocksBefore(file, file.getFirstKey().getSuccessor()) + (int) (byteCount / blockBytes);
+    return block < firstKeys.getSize() ? firstKeys.getKey(block) : file.getEndKey();
+  }
+
+  /** Returns the number of blocks that start before {@code key}. */
+  private int countBlocksBefore(StateFile file, StateKey key) {
+    return reader.getBlockIndex(file).countKeysBefore(key, IntUnaryOperator.identity());
+  }
+
+  /** Deletes the rows of a block that precede {@code end}, and selects those that were current. */
+  private int trimRows(StateFile file, RowBatch stored, StateKey end) {
+    blockKeys.clear();
+    layout.computeStateKeys(stored, blockKeys);
+    int firstRow = blockKeys.countKeysBefore(file.getFirstKey(), IntUnaryOperator.identity());
+    int endRow = blockKeys.countKeysBefore(end, IntUnaryOperator.identity());
+    file.addTrimmedRows(endRow - firstRow);
+    int[] locations = StateLayout.getLocations(stored);
+    int count = 0;
+    for (int row = firstRow; row < endRow; row++) {
+      if (file.deleteRow(locations[row]) && context.ownsHash(blockKeys.getHash(row))) {
+        selectedRows[count++] = row;
+      }
+    }
+    return count;
+  }
+
+  /**
+   * Copies the selected rows to the table. No deletion vector marks a superseded group that has no
+   * row, but the newer runs are read first, so such a group is present already or stays superseded.
+   */
+  private void copyRows(RowBatch stored, int selectedCount) {
+    AggregationTable table = store.getTable();
+    int[] locations = StateLayout.getLocations(stored);
+    int[] presentIds = null;
+    int count = 0;
+    for (int i = 0; i < selectedCount; i++) {
+      int row = selectedRows[i];
+      if (presentIds == null && locations[row] == StateFile.NO_LOCATION) {
+        presentIds = table.findGroups(table.getKeys(stored));
+      }
+      if (presentIds == null || presentIds[row] < 0) {
+        selectedRows[count++] = row;
+      }
+    }
+    if (count == 0) {
+      return;
+    }
+    int[] ids = table.mergeStates(selector.selectRows(stored, selectedRows, count));
+    for (int i = 0; i < count; i++) {
+      if (locations[selectedRows[i]] == StateFile.NO_LOCATION) {
+        rejectedGroups.set(ids[i]);
+      }
+    }
+  }
+}

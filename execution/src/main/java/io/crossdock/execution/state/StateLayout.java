@@ -1,0 +1,94 @@
+package io.crossdock.execution.state;
+
+import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.execution.aggregate.AggregationTable;
+import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.plan.AggregateCall;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.stream.StateKey;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.VectorHasher;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The columns of a {@link StateStore}. Its keys are a window number, the view's other group keys
+ * and, in a store of distinct values, the call's arguments. A <i>stored batch</i> is a state batch
+ * with one more column, the location of each group's row; see {@link StateFile#encodeLocation}. Not
+ * thread-safe.
+ */
+final class StateLayout {
+  private static final long KEY_GROUP_HASH_MASK = -1L << Integer.SIZE;
+
+  private final int storeIndex;
+  private final int groupKeyCount;
+  private final List<DataType> keyTypes = new ArrayList<>();
+  private final List<AggregateCall> calls;
+  private final List<DataType> storedTypes = new ArrayList<>();
+  private final VectorHasher hasher = new VectorHasher();
+  private final LongVector hashes = new LongVector(DataType.BIGINT);
+  private final LongVector valueHashes = new LongVector(DataType.BIGINT);
+
+  StateLayout(
+      int storeIndex,
+      List<Column> groupKeys,
+      List<DataType> valueTypes,
+      List<AggregateCall> calls) {
+    this.storeIndex = storeIndex;
+    this.calls = calls;
+    groupKeyCount = groupKeys.size();
+    keyTypes.add(DataType.BIGINT);
+    keyTypes.addAll(ColumnLayout.getTypes(groupKeys));
+    keyTypes.addAll(valueTypes);
+    storedTypes.addAll(keyTypes);
+    calls.forEach(call -> storedTypes.addAll(AggregateRegistry.getStateTypes(call)));
+    storedTypes.add(DataType.INTEGER);
+  }
+
+  int getStoreIndex() {
+    return storeIndex;
+  }
+
+  List<DataType> getKeyTypes() {
+    return keyTypes;
+  }
+
+  List<DataType> getStoredTypes() {
+    return storedTypes;
+  }
+
+  static int[] getLocations(RowBatch stored) {
+    return ((IntVector) stored.columns().getLast()).getValues();
+  }
+
+  AggregationTable createTable(long maxBytes) {
+    return new AggregationTable(keyTypes, calls, List.of(), maxBytes);
+  }
+
+  /**
+   * Appends the {@link StateKey} of each row of a batch that starts with the keys. Stored state is
+   * sorted by it, so it must never change.
+   */
+  void computeStateKeys(RowBatch rows, KeyVector output) {
+    int rowCount = rows.rowCount();
+    hashes.reset(rowCount);
+    long[] values = hashes.getValues();
+    hasher.hashRows(rows.columns().subList(1, 1 + groupKeyCount), rowCount, values);
+    if (keyTypes.size() > 1 + groupKeyCount) {
+      // The upper half selects the key group, and the lower half spreads the values of a group.
+      valueHashes.reset(rowCount);
+      long[] lowerHalves = valueHashes.getValues();
+      hasher.hashRows(rows.columns().subList(1, keyTypes.size()), rowCount, lowerHalves);
+      for (int row = 0; row < rowCount; row++) {
+        values[row] = (values[row] & KEY_GROUP_HASH_MASK) | (lowerHalves[row] >>> Integer.SIZE);
+      }
+    }
+    for (int row = 0; row < rowCount; row++) {
+      values[row] >>>= StateKey.HASH_SHIFT;
+    }
+    output.appendBatch(RowBatch.of(rowCount, rows.getColumn(0), hashes));
+  }
+}

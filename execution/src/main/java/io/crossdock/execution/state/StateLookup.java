@@ -1,0 +1,108 @@
+package io.crossdock.execution.state;
+
+import io.crossdock.execution.aggregate.AggregationTable;
+import io.crossdock.execution.hash.IdSelection;
+import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowSelector;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Merges the stored states of a table's groups into it, and marks them as superseded. A group's
+ * newest stored row has its whole state, so the search for it ends there. Not thread-safe.
+ */
+final class StateLookup {
+  private final SortedGroups groups;
+  private final KeyVector keys;
+  private final StateFileReader reader;
+  private final CheckpointBuilder checkpoint;
+  private final StateStore.FlushListener listener;
+  private final RowSelector selector;
+  private final BitSet foundGroups = new BitSet();
+  private final int[] foundRows = new int[StateFileWriter.MAX_BLOCK_ROW_COUNT];
+
+  StateLookup(
+      SortedGroups groups,
+      StateLayout layout,
+      StateFileReader reader,
+      CheckpointBuilder checkpoint,
+      StateStore.FlushListener listener) {
+    this.groups = groups;
+    this.reader = reader;
+    this.checkpoint = checkpoint;
+    this.listener = listener;
+    keys = groups.getKeys();
+    selector = new RowSelector(layout.getStoredTypes());
+  }
+
+  /** Requires that the groups are sorted when the steps run. */
+  void addLookupSteps(RunSet runs, StepQueue steps) {
+    for (StateRun run : runs.listRuns()) {
+      steps.addAction(() -> {
+        List<StateFile> files =
+            run.getFilesFrom(keys.getKey(groups.getId(0))).stream()
+                .filter(this::overlapsMissingGroup)
+                .toList();
+        reader.addReadSteps(files, this::selectBlocks, this::mergeBlock);
+        steps.addAction(
+            () -> files.stream().filter(StateFile::isFullySuperseded).forEach(runs::removeFile));
+      });
+    }
+  }
+
+  private boolean overlapsMissingGroup(StateFile file) {
+    return IntStream.range(groups.findRank(file.getFirstKey()), groups.findRank(file.getEndKey()))
+        .anyMatch(rank -> !foundGroups.get(groups.getId(rank)));
+  }
+
+  private int[] selectBlocks(StateFile file) {
+    KeyVector firstKeys = reader.getBlockIndex(file);
+    int blockCount = firstKeys.getSize();
+    BitSet blocks = new BitSet(blockCount);
+    int block = 0;
+    int endRank = groups.findRank(file.getEndKey());
+    for (int rank = groups.findRank(file.getFirstKey()); rank < endRank; rank++) {
+      int id = groups.getId(rank);
+      if (foundGroups.get(id)) {
+        continue;
+      }
+      while (block + 1 < blockCount && firstKeys.isBefore(block + 1, keys, id)) {
+        block++;
+      }
+      blocks.set(block);
+      // Rows with equal hashes can continue in the next blocks.
+      for (int next = block + 1; next < blockCount && !keys.isBefore(id, firstKeys, next); next++) {
+        blocks.set(next);
+      }
+    }
+    return blocks.stream().toArray();
+  }
+
+  private void mergeBlock(StateFile file, RowBatch stored) {
+    AggregationTable table = groups.getTable();
+    int[] ids = table.findGroups(table.getKeys(stored));
+    int[] locations = StateLayout.getLocations(stored);
+    int matchCount = IdSelection.selectFoundRows(ids, stored.rowCount(), foundRows, ids);
+    boolean isTrimmed = file.isTrimmed();
+    int count = 0;
+    for (int i = 0; i < matchCount; i++) {
+      int id = ids[i];
+      if (!foundGroups.get(id) && !(isTrimmed && keys.isBefore(id, file.getFirstKey()))) {
+        foundGroups.set(id);
+        file.deleteRow(locations[foundRows[i]]);
+        ids[count] = id;
+        foundRows[count++] = foundRows[i];
+      }
+    }
+    if (count > 0) {
+      RowBatch found = selector.selectRows(stored, foundRows, count);
+      table.updateKeyMinimums(ids, found);
+      table.mergeStates(ids, found);
+      listener.onStoredStates(ids, found);
+      file.addSupersededRows(count);
+      checkpoint.markChanged(file);
+    }
+  }
+}
