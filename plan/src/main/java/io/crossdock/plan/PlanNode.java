@@ -69,6 +69,12 @@ public sealed interface PlanNode {
   /** Keeps the rows for which the predicate is true, in order. */
   record Filter(PlanNode input, Expression predicate) implements PlanNode {}
 
+  /**
+   * The rows of a view, in a logical plan only. No expression above it may raise an error for a row
+   * that its input does not return.
+   */
+  record Barrier(PlanNode input) implements PlanNode {}
+
   /** An output column and its value. A column that is passed on is its own expression. */
   record Assignment(Column column, Expression expression) {}
 
@@ -248,7 +254,8 @@ public sealed interface PlanNode {
       case Join join -> join.outputs();
       case UnionAll union -> union.outputs();
       case TableWrite _ -> List.of();
-      case Filter _, Sort _, TopN _, Limit _ -> getInputs().getFirst().getOutputColumns();
+      case Filter _, Barrier _, Sort _, TopN _, Limit _ ->
+          getInputs().getFirst().getOutputColumns();
       case Project project -> project.assignments().stream().map(Assignment::column).toList();
       case Window window ->
           concatenate(
@@ -286,6 +293,7 @@ public sealed interface PlanNode {
       case UnionAll union -> union.inputs();
       case Materialize materialize -> List.of(materialize.input());
       case Filter filter -> List.of(filter.input());
+      case Barrier barrier -> List.of(barrier.input());
       case Project project -> List.of(project.input());
       case Aggregate aggregate -> List.of(aggregate.input());
       case Expand expand -> List.of(expand.input());
@@ -318,6 +326,7 @@ public sealed interface PlanNode {
       case Materialize node ->
           new Materialize(node.id(), mapper.apply(node.input()), node.outputs());
       case Filter node -> new Filter(mapper.apply(node.input()), node.predicate());
+      case Barrier node -> new Barrier(mapper.apply(node.input()));
       case Project node -> new Project(mapper.apply(node.input()), node.assignments());
       case Aggregate node ->
           new Aggregate(mapper.apply(node.input()), node.groupKeys(), node.calls(), node.step());

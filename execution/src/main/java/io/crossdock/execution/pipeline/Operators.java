@@ -47,6 +47,7 @@ public final class Operators {
           PlanNode.ExchangeRead _,
           PlanNode.Values _,
           PlanNode.Materialize _,
+          PlanNode.Barrier _,
           PlanNode.Join _,
           PlanNode.UnionAll _,
           PlanNode.TableWrite _ ->

@@ -105,6 +105,60 @@ class AccessControlTest {
   }
 
   @Test
+  void viewsHideTheirRows() throws SQLException {
+    try (Connection admin = CLUSTER.connectAdmin();
+        Connection user = createUser(admin, "view_reader")) {
+      // The code of the hidden row 7 is no integer, so a cast of it fails.
+      executeSql(
+          admin,
+"""
+CREATE TABLE codes AS SELECT i AS id, CASE i WHEN 7 THEN 'hidden' ELSE i::text END AS code FROM generate_series(1, 7) t(i);
+CREATE TABLE blocked AS SELECT generate_series(7, 5000) AS id;
+CREATE TABLE allowed AS SELECT generate_series(-5000, 6) AS id
+""");
+      for (String definition :
+          List.of(
+              "FROM codes WHERE id < 7",
+              "FROM codes WHERE 7 / id > 1 OR id % 7 > 0",
+              "FROM codes c WHERE NOT EXISTS (SELECT FROM blocked b WHERE b.id = c.id)",
+              "FROM codes JOIN allowed a (key) ON id + 1 = key + 1",
+              "FROM codes JOIN allowed USING (id)",
+              "FROM codes GROUP BY id, code HAVING max(id) < 7",
+              "FROM (SELECT * FROM codes ORDER BY id LIMIT 6) c",
+              "FROM codes, generate_series(1, least(7 - id, 1))",
+              "FROM codes WHERE id + random() / 2 < 7")) {
+        executeSql(
+            admin,
+            "CREATE OR REPLACE VIEW visible AS SELECT id, code, code::int AS number %s; GRANT SELECT ON visible TO view_reader"
+                .formatted(definition));
+        for (String clauses :
+            List.of(
+                "WHERE code::int = 1",
+                "WHERE id IN (1, 7) AND code::int = 1",
+                "WHERE number = 1",
+                "JOIN (VALUES (1), (0)) v (i) ON code::int = i",
+                "JOIN (VALUES (1), (0)) v (i) ON number = i",
+                "JOIN (VALUES (1), (7)) v (i) ON id = i AND code::int <= i",
+                "WHERE code::int IN (SELECT generate_series(0, 1))",
+                "WHERE (SELECT count(*) FROM generate_series(1, 9) g (i) WHERE i <= code::int) = 1")) {
+          assertThat(queryRows(user, "SELECT id FROM visible " + clauses))
+              .as("%s; %s", definition, clauses)
+              .containsExactly("1");
+        }
+      }
+      executeSql(
+          admin,
+          "CREATE VIEW joined AS SELECT * FROM codes JOIN allowed USING (id); GRANT SELECT ON joined TO view_reader");
+      String explain =
+          "EXPLAIN ANALYZE SELECT * FROM joined WHERE code = 'hidden' AND code::int = 1";
+      assertThat(queryRows(user, explain))
+          .anyMatch(line -> line.contains("Scan public.codes") && line.contains("'hidden'"))
+          .noneMatch(line -> line.contains("rows"));
+      assertThat(queryRows(admin, explain)).anyMatch(line -> line.contains("rows=1 "));
+    }
+  }
+
+  @Test
   void viewDefinitionRequiresSelect() throws SQLException {
     try (Connection admin = CLUSTER.connectAdmin();
         Connection user = createUser(admin, "definition_reader")) {

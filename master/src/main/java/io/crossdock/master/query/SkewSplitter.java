@@ -59,6 +59,7 @@ final class SkewSplitter {
               PlanNode.TableScan _,
               PlanNode.Values _,
               PlanNode.Materialize _,
+              PlanNode.Barrier _,
               PlanNode.Sort _,
               PlanNode.Limit _,
               PlanNode.Window _,

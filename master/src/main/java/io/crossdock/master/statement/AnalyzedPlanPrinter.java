@@ -1,9 +1,11 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.query.StageMetrics;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Stage;
 import io.crossdock.sql.optimizer.PlanPrinter;
 import java.util.ArrayList;
@@ -18,7 +20,16 @@ final class AnalyzedPlanPrinter {
   private AnalyzedPlanPrinter() {}
 
   /** {@code stageMetrics} is indexed by stage id. */
-  static List<String> formatPlan(DistributedPlan plan, List<StageMetrics> stageMetrics) {
+  static List<String> formatPlan(
+      DistributedPlan plan, List<StageMetrics> stageMetrics, StatementScope scope) {
+    // The metrics of operators within a view count the rows that it hides.
+    if (!plan.stages().stream()
+        .flatMap(stage -> stage.root().findNodes(PlanNode.TableScan.class).stream())
+        .allMatch(scan -> canReadSource(scan.source(), scope))) {
+      List<String> lines = new ArrayList<>(PlanPrinter.formatPlan(plan));
+      lines.add("Metrics require SELECT on every relation that the plan scans");
+      return lines;
+    }
     AnalyzedPlanPrinter printer = new AnalyzedPlanPrinter();
     for (Stage stage : plan.stages()) {
       List<PlanNode> nodes = stage.root().findNodes(PlanNode.class);
@@ -32,6 +43,22 @@ final class AnalyzedPlanPrinter {
       lines.add("Stage %d: %s".formatted(stage.id(), stageMetrics.get(stage.id())));
     }
     return lines;
+  }
+
+  private static boolean canReadSource(ScanSource source, StatementScope scope) {
+    return switch (source) {
+      case ScanSource.IcebergTable table -> canSelect(table.name(), scope);
+      case ScanSource.Kafka kafka -> canSelect(kafka.definition().name(), scope);
+      case ScanSource.ParquetFiles _, ScanSource.TextFiles _ ->
+          scope.getAccessControl().canActAs(null);
+      case ScanSource.Series _ -> true;
+    };
+  }
+
+  private static boolean canSelect(String qualifiedName, StatementScope scope) {
+    return scope.transaction().list(Relations.KEYSPACE).values().stream()
+        .filter(relation -> relation.getQualifiedName().equals(qualifiedName))
+        .allMatch(scope.getAccessControl()::canSelect);
   }
 
   /** Prints the node's own time, without that of its inputs. */

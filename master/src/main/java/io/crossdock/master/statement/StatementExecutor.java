@@ -324,7 +324,7 @@ public final class StatementExecutor {
     List<String> lines =
         new ArrayList<>(
             explain.isAnalyze()
-                ? AnalyzedPlanPrinter.formatPlan(plan, execution.get().getStageMetrics())
+                ? AnalyzedPlanPrinter.formatPlan(plan, execution.get().getStageMetrics(), scope)
                 : PlanPrinter.formatPlan(plan));
     if (explain.isAnalyze()) {
       lines.add(

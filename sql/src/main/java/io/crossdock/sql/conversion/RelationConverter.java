@@ -94,9 +94,11 @@ final class RelationConverter {
     switch (resolved.relation()) {
       case Relation.View view -> {
         RelNode query = Objects.requireNonNull(resolved.viewQuery()).root();
-        return context.withQueries.convertView(
-            relationScan,
-            () -> context.coercions.runInTimeZone(view.timeZone(), () -> convertNode(query)));
+        ConvertedPlan plan =
+            context.withQueries.convertView(
+                relationScan,
+                () -> context.coercions.runInTimeZone(view.timeZone(), () -> convertNode(query)));
+        return plan.withNode(new PlanNode.Barrier(plan.node()));
       }
       case Relation.Scan scan ->
           node =

@@ -36,7 +36,7 @@ public final class ElementOrder {
             ? List.of()
             : LogicalNodes.concatenate(inputOrder, List.of(SortKey.ofAscending(ordinality)));
       }
-      case PlanNode.Project _, PlanNode.Filter _ ->
+      case PlanNode.Project _, PlanNode.Filter _, PlanNode.Barrier _ ->
           retainIfAvailable(node, findSequenceOrder(node.getInputs().getFirst()));
       case PlanNode.Values _, PlanNode.UnionAll _ ->
           hasRowIndex(node)
@@ -61,7 +61,7 @@ public final class ElementOrder {
               .distinct()
               .map(SortKey::ofAscending)
               .toList();
-      case PlanNode.Project _, PlanNode.Filter _ ->
+      case PlanNode.Project _, PlanNode.Filter _, PlanNode.Barrier _ ->
           retainIfAvailable(node, findOrderWithinArrays(node.getInputs().getFirst()));
       default -> List.of();
     };

@@ -92,7 +92,8 @@ public final class LogicalNodes {
   public static List<SortKey> findOrder(PlanNode node) {
     return switch (node) {
       case PlanNode.Sort sort -> sort.keys();
-      case PlanNode.Limit _, PlanNode.Filter _ -> findOrder(node.getInputs().getFirst());
+      case PlanNode.Limit _, PlanNode.Filter _, PlanNode.Barrier _ ->
+          findOrder(node.getInputs().getFirst());
       case PlanNode.Project project ->
           findOrder(project.input()).stream()
               .takeWhile(key -> project.getOutputColumns().contains(key.column()))
@@ -106,7 +107,8 @@ public final class LogicalNodes {
     return switch (node) {
       case PlanNode.Values values -> values.rows().size() == 1;
       case PlanNode.Aggregate aggregate -> aggregate.groupKeys().isEmpty();
-      case PlanNode.Project _, PlanNode.Sort _ -> hasOneRow(node.getInputs().getFirst());
+      case PlanNode.Project _, PlanNode.Sort _, PlanNode.Barrier _ ->
+          hasOneRow(node.getInputs().getFirst());
       case PlanNode.Join join ->
           join.type() == JoinType.INNER
               && join.filter() == null

@@ -86,7 +86,7 @@ public final class PlanCopier {
               copyExpressions(Expressions.splitConjuncts(join.filter())),
               getNullableCopy(join.markColumn()));
       case PlanNode.Sort sort -> new PlanNode.Sort(sort.input(), copySortKeys(sort.keys()));
-      case PlanNode.Limit limit -> limit;
+      case PlanNode.Limit _, PlanNode.Barrier _ -> node;
       case PlanNode.Window window ->
           new PlanNode.Window(
               window.input(),

@@ -167,7 +167,7 @@ final class CardinalityEstimator {
                   getRowCount(window.input())
                       * (double) window.sizeMicros()
                       / (double) window.slideMicros());
-      case Sort _, Window _, PlanNode.Materialize _, TableWrite _ ->
+      case Sort _, Window _, PlanNode.Materialize _, PlanNode.Barrier _, TableWrite _ ->
           getEstimate(node.getInputs().getFirst());
     };
   }

@@ -81,6 +81,7 @@ final class ColumnPruner {
           new Filter(
               pruneNode(filter.input(), addReferences(required, List.of(filter.predicate()))),
               filter.predicate());
+      case PlanNode.Barrier _ -> node.mapInputs(input -> pruneNode(input, required));
       case Project project -> pruneProject(project, required);
       case Aggregate aggregate -> pruneAggregate(aggregate, required);
       case Expand expand -> {

@@ -57,6 +57,7 @@ final class Determinism {
           ExchangeRead _,
           Values _,
           PlanNode.Materialize _,
+          PlanNode.Barrier _,
           Aggregate _,
           Limit _,
           Sort _,

@@ -35,6 +35,9 @@ final class JoinPlanner {
   }
 
   PlanNode planJoins(PlanNode node) {
+    if (node instanceof PlanNode.Barrier barrier) {
+      return planJoins(barrier.input());
+    }
     if (!(node instanceof Join join)) {
       return node.mapInputs(this::planJoins);
     }

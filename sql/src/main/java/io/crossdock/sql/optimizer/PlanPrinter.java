@@ -154,6 +154,7 @@ public final class PlanPrinter {
                   joinTexts(
                       window.calls(),
                       call -> "%s(%s)".formatted(call.name(), formatList(call.arguments()))));
+      case PlanNode.Barrier _ -> "Barrier";
       case UnionAll _ -> "UnionAll";
       case Unnest unnest -> "Unnest " + formatList(unnest.arrays());
       case TimeWindow window ->

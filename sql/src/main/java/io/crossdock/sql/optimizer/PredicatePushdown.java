@@ -37,7 +37,7 @@ final class PredicatePushdown {
   }
 
   PlanNode pushPredicates(PlanNode plan) {
-    return pushInto(plan, List.of());
+    return ViewBarriers.removeUnneededBarriers(pushInto(plan, List.of()));
   }
 
   /**
@@ -63,6 +63,7 @@ final class PredicatePushdown {
             scan.outputs(),
             false);
       }
+      case PlanNode.Barrier barrier -> pushIntoView(barrier.input(), conjuncts);
       case Project project -> pushIntoProject(project, conjuncts);
       case Join join when isMovableInnerJoin(join) -> pushIntoInnerJoins(join, conjuncts);
       case Join join -> pushIntoOtherJoin(join, conjuncts);
@@ -86,8 +87,19 @@ final class PredicatePushdown {
         Set<Column> inputColumns = Plans.getOutputSet(node.getInputs().getFirst());
         yield pushMatches(node, conjuncts, conjunct -> Plans.readsOnly(conjunct, inputColumns));
       }
-      default -> Plans.addFilter(node.mapInputs(this::pushPredicates), conjuncts);
+      default -> Plans.addFilter(node.mapInputs(input -> pushInto(input, List.of())), conjuncts);
     };
+  }
+
+  /** If all of a view's conditions end in its scans, any conjunct can follow them there. */
+  private PlanNode pushIntoView(PlanNode view, List<Expression> conjuncts) {
+    List<Expression> remaining = new ArrayList<>(conjuncts);
+    PlanNode result =
+        pushInto(view, removeMatches(remaining, ViewBarriers.createLeakproofTest(view)));
+    if (ViewBarriers.dropsRowsAfterScans(result)) {
+      return Plans.addFilter(new PlanNode.Barrier(result), remaining);
+    }
+    return remaining.isEmpty() ? result : pushInto(result, remaining);
   }
 
   private PlanNode pushThroughKeys(PlanNode node, List<Column> keys, List<Expression> conjuncts) {

@@ -127,6 +127,7 @@ final class StagePlanner {
           throw new IllegalArgumentException(
               "materialization " + materialize.id() + " has no stage");
       case Filter filter -> planFilter(filter);
+      case PlanNode.Barrier barrier -> planNode(barrier.input());
       case Project _, Expand _, Unnest _, TimeWindow _ ->
           applyNode(node, planNode(node.getInputs().getFirst()));
       case Aggregate aggregate when aggregate.step().outputsStates() ->
