@@ -77,6 +77,16 @@ final class ExpressionConverter {
         : List.of(convertExpression(node));
   }
 
+  /** A subquery that is compared with a row constructor can have several columns. */
+  private List<Expression> convertRightOperand(List<RexNode> operands) {
+    return AlgebraNodes.findConstruct(operands.getFirst()) instanceof Construct.Row row
+            && !row.isWholeRow()
+            && AlgebraNodes.findConstruct(operands.getLast()) == Form.SCALAR_SUBQUERY
+        ? new SubqueryConverter(context, builder, withoutMultiplier())
+            .convertRowSubquery((RexCall) operands.getLast())
+        : convertTuple(operands.getLast());
+  }
+
   Expression convertExpression(RexNode node) {
     if (node instanceof RexInputRef reference) {
       return fields.get(reference.getIndex());
@@ -93,11 +103,17 @@ final class ExpressionConverter {
     return switch (construct) {
       case Construct.Constant _, Construct.Parameter _ -> convertLeaf(construct);
       case Construct.OuterColumn reference -> context.getOuterColumn(reference);
+      case Construct.OuterAggregate(int id) -> context.getOuterAggregate(id);
+      case Construct.AggregateBinding(int id) ->
+          context.bindOuterAggregate(
+              id,
+              convertExpression(operands.getFirst()),
+              () -> convertExpression(operands.getLast()));
       case Construct.MergedColumn merged ->
           convertMergedColumn(merged, convertExpression(operands.getFirst()));
       case Construct.Operator(String name) when Coercions.findComparison(name) != null ->
           predicates.applyOperator(
-              name, convertTuple(operands.getFirst()), convertTuple(operands.getLast()));
+              name, convertTuple(operands.getFirst()), convertRightOperand(operands));
       case Construct.Operator(String name) ->
           predicates.applyOperator(name, convertExpressions(operands));
       case Construct.Function(String name) -> convertFunction(name, operands);

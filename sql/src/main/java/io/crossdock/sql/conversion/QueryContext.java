@@ -17,11 +17,13 @@ import io.crossdock.sql.validation.AlgebraNodes.RecursiveUnion;
 import io.crossdock.sql.validation.AlgebraNodes.WithQuery;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,8 @@ final class QueryContext {
 
   /** The columns that replace the keys of an aggregation with grouping sets. */
   private final Map<Column, Column> groupedColumns = new HashMap<>();
+
+  private Map<Integer, Expression> outerAggregates = Map.of();
 
   /** The work tables of the enclosing recursive queries. */
   private final Map<WithQuery, WorkTable> workTables = new HashMap<>();
@@ -179,12 +183,38 @@ final class QueryContext {
     groupedColumns.put(key, replacement);
   }
 
+  /** Runs {@code conversion} with {@code result} as the value of the outer aggregate {@code id}. */
+  Expression bindOuterAggregate(int id, Expression result, Supplier<Expression> conversion) {
+    Map<Integer, Expression> enclosingAggregates = outerAggregates;
+    outerAggregates = new HashMap<>(enclosingAggregates);
+    outerAggregates.put(id, result);
+    Expression expression = conversion.get();
+    outerAggregates = enclosingAggregates;
+    return expression;
+  }
+
+  Expression getOuterAggregate(int id) {
+    Expression result = outerAggregates.get(id);
+    if (result != null) {
+      return result;
+    }
+    throw detachedFeature != null
+        ? QueryException.createUnsupported("aggregates of an enclosing query in " + detachedFeature)
+        : new QueryException(
+            SqlState.GROUPING_ERROR,
+            "aggregate functions are not allowed in the FROM clause of their own query");
+  }
+
   Column getOuterColumn(Construct.OuterColumn reference) {
     List<Column> columns = fromItemColumns.get(reference.fromItem());
     if (columns == null && detachedFeature != null) {
       throw QueryException.createUnsupported("columns of an enclosing query in " + detachedFeature);
     }
-    Column column = Objects.requireNonNull(columns).get(reference.index());
+    if (reference.index() == Objects.requireNonNull(columns).size()) {
+      throw QueryException.createUnsupported(
+          "a whole-row reference to an input of a FULL JOIN that has a subquery in its condition");
+    }
+    Column column = columns.get(reference.index());
     return groupedColumns.getOrDefault(column, column);
   }
 

@@ -60,8 +60,7 @@ final class RelationConverter {
             withQuery == null
                 ? convertNode(item.getInput())
                 : context.withQueries.convertReference(context, withQuery, item.getInput());
-        context.registerFromItems(item, plan.fields());
-        yield new ConvertedPlan(plan.node(), plan.fields());
+        yield registerFromItem(item, plan);
       }
       case AlgebraNodes.RecursiveUnion union ->
           context.evaluateRecursion(union).createPlan(context);
@@ -86,6 +85,17 @@ final class RelationConverter {
           throw new IllegalStateException(
               "unexpected node in the algebra: " + node.getRelTypeName());
     };
+  }
+
+  private ConvertedPlan registerFromItem(AlgebraNodes.FromItem item, ConvertedPlan plan) {
+    PlanNode node = plan.node();
+    List<Column> columns = new ArrayList<>(plan.fields());
+    if (item.hasRowMarker()) {
+      columns.add(context.createColumn("row_marker", DataType.BOOLEAN));
+      node = LogicalNodes.appendColumn(node, columns.getLast(), Expression.Literal.ofBoolean(true));
+    }
+    context.registerFromItems(item, columns);
+    return new ConvertedPlan(node, plan.fields());
   }
 
   private ConvertedPlan convertScan(AlgebraNodes.RelationScan relationScan) {
@@ -198,14 +208,17 @@ final class RelationConverter {
   private ConvertedPlan convertJoin(LogicalJoin join) {
     ConvertedPlan left = convertNode(join.getLeft());
     ConvertedPlan right = convertNode(join.getRight());
+    List<Column> fields = Stream.concat(left.fields().stream(), right.fields().stream()).toList();
     ConvertedPlan plan =
         joinInputs(
             JoinType.valueOf(join.getJoinType().name()),
             left.node(),
             right.node(),
-            Stream.concat(left.fields().stream(), right.fields().stream()).toList(),
+            fields,
             join.getCondition());
-    context.registerFromItems(join, plan.fields());
+    if (!plan.fields().equals(fields)) {
+      context.registerFromItems(join, plan.fields());
+    }
     return plan;
   }
 

@@ -18,6 +18,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexSubQuery;
@@ -62,6 +63,17 @@ final class SubqueryConverter {
     Column mark = context.createColumn("mark", DataType.BOOLEAN);
     joinSubquery(JoinType.MARK, match.subquery(), match.conjuncts(), mark);
     return match.isNegated() ? new Expression.Not(mark) : mark;
+  }
+
+  /** Returns the fields of the only row of a subquery, which are NULL if it has none. */
+  List<Expression> convertRowSubquery(RexCall call) {
+    ConvertedPlan subquery = convertQuery(call);
+    Expression fields = context.coercions.createCall("row", List.copyOf(subquery.fields()));
+    Column column = context.createColumn("row", fields.type());
+    Expression row = joinScalar(LogicalNodes.appendColumn(subquery.node(), column, fields), column);
+    return IntStream.range(0, subquery.fields().size())
+        .<Expression>mapToObj(index -> new Expression.FieldAccess(row, index))
+        .toList();
   }
 
   /** Applies a conjunct of a filter as a semi or anti join, and returns false if it is neither. */

@@ -15,6 +15,7 @@ import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.syntax.TableReference;
 import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.sql.syntax.WorkTable;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
@@ -341,20 +342,9 @@ final class FromParser {
               TextParser.parseMacro("substring(unnest($1) FROM '=(.*)')", _ -> call.operand(0)),
               "option_value"));
     } else if (name.matches("jsonb?_each(_text)?")) {
-      List<SqlNode> operands =
-          name.startsWith("jsonb") && call.operandCount() == 1
-              ? List.of(createCall(new Construct.Function("jsonb"), call.getOperandList()))
-              : call.getOperandList();
-      items.add(addAlias(createCall(new Construct.Function("json_object_keys"), operands), "key"));
-      items.add(
-          addAlias(
-              SyntaxNodes.createFunction(
-                  "unnest",
-                  createCall(
-                      new Construct.Function(
-                          name.endsWith("_text") ? "json_values_text_array" : "json_values_array"),
-                      operands)),
-              "value"));
+      ConstructCall member = call.operand(0);
+      items.add(addAlias(member.operand(0), "key"));
+      items.add(addAlias(member.operand(1), "value"));
     } else {
       String columnName = name.matches("jsonb?_array_elements(_text)?") ? "value" : alias.name();
       if (!hasOrdinality && alias.columnNames().size() <= 1) {
@@ -398,16 +388,24 @@ final class FromParser {
   private SqlNode parseRecordColumn() throws ParseException {
     String name = cursor.parseIdentifier();
     TypeName type = cursor.expressionParser.typeParser.parseType();
-    if (type.type().isNested()) {
+    boolean isArray = type.type().kind() == TypeKind.ARRAY;
+    DataType scalarType = isArray ? type.type().getElementType() : type.type();
+    if (scalarType.isNested()) {
       throw QueryException.createUnsupported(
           "a column of type " + type.type() + " in json_to_record");
     }
+    boolean isJson = scalarType.kind() == TypeKind.JSON;
     // json_keys_array fails for a value that is not an object.
     SqlNode member =
         TextParser.parseMacro(
             "CASE WHEN cardinality(json_keys_array(object)) > 0 AND object ->> $1 IS NOT NULL THEN object %s $1 END"
-                .formatted(type.type().kind() == TypeKind.JSON ? "->" : "->>"),
+                .formatted(isArray || isJson ? "->" : "->>"),
             _ -> SyntaxNodes.createConstant(Construct.ConstantKind.STRING, name));
+    if (isArray) {
+      member =
+          SyntaxNodes.createFunction(
+              isJson ? "json_elements_array" : "json_elements_text_array", member);
+    }
     return addAlias(SyntaxNodes.createCast(member, type), name);
   }
 

@@ -272,6 +272,9 @@ final class FunctionParser {
               null),
           operands);
     }
+    if (name.matches("jsonb?_each(_text)?")) {
+      return createJsonMembers(name, arguments);
+    }
     SqlNode expansion = CatalogMacros.expandFunction(name, arguments);
     if (expansion != null) {
       return expansion;
@@ -280,6 +283,25 @@ final class FunctionParser {
     return type != null
         ? SyntaxNodes.createCast(arguments.getFirst(), type)
         : createCall(new Construct.Function(name), arguments);
+  }
+
+  /** Returns the rows of {@code json_each}, as two set-returning functions in lockstep. */
+  private static SqlNode createJsonMembers(String name, List<SqlNode> arguments) {
+    List<SqlNode> operands =
+        name.startsWith("jsonb") && arguments.size() == 1
+            ? List.of(createFunction("jsonb", arguments.getFirst()))
+            : arguments;
+    SqlNode values =
+        createCall(
+            new Construct.Function(
+                name.endsWith("_text") ? "json_values_text_array" : "json_values_array"),
+            operands);
+    return createCall(
+        new Construct.Named(name),
+        createCall(
+            new Construct.Row(List.of("key", "value"), true),
+            createCall(new Construct.Function("json_object_keys"), operands),
+            createFunction("unnest", values)));
   }
 
   private boolean parseNullTreatment() {

@@ -150,6 +150,12 @@ public sealed interface Construct {
   /** A column of an enclosing query, or of an earlier FROM item, after name resolution. */
   record OuterColumn(SqlValidatorNamespace fromItem, int index) implements Construct {}
 
+  /** In a subquery, the result of an aggregate of an enclosing query. */
+  record OuterAggregate(int id) implements Construct {}
+
+  /** Operands: an aggregate, and the result, which reads it as {@link OuterAggregate}. */
+  record AggregateBinding(int id) implements Construct {}
+
   /** The column that USING merges from {@code sources}: its operand, in their common type. */
   record MergedColumn(List<OuterColumn> sources) implements Construct {}
 

@@ -160,7 +160,10 @@ final class AlgebraConverter extends SqlToRelConverter {
       }
       default -> input = convertToAlgebra(definition);
     }
-    blackboard.setRoot(new AlgebraNodes.FromItem(input, namespace, withQuery), true);
+    blackboard.setRoot(
+        new AlgebraNodes.FromItem(
+            input, namespace, withQuery, queryValidator.hasRowMarker(namespace)),
+        true);
   }
 
   @Override

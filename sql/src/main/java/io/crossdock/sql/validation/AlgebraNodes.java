@@ -128,11 +128,25 @@ public final class AlgebraNodes {
   public static final class FromItem extends SingleRel {
     private final SqlValidatorNamespace namespace;
     private final @Nullable WithQuery withQuery;
+    private final boolean hasRowMarker;
 
-    FromItem(RelNode input, SqlValidatorNamespace namespace, @Nullable WithQuery withQuery) {
+    FromItem(
+        RelNode input,
+        SqlValidatorNamespace namespace,
+        @Nullable WithQuery withQuery,
+        boolean hasRowMarker) {
       super(input.getCluster(), input.getTraitSet(), input);
       this.namespace = namespace;
       this.withQuery = withQuery;
+      this.hasRowMarker = hasRowMarker;
+    }
+
+    /**
+     * Returns true if the item has a hidden last column that is true, and so is NULL only in the
+     * rows that an outer join supplies.
+     */
+    public boolean hasRowMarker() {
+      return hasRowMarker;
     }
 
     /** Returns the WITH query to which the item refers, if any. */
@@ -147,7 +161,9 @@ public final class AlgebraNodes {
     /** The namespace is compared where it has an effect: in the outer columns that read it. */
     @Override
     public RelWriter explainTerms(RelWriter writer) {
-      return super.explainTerms(writer).itemIf("withQuery", withQuery, withQuery != null);
+      return super.explainTerms(writer)
+          .itemIf("withQuery", withQuery, withQuery != null)
+          .item("hasRowMarker", hasRowMarker);
     }
   }
 

@@ -70,6 +70,7 @@ final class NameResolver {
     } else if (call.operandCount() == 0 && !(construct instanceof WindowSpecification)) {
       return call;
     }
+    int firstAggregateId = validator.getOuterAggregates().getNextId();
     List<SqlNode> operands = new ArrayList<>();
     for (SqlNode operand : call.getOperandList()) {
       if (construct instanceof Construct.Row
@@ -89,6 +90,16 @@ final class NameResolver {
     }
     if (construct instanceof Construct.Aggregate || construct instanceof Construct.WindowFunction) {
       validateOperands(construct, operands);
+    }
+    if (construct instanceof Construct.Aggregate) {
+      return validator
+          .getOuterAggregates()
+          .extractIfOuter(SyntaxNodes.createCall(construct, operands));
+    } else if (!operands.isEmpty()
+        && SyntaxNodes.findConstruct(operands.getLast()) == Construct.Form.QUERY) {
+      return validator
+          .getOuterAggregates()
+          .bindAggregates(SyntaxNodes.createCall(construct, operands), firstAggregateId, this);
     }
     return construct instanceof WindowSpecification window && window.baseName() != null
         ? extendWindow(window, operands)
@@ -201,7 +212,7 @@ final class NameResolver {
     return items;
   }
 
-  private boolean isLocalItem(SqlValidatorNamespace item) {
+  boolean isLocalItem(SqlValidatorNamespace item) {
     return scope instanceof ListScope list && list.getChildren().contains(item);
   }
 
@@ -235,7 +246,7 @@ final class NameResolver {
     return findItem(((DelegatingScope) Objects.requireNonNull(item.scope)).getParent(), qualifier);
   }
 
-  private SqlNode createReference(SqlValidatorNamespace item, int index) {
+  SqlNode createReference(SqlValidatorNamespace item, int index) {
     return isLocalItem(item)
         ? SyntaxNodes.createIdentifier(
             validator.getAlias(item), item.getRowType().getFieldList().get(index).getName())
@@ -248,14 +259,20 @@ final class NameResolver {
     if (item.namespace.getNode() instanceof ScalarFunctionQuery) {
       return columns.getFirst().expression();
     }
-    // The columns do not show whether an outer join supplied a missing row or a row of NULLs.
-    if (item.rowType().isNullable()) {
-      throw QueryException.createUnsupported(
-          "a whole-row reference to the nullable side of an outer join");
+    SqlNode row =
+        SyntaxNodes.createCall(
+            new Construct.Row(columns.stream().map(VisibleColumn::name).toList(), true),
+            columns.stream().map(VisibleColumn::expression).toList());
+    if (!item.rowType().isNullable()) {
+      return row;
     }
+    // The columns do not show whether an outer join supplied a missing row or a row of NULLs.
+    validator.addRowMarker(item.namespace);
     return SyntaxNodes.createCall(
-        new Construct.Row(columns.stream().map(VisibleColumn::name).toList(), true),
-        columns.stream().map(VisibleColumn::expression).toList());
+        Construct.Form.CASE,
+        SyntaxNodes.createCall(new Construct.OuterColumn(item.namespace, columns.size())),
+        row,
+        SyntaxNodes.createNull());
   }
 
   private static SqlNode accessFields(SqlNode row, List<String> fieldNames) {
@@ -298,18 +315,6 @@ final class NameResolver {
       return;
     }
     SelectResolver.refuseAggregates(allOperands, "an aggregate function call");
-    // Such an aggregate belongs to the enclosing query.
-    if (SyntaxNodes.containsConstruct(allOperands, Construct.OuterColumn.class::isInstance)
-        && !containsLocalColumn(allOperands)) {
-      throw QueryException.createUnsupported(
-          "aggregates whose arguments are all columns of an enclosing query");
-    }
-  }
-
-  private static boolean containsLocalColumn(SqlNode node) {
-    return node instanceof SqlIdentifier
-        || (node instanceof ConstructCall call
-            && call.getOperandList().stream().anyMatch(NameResolver::containsLocalColumn));
   }
 
   private static QueryException createMissingItemError(QualifiedName qualifier) {

@@ -1,5 +1,6 @@
 package io.crossdock.sql.validation;
 
+import com.google.common.collect.Sets;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
@@ -14,6 +15,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.rel.RelNode;
@@ -55,6 +57,8 @@ final class QueryValidator extends SqlValidatorImpl {
   private final IdentityHashMap<SqlValidatorNamespace, String> aliases = new IdentityHashMap<>();
   private final FromColumns fromColumns = new FromColumns(this);
 
+  private final OuterAggregates outerAggregates = new OuterAggregates();
+  private final Set<SqlValidatorNamespace> markedItems = Sets.newIdentityHashSet();
   private final CatalogReader catalog;
   private final Function<String, ResolvedRelation> relationLoader;
   private final UnaryOperator<QualifiedName> nameQualifier;
@@ -87,6 +91,19 @@ final class QueryValidator extends SqlValidatorImpl {
     SqlNode node = SqlUtil.stripAs(item);
     return Objects.requireNonNull(
         getNamespace(node.getKind() == SqlKind.LATERAL ? ((SqlCall) node).operand(0) : node));
+  }
+
+  OuterAggregates getOuterAggregates() {
+    return outerAggregates;
+  }
+
+  /** See {@link AlgebraNodes.FromItem#hasRowMarker}. */
+  void addRowMarker(SqlValidatorNamespace item) {
+    markedItems.add(item);
+  }
+
+  boolean hasRowMarker(SqlValidatorNamespace item) {
+    return markedItems.contains(item);
   }
 
   /** Returns the alias of a validated FROM item. */
@@ -167,7 +184,8 @@ final class QueryValidator extends SqlValidatorImpl {
     if (expression == null) {
       return;
     }
-    if (getSelectScope(select) instanceof AggregatingSelectScope scope) {
+    // The scope was chosen before aggregates moved to enclosing queries.
+    if (getSelectScope(select) instanceof AggregatingSelectScope scope && isAggregate(select)) {
       try {
         scope.checkAggregateExpr(expression, true);
       } catch (CalciteException error) {
@@ -176,7 +194,8 @@ final class QueryValidator extends SqlValidatorImpl {
         throw QueryAnalyzer.translateError(SqlState.GROUPING_ERROR, error);
       }
     } else if (SyntaxNodes.containsConstruct(expression, Construct.Aggregate.class::isInstance)) {
-      throw QueryException.createUnsupported("aggregates that occur only in DISTINCT ON or WINDOW");
+      throw QueryException.createUnsupported(
+          "aggregates that occur only in DISTINCT ON, WINDOW or subqueries");
     }
   }
 

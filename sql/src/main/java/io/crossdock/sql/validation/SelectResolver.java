@@ -238,7 +238,9 @@ final class SelectResolver {
 
   private SqlNode resolveSortItem(SqlNode item) {
     SqlNode key = resolveOutputOrExpression(SyntaxNodes.getSortKey(item), "ORDER BY");
-    if (select.isDistinct() && findMatchingOutput(key).isEmpty()) {
+    if (SyntaxNodes.containsConstruct(key, Construct.OuterAggregate.class::isInstance)) {
+      throw QueryException.createUnsupported("an aggregate of an enclosing query in ORDER BY");
+    } else if (select.isDistinct() && findMatchingOutput(key).isEmpty()) {
       throw new QueryException(
           SqlState.INVALID_COLUMN_REFERENCE,
           "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
