@@ -105,6 +105,7 @@ class StreamSafeguardsTest {
 
     String replaceView = "CREATE OR REPLACE VIEW revoked_view AS SELECT v * 1000 AS v FROM revoked";
     assertRefused(replaceView, "2BP01");
+    assertRefused("DROP TABLE lookup RESTRICT", "2BP01");
     fixture.executeSql("PAUSE JOB copier", replaceView, "RESUME JOB copier");
     assertThat(fixture.waitForFailure("copier")).contains("revoked_view was dropped or replaced");
   }

@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.ViewBinding;
+import io.crossdock.master.stream.DependencyChecks;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.ParsedQuery;
@@ -18,6 +19,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -60,27 +62,42 @@ final class ViewDependencies {
             .forEach(input -> viewsByInput.put(input.qualifyName(), relation));
       }
     }
-    Deque<QualifiedName> pendingNames = new ArrayDeque<>();
+    Deque<Relation> pendingRelations = new ArrayDeque<>();
     for (QualifiedName name : drop.names()) {
       Relations.findRelation(scope.transaction(), scope.resolveSchema(name), name.name())
-          .ifPresent(relation -> pendingNames.add(getName(relation)));
+          .ifPresent(pendingRelations::add);
     }
-    Set<QualifiedName> droppedNames = new HashSet<>(pendingNames);
-    while (!pendingNames.isEmpty()) {
-      QualifiedName name = pendingNames.remove();
-      for (Relation view : viewsByInput.get(name)) {
-        if (!droppedNames.add(getName(view))) {
-          continue;
-        }
-        if (drop.isRestrict()) {
-          throw new QueryException(
-              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-              "cannot drop \"%s\" because view \"%s\" depends on it; use CASCADE"
-                  .formatted(name, getName(view)));
-        }
-        Relations.dropRelation(scope.transaction(), view);
-        pendingNames.add(getName(view));
+    Set<QualifiedName> droppedNames =
+        new HashSet<>(pendingRelations.stream().map(ViewDependencies::getName).toList());
+    while (!pendingRelations.isEmpty()) {
+      Relation relation = pendingRelations.remove();
+      List<Relation> views = viewsByInput.get(getName(relation));
+      if (drop.isRestrict()) {
+        checkNoDependents(relation, views, droppedNames, scope);
       }
+      for (Relation view : views) {
+        if (droppedNames.add(getName(view))) {
+          Relations.dropRelation(scope.transaction(), view);
+          pendingRelations.add(view);
+        }
+      }
+    }
+  }
+
+  private static void checkNoDependents(
+      Relation relation,
+      List<Relation> views,
+      Set<QualifiedName> droppedNames,
+      StatementScope scope) {
+    List<QualifiedName> dependents =
+        new ArrayList<>(DependencyChecks.listDependentOutputs(scope.transaction(), relation));
+    views.forEach(view -> dependents.add(getName(view)));
+    dependents.removeAll(droppedNames);
+    if (!dependents.isEmpty()) {
+      throw new QueryException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "cannot drop \"%s\" because \"%s\" depends on it"
+              .formatted(getName(relation), dependents.getFirst()));
     }
   }
 

@@ -6,6 +6,7 @@ import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.metadata.MetadataView;
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -61,6 +62,17 @@ public final class DependencyChecks {
                 .formatted(view.name(), StreamCatalog.getOutputName(metadata, output)));
       }
     }
+  }
+
+  /** Returns the materialized views and sinks that read or write {@code relation}. */
+  public static List<QualifiedName> listDependentOutputs(MetadataView metadata, Relation relation) {
+    return metadata.list(StreamCatalog.OUTPUTS).values().stream()
+        .filter(output ->
+            output.joinedTableIds().containsKey(relation.getQualifiedName())
+                || output.dependencies().stream()
+                    .anyMatch(dependency -> dependency.relationId().equals(relation.id())))
+        .map(output -> StreamCatalog.getOutputName(metadata, output))
+        .toList();
   }
 
   /** Throws {@link OutputFailedException} if an output has lost a relation or a privilege. */
