@@ -29,3 +29,16 @@ on a follower's behalf. A restarted master reports the recovery guard's bound if
 
 Each peer has at most one request in flight. Reads that arrive meanwhile share the next request, so they wait for up to two
 round trips, and a paused peer accumulates no backlog.
+
+A statement reads once. Its execution reuses the read of its Parse message if it had already arrived by then, and the later
+views of a write come from the local replica, because the commit validates them.
+
+## Cost
+
+Median of 2,000 `SELECT 1` from psycopg, on three local masters. Each version ran once, on 32 cores with a load average of
+about 50, so only the direction is reliable.
+
+| Connected to | Lease | Quorum read |
+| --- | --- | --- |
+| The leader | 0.62 ms | 1.39 ms |
+| Each follower | 1.74 ms, 1.89 ms | 1.74 ms, 2.07 ms |
