@@ -1,12 +1,13 @@
 package io.crossdock.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
-import io.crossdock.vector.TypeKind;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -35,6 +36,24 @@ final class IcebergTypes {
   private static final String TYPE_PROPERTY_PREFIX = "crossdock.field-type.";
   private static final String MODIFIER_PROPERTY_PREFIX = "crossdock.type-modifier.";
   private static final int INT128_BYTES = 16;
+
+  /**
+   * The SQL types by the value of their property. The first release wrote JSON for json and jsonb.
+   */
+  private static final Map<String, DataType> RECORDED_TYPES =
+      Map.of(
+          "SMALLINT",
+          DataType.SMALLINT,
+          "INTERVAL",
+          DataType.INTERVAL,
+          "JSON",
+          DataType.JSONB,
+          "JSON_TEXT",
+          DataType.JSON,
+          "CHAR",
+          DataType.CHAR,
+          "VARCHAR",
+          DataType.VARCHAR);
 
   private IcebergTypes() {}
 
@@ -102,7 +121,7 @@ final class IcebergTypes {
       case REAL -> Types.FloatType.get();
       case DOUBLE -> Types.DoubleType.get();
       case NUMERIC -> Types.DecimalType.of(column.type().precision(), column.type().scale());
-      case TEXT, JSON -> Types.StringType.get();
+      case TEXT, JSON, JSONB -> Types.StringType.get();
       case BYTEA -> Types.BinaryType.get();
       case UUID -> Types.UUIDType.get();
       case DATE -> Types.DateType.get();
@@ -135,7 +154,7 @@ final class IcebergTypes {
   private static void recordSqlTypes(
       List<TableColumn> columns, List<NestedField> fields, Map<String, String> properties) {
     for (int i = 0; i < columns.size(); i++) {
-      TypeKind kind = columns.get(i).type().kind();
+      DataType type = columns.get(i).type();
       NestedField field = fields.get(i);
       TypeModifier modifier = columns.get(i).modifier();
       if (modifier != null) {
@@ -143,9 +162,12 @@ final class IcebergTypes {
       }
       if (field.type().isNestedType()) {
         recordSqlTypes(columns.get(i).children(), field.type().asNestedType().fields(), properties);
-      } else if (kind == TypeKind.SMALLINT || kind == TypeKind.JSON || kind == TypeKind.INTERVAL) {
-        properties.put(TYPE_PROPERTY_PREFIX + field.fieldId(), kind.name());
       }
+      RECORDED_TYPES.forEach((name, recorded) -> {
+        if (recorded.equals(type) && recorded.textVariant() == type.textVariant()) {
+          properties.put(TYPE_PROPERTY_PREFIX + field.fieldId(), name);
+        }
+      });
     }
   }
 
@@ -178,13 +200,13 @@ final class IcebergTypes {
           default ->
               recordedKind == null
                   ? toSqlType(field.type())
-                  : DataType.of(TypeKind.valueOf(recordedKind));
+                  : requireNonNull(RECORDED_TYPES.get(recordedKind));
         };
     String modifier = properties.get(MODIFIER_PROPERTY_PREFIX + field.fieldId());
     return new TableColumn(
         field.fieldId(),
         field.name(),
-        type,
+        modifier != null && modifier.startsWith("bpchar") ? DataType.CHAR : type,
         field.isOptional(),
         children,
         modifier == null ? null : TypeModifier.parseText(modifier));

@@ -1,7 +1,9 @@
 package io.crossdock.vector;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A SQL type. Every type admits NULL.
@@ -9,8 +11,16 @@ import java.util.stream.Collectors;
  * @param precision the digit count of a NUMERIC, otherwise 0
  * @param scale the fraction digit count of a NUMERIC, otherwise 0
  * @param fields the fields of a ROW, or the one element field of an ARRAY or MAP
+ * @param textVariant how a TEXT was declared, or null for plain text. It only selects the
+ *     conversions of operands, so it is no part of the type's equality, and no cast is needed
+ *     between variants
  */
-public record DataType(TypeKind kind, int precision, int scale, List<Field> fields) {
+public record DataType(
+    TypeKind kind,
+    int precision,
+    int scale,
+    List<Field> fields,
+    @Nullable TextVariant textVariant) {
   public static final int MAX_PRECISION = 38;
   public static final int MAX_LONG_PRECISION = 18;
 
@@ -22,8 +32,13 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> fiel
   public static final DataType REAL = of(TypeKind.REAL);
   public static final DataType DOUBLE = of(TypeKind.DOUBLE);
   public static final DataType TEXT = of(TypeKind.TEXT);
+  public static final DataType CHAR =
+      new DataType(TypeKind.TEXT, 0, 0, List.of(), TextVariant.CHAR);
+  public static final DataType VARCHAR =
+      new DataType(TypeKind.TEXT, 0, 0, List.of(), TextVariant.VARCHAR);
   public static final DataType BYTEA = of(TypeKind.BYTEA);
   public static final DataType JSON = of(TypeKind.JSON);
+  public static final DataType JSONB = of(TypeKind.JSONB);
   public static final DataType UUID = of(TypeKind.UUID);
   public static final DataType DATE = of(TypeKind.DATE);
   public static final DataType TIME = of(TypeKind.TIME);
@@ -33,6 +48,18 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> fiel
 
   /** A named component of a row, table or result. */
   public record Field(String name, DataType type) {}
+
+  /** The character types other than plain text. */
+  public enum TextVariant {
+    /** Values have no trailing spaces. */
+    CHAR,
+    /** Unlike plain text, it is converted to CHAR for a comparison with one. */
+    VARCHAR
+  }
+
+  public DataType(TypeKind kind, int precision, int scale, List<Field> fields) {
+    this(kind, precision, scale, fields, null);
+  }
 
   /** Returns the type of a kind that has no parameters. */
   public static DataType of(TypeKind kind) {
@@ -87,6 +114,44 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> fiel
 
   public boolean isNested() {
     return kind == TypeKind.ARRAY || kind == TypeKind.MAP || kind == TypeKind.ROW;
+  }
+
+  public boolean isJson() {
+    return kind == TypeKind.JSON || kind == TypeKind.JSONB;
+  }
+
+  public boolean isChar() {
+    return textVariant == TextVariant.CHAR;
+  }
+
+  /** Returns false if equal values can differ: 0.0 and -0.0, or 1 month and 30 days. */
+  public boolean hasExactEquality() {
+    return !isFloatingPoint() && !isNested() && !isJson() && kind != TypeKind.INTERVAL;
+  }
+
+  /** Returns true if values are ordered by their unsigned bytes. */
+  public boolean hasByteOrder() {
+    return kind == TypeKind.TEXT || kind == TypeKind.BYTEA;
+  }
+
+  /** Returns true if this type, or a component at any depth, satisfies {@code predicate}. */
+  public boolean containsType(Predicate<DataType> predicate) {
+    return predicate.test(this)
+        || fields.stream().anyMatch(field -> field.type().containsType(predicate));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof DataType type
+        && kind == type.kind
+        && precision == type.precision
+        && scale == type.scale
+        && fields.equals(type.fields);
+  }
+
+  @Override
+  public int hashCode() {
+    return ((kind.hashCode() * 31 + precision) * 31 + scale) * 31 + fields.hashCode();
   }
 
   /** Returns the type as it is written in SQL. */

@@ -17,6 +17,8 @@ public enum TypeKind {
   BYTEA("bytea", PhysicalType.BYTES),
   /** UTF-8 JSON text. */
   JSON("json", PhysicalType.BYTES),
+  /** UTF-8 JSON text, which input conversion normalizes. A file can hold any valid text. */
+  JSONB("jsonb", PhysicalType.BYTES),
   /** The most and least significant 64 bits, ordered as an unsigned number. */
   UUID("uuid", PhysicalType.INT128),
   /** Days since 1970-01-01. */

@@ -1,5 +1,6 @@
 package io.crossdock.vector;
 
+import io.crossdock.vector.text.JsonValue;
 import java.util.Arrays;
 
 /**
@@ -45,7 +46,7 @@ public final class ValueOrder {
     return switch (first) {
       case LongVector longs -> Long.compare(longs.getLong(i), second.getLong(j));
       case IntVector ints -> Integer.compare(ints.getInt(i), second.getInt(j));
-      case BytesVector bytes -> compareBytes(bytes, i, (BytesVector) second, j);
+      case BytesVector bytes -> compareEncoded(bytes, i, (BytesVector) second, j);
       case DoubleVector doubles -> compareDoubles(doubles.getDouble(i), second.getDouble(j));
       case BooleanVector booleans -> Boolean.compare(booleans.getBoolean(i), second.getBoolean(j));
       case Int128Vector wide -> compareWide(wide, i, (Int128Vector) second, j);
@@ -63,6 +64,27 @@ public final class ValueOrder {
         right.getData(),
         right.starts[j],
         right.starts[j] + right.lengths[j]);
+  }
+
+  /**
+   * Returns a word that orders two non-NULL rows unless their words are equal. Requires a type
+   * without a byte order.
+   */
+  public static long computePrefix(BytesVector vector, int row) {
+    return JsonOrder.computePrefix(JsonValue.readRow(vector, row));
+  }
+
+  /** Returns a word whose signed order is that of {@code value}. */
+  static long computeDoublePrefix(double value) {
+    long bits = Double.doubleToLongBits(value + 0.0);
+    return bits ^ ((bits >> 63) >>> 1);
+  }
+
+  private static int compareEncoded(BytesVector left, int i, BytesVector right, int j) {
+    int byteOrder = compareBytes(left, i, right, j);
+    return byteOrder != 0 && left.getType().isJson()
+        ? JsonOrder.compareDocuments(JsonValue.readRow(left, i), JsonValue.readRow(right, j))
+        : byteOrder;
   }
 
   private static int compareWide(Int128Vector left, int i, Int128Vector right, int j) {

@@ -1,7 +1,9 @@
 package io.crossdock.vector;
 
+import io.crossdock.vector.text.JsonValue;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.math.BigDecimal;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
@@ -118,7 +120,7 @@ public final class VectorHasher {
           output[row] = values[row];
         }
       }
-      case BytesVector bytes -> {
+      case BytesVector bytes when bytes.getType().hasByteOrder() -> {
         for (int row = 0; row < rowCount; row++) {
           output[row] = computeBytesWord(bytes.getData(), bytes.starts[row], bytes.lengths[row]);
         }
@@ -145,6 +147,8 @@ public final class VectorHasher {
     return switch (vector) {
       case LongVector longs -> longs.getLong(row);
       case IntVector ints -> ints.getInt(row);
+      case BytesVector json when json.getType().isJson() ->
+          JsonOrder.computeHash(JsonValue.readRow(json, row));
       case BytesVector bytes ->
           computeBytesWord(bytes.getData(), bytes.starts[row], bytes.lengths[row]);
       case DoubleVector doubles -> Double.doubleToLongBits(doubles.getDouble(row) + 0.0);
@@ -193,6 +197,12 @@ public final class VectorHasher {
       word = foldProduct(word ^ (long) LONGS.get(data, position));
     }
     return foldProduct(word ^ (long) LONGS.get(data, end - Long.BYTES));
+  }
+
+  /** Reduces a number to a word that does not depend on its scale. */
+  static long computeDecimalWord(BigDecimal number) {
+    BigDecimal stripped = number.stripTrailingZeros();
+    return combineHash(stripped.scale(), stripped.unscaledValue().longValue());
   }
 
   private static long foldProduct(long value) {

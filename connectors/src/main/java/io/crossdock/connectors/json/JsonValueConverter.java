@@ -49,7 +49,7 @@ final class JsonValueConverter {
   void appendValue(JsonScanner scanner, FlatVector output) {
     DataType type = output.getType();
     int token = scanner.peekToken();
-    if (token == '"' && type.kind() != TypeKind.JSON && !type.isNested()) {
+    if (token == '"' && !type.isJson() && !type.isNested()) {
       scanner.readString(text);
       appendText(text.getData(), text.getSize(), output);
     } else if (token == '[' && type.kind() == TypeKind.ARRAY) {
@@ -123,7 +123,8 @@ final class JsonValueConverter {
           (number.scale() <= 0 && number.scale() > -20 ? number.toPlainString() : number.toString())
               .getBytes(StandardCharsets.US_ASCII);
       appendText(digits, digits.length, output);
-    } else if ((isNumber && type.isNumber())
+    } else if (type.kind() == TypeKind.JSONB
+        || (isNumber && type.isNumber())
         || ((isNumber || isBoolean) && type.kind() == TypeKind.BOOLEAN)) {
       ValueText.appendParsed(data, start, length, zone, output);
     } else {

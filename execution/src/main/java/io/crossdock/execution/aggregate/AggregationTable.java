@@ -213,8 +213,7 @@ public final class AggregationTable {
   }
 
   private static boolean hasEqualValuesOfDifferentForm(DataType type) {
-    return type.isFloatingPoint()
-        || type.equals(DataType.INTERVAL)
+    return (!type.isNested() && !type.hasExactEquality())
         || type.fields().stream().anyMatch(field -> hasEqualValuesOfDifferentForm(field.type()));
   }
 

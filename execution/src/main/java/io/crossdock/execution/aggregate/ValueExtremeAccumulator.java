@@ -1,5 +1,6 @@
 package io.crossdock.execution.aggregate;
 
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
@@ -49,8 +50,12 @@ final class ValueExtremeAccumulator extends AbstractAccumulator {
 
   private int compareToCandidate(ColumnVector values, int row, int candidateRow) {
     int order = ValueOrder.compareRows(values, row, candidates, candidateRow);
-    // Equal intervals can differ in form (1 month, 30 days); the choice must not depend on input
+    // Equal values can differ in form (1 month, 30 days); the choice must not depend on input
     // order.
+    if (order == 0 && candidates instanceof BytesVector bytes) {
+      return ValueOrder.compareBytes(
+          (BytesVector) values.getBase(), values.getBaseIndex(row), bytes, candidateRow);
+    }
     return order == 0 && candidates instanceof Int128Vector wide
         ? Long.compare(
             ((Int128Vector) values.getBase()).getHighs()[values.getBaseIndex(row)],

@@ -253,11 +253,7 @@ public final class ExpressionCompiler {
   }
 
   private static Expression prepareOperands(Expression.Comparison comparison) {
-    if (comparison.left().type().equals(DataType.JSON)) {
-      // Only jsonb has comparisons.
-      return comparison.mapChildren(
-          operand -> FunctionRegistry.createCall("jsonb", List.of(operand)));
-    }
+
     // The common type of two NUMERIC types can lack digits. A value that does not fit it exceeds
     // every value of the other operand, so the comparison has a result.
     return isLimitedWidening(comparison.left()) == isLimitedWidening(comparison.right())

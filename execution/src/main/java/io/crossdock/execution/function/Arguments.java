@@ -6,6 +6,7 @@ import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.VariableWidthVector;
+import io.crossdock.vector.text.JsonValue;
 import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
 import java.time.ZoneId;
@@ -105,6 +106,10 @@ final class Arguments {
 
   FlatVector getElementVector(int index) {
     return ((ArrayVector) vectors[index]).getElements();
+  }
+
+  JsonValue getJson(int index) {
+    return JsonValue.readRow((BytesVector) vectors[index], row);
   }
 
   Interval getInterval(int index) {

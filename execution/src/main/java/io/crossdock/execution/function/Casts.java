@@ -45,8 +45,8 @@ import java.util.Set;
 
 /** The kernels of the conversions that {@link TypeCoercion#canCast} allows. */
 public final class Casts {
-  private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
-  private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+  static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
+  static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
 
   private static final List<String> RELATIVE_DAYS = List.of("yesterday", "today", "tomorrow");
 
@@ -87,13 +87,14 @@ public final class Casts {
   }
 
   private static KernelFactory selectFactory(DataType from, DataType to) {
-    if (from.equals(to) || (from.kind() == TypeKind.JSON && to.kind() == TypeKind.TEXT)) {
+    if (from.equals(to)
+        || (from.isJson() && (to.kind() == TypeKind.TEXT || to.kind() == TypeKind.JSON))) {
       return copyFirstArgument();
     }
     if (from.kind() == TypeKind.UNKNOWN) {
       return _ -> (_, rowCount, result) -> result.appendNulls(rowCount);
     }
-    if (from.kind() == TypeKind.TEXT) {
+    if (from.kind() == TypeKind.TEXT || to.kind() == TypeKind.JSONB) {
       return Casts::createParsingKernel;
     }
     if (to.kind() == TypeKind.TEXT) {
@@ -101,7 +102,7 @@ public final class Casts {
           ? mapRows(row -> Boolean.toString(row.getBoolean(0)))
           : Casts::createFormattingKernel;
     }
-    if (from.kind() == TypeKind.JSON) {
+    if (from.isJson()) {
       return mapRows(row -> convertJsonScalar(row.getString(0).strip(), to));
     }
     if (from.isNumber() && to.isNumber()) {

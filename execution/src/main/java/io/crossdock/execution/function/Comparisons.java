@@ -99,7 +99,7 @@ public final class Comparisons {
           output[i] = ValueOrder.areDoublesEqual(first[i], second[i]) ^ isNegated;
         }
       }
-      case BytesVector first -> {
+      case BytesVector first when first.getType().hasByteOrder() -> {
         BytesVector second = (BytesVector) right;
         for (int i = 0; i < rowCount; i++) {
           output[i] = areBytesEqual(first, i, second, i) ^ isNegated;

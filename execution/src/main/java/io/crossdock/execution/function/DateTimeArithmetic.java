@@ -9,6 +9,7 @@ import static io.crossdock.execution.function.Trait.DENSE;
 import static io.crossdock.vector.text.Dates.MICROS_PER_DAY;
 
 import io.crossdock.plan.Expression;
+import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.Intervals;
@@ -24,6 +25,16 @@ public final class DateTimeArithmetic {
   private DateTimeArithmetic() {}
 
   static void defineFunctions(FunctionTable table) {
+    table
+        .define(
+            "round_time",
+            "Internal: rounds to a multiple of the given microseconds, for `TIME(p)`.")
+        .add(
+            "time, bigint -> time",
+            Kernels.mapToInteger(row -> {
+              long unitMicros = Math.clamp(row.getLong(1), 1, Dates.MICROS_PER_SECOND);
+              return Decimals.divideRounding(row.getLong(0), unitMicros) * unitMicros;
+            }));
     FunctionTable.Definition addition =
         table
             .define("+", "Adds days or an interval. Months are added first, then days, then time.")

@@ -275,7 +275,9 @@ final class DateTimeFields {
               ZoneId zone =
                   isUtc
                       ? ZoneOffset.UTC
-                      : row.getCount() == 2 ? row.getZone() : TimeZones.parseZone(row.getString(2));
+                      : row.getCount() == 2
+                          ? row.getZone()
+                          : TimeZones.parseZoneArgument(row.getString(2));
               long local = TimeZones.toLocal(zone, row.getLong(1));
               long truncated = truncateLocal(unit, local, row);
               // A unit below a day keeps the offset, so that a repeated local hour stays distinct.

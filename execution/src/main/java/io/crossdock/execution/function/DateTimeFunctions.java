@@ -123,7 +123,9 @@ final class DateTimeFunctions {
             fields + ", text? -> timestamptz",
             mapToInteger(row ->
                 TimeZones.toUtc(
-                    row.getCount() == 7 ? TimeZones.parseZone(row.getString(6)) : row.getZone(),
+                    row.getCount() == 7
+                        ? TimeZones.parseZoneArgument(row.getString(6))
+                        : row.getZone(),
                     Dates.toTimestamp(makeDate(row), makeTime(row, 3)))));
     table
         .define("make_interval", "From years, months, weeks, days, hours, minutes and seconds.")
@@ -179,7 +181,7 @@ final class DateTimeFunctions {
 
   private static ZoneId readZone(FlatVector vector, int row) {
     if (vector instanceof BytesVector) {
-      return TimeZones.parseZone(vector.getString(row));
+      return TimeZones.parseZoneArgument(vector.getString(row));
     }
     long seconds = getLow(vector, row) / MICROS_PER_SECOND;
     if (getHigh(vector, row) != 0 || Math.abs(seconds) > ZoneOffset.MAX.getTotalSeconds()) {

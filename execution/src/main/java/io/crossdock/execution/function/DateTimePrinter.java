@@ -20,12 +20,21 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** {@code to_char} of a timestamp or an interval. */
 final class DateTimePrinter {
   private static final List<String> ROMAN_MONTHS =
       List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
+
+  /** The IANA database names every other zone by its offset; the JDK has more abbreviations. */
+  private static final Set<String> ZONE_ABBREVIATIONS =
+      Set.of(
+          ("ACDT ACST ADT AEDT AEST AKDT AKST AST AWDT AWST BST CAT CDT CEST CET CST ChST EAT EDT EEST"
+                  + " EET EST GMT HDT HKST HKT HST IDT IST JST KST MDT MSD MSK MST NDT NST NZDT NZST PDT PKST PKT"
+                  + " PST SAST SST UTC WAT WEST WET WIB WIT WITA")
+              .split(" "));
 
   private final boolean isInterval;
   private final long epochDay;
@@ -142,10 +151,17 @@ final class DateTimePrinter {
               ? ""
               : applyCase(
                   item,
-                  zonedTime.getZone().equals(ZoneOffset.UTC)
-                      ? "UTC"
-                      : DateTimeFormatter.ofPattern("z", Locale.US).format(zonedTime));
+                  abbreviateZone(
+                      zonedTime, offset % 3600 == 0 ? offsetHours : offsetHours + offsetMinutes));
     };
+  }
+
+  private static String abbreviateZone(ZonedDateTime time, String offsetText) {
+    String name =
+        time.getZone().equals(ZoneOffset.UTC)
+            ? "UTC"
+            : DateTimeFormatter.ofPattern("z", Locale.US).format(time);
+    return ZONE_ABBREVIATIONS.contains(name) ? name : offsetText;
   }
 
   private String formatFraction(int digitCount) {

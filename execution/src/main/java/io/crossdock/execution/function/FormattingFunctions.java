@@ -5,7 +5,7 @@ import static io.crossdock.execution.function.Trait.FLOATING_POINT_ONLY;
 
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
-import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -38,15 +38,8 @@ final class FormattingFunctions {
             "to_char",
             "Formats a number with the patterns `9`, `0`, `.`, `,`, `D`, `G`, `S`, `MI`, `PL`, `SG`, `PR`, `TH` and `FM`.")
         .add("numeric, text -> text", exact)
-        .add(
-            "double, text -> text",
-            mapTemplate(
-                NumberTemplate::new,
-                (row, template) ->
-                    template.formatNumber(
-                        Double.isFinite(row.getDouble(0)) ? new BigDecimal(row.getDouble(0)) : null,
-                        RoundingMode.HALF_EVEN)),
-            FLOATING_POINT_ONLY);
+        .add("double, text -> text", formatFloatingPoint(Casts.DOUBLE_DIGITS), FLOATING_POINT_ONLY)
+        .add("real, text -> text", formatFloatingPoint(Casts.REAL_DIGITS), FLOATING_POINT_ONLY);
     table
         .define("to_date", "Parses a date with the patterns of `to_char`.")
         .add(
@@ -76,6 +69,12 @@ final class FormattingFunctions {
             },
             mapTemplate(
                 NumberTemplate::new, (row, template) -> template.parseNumber(row.getString(0))));
+  }
+
+  private static KernelFactory formatFloatingPoint(MathContext digits) {
+    return mapTemplate(
+        NumberTemplate::new,
+        (row, template) -> template.formatFloatingPoint(row.getDouble(0), digits.getPrecision()));
   }
 
   private static KernelFactory formatTimes(Function<Arguments, DateTimePrinter> printerFactory) {

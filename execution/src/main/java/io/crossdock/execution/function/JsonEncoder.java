@@ -4,12 +4,12 @@ import static io.crossdock.execution.function.Kernels.createInvalidArgument;
 
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.ColumnVector;
-import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowVector;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.JsonValue;
 import io.crossdock.vector.text.TextBuffer;
 import io.crossdock.vector.text.ValueText;
 import java.time.ZoneId;
@@ -56,7 +56,7 @@ public final class JsonEncoder {
     String text = ValueText.format(base, index, zone);
     return switch (base.getType().kind()) {
       case BOOLEAN -> Boolean.toString(base.getBoolean(index));
-      case SMALLINT, INTEGER, BIGINT, NUMERIC, JSON -> text;
+      case SMALLINT, INTEGER, BIGINT, NUMERIC, JSON, JSONB -> text;
       case REAL, DOUBLE ->
           Double.isFinite(base.getDouble(index)) ? text : JsonValue.quoteString(text);
       case TIMESTAMP, TIMESTAMPTZ ->
@@ -72,7 +72,7 @@ public final class JsonEncoder {
       throw new QueryException(
           SqlState.NULL_VALUE_NOT_ALLOWED, "a JSON object key must not be null");
     }
-    if (vector.getType().isNested() || vector.getType().equals(DataType.JSON)) {
+    if (vector.getType().isNested() || vector.getType().isJson()) {
       throw createInvalidArgument(
           "a JSON object key must be a scalar, not of type " + vector.getType());
     }

@@ -9,6 +9,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.JsonValue;
 import io.crossdock.vector.text.NumberText;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,8 +21,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * JSON functions. There is one JSON type, which keeps its text like PostgreSQL's json; the jsonb
- * functions return that text in the normal form of jsonb.
+ * JSON functions. Both JSON types are held as text, and most functions accept either. A jsonb
+ * result is in normal form.
  */
 final class JsonFunctions {
   private JsonFunctions() {}
@@ -30,9 +31,10 @@ final class JsonFunctions {
     defineExtraction(table);
     table
         .define("subscript", "`value[key]`: a member, or the element at an index from 0.")
-        .addRowFunction("json, text -> json", row -> readSubscript(readJson(row), row.getString(1)))
         .addRowFunction(
-            "json, integer -> json",
+            "anyjson, text -> anyjson", row -> readSubscript(readJson(row), row.getString(1)))
+        .addRowFunction(
+            "anyjson, integer -> anyjson",
             row -> readSubscript(readJson(row), Long.toString(row.getLong(1))));
     defineConstruction(table);
     defineAggregates(table);
@@ -40,93 +42,92 @@ final class JsonFunctions {
         .define(
             "json_typeof, jsonb_typeof",
             "`object`, `array`, `string`, `number`, `boolean` or `null`.")
-        .addRowFunction("json -> text", row -> readJson(row).getTypeName());
+        .addRowFunction("anyjson -> text", row -> readJson(row).getTypeName());
     table
         .define("json_array_length, jsonb_array_length", "Number of elements.")
-        .add("json -> integer", mapToInteger(row -> readElements(row).size()));
+        .add("anyjson -> integer", mapToInteger(row -> readElements(row).size()));
     table
         .define("json_elements_array", "The rows of `json_array_elements`.")
         .addRowFunction(
-            "json -> json[]", row -> readElements(row).stream().map(JsonValue::toString).toList());
+            "anyjson -> anyjson[]",
+            row -> readElements(row).stream().map(JsonValue::toString).toList());
     table
         .define("json_elements_text_array", "The rows of `json_array_elements_text`.")
         .addRowFunction(
-            "json -> text[]", row -> readElements(row).stream().map(JsonValue::toSqlText).toList());
+            "anyjson -> text[]",
+            row -> readElements(row).stream().map(JsonValue::toSqlText).toList());
     table
         .define("json_keys_array", "The rows of `json_object_keys`.")
         .addRowFunction(
-            "json -> text[]", row -> readMembers(row).stream().map(JsonValue.Member::key).toList());
+            "anyjson -> text[]",
+            row -> readMembers(row).stream().map(JsonValue.Member::key).toList());
     table
         .define("json_values_array", "The values of the rows of `json_each`.")
         .addRowFunction(
-            "json -> json[]",
+            "anyjson -> anyjson[]",
             row -> readMembers(row).stream().map(member -> member.value().toString()).toList());
     table
         .define("json_values_text_array", "The values of the rows of `json_each_text`.")
         .addRowFunction(
-            "json -> text[]",
+            "anyjson -> text[]",
             row -> readMembers(row).stream().map(member -> member.value().toSqlText()).toList());
-    String comparison = "json, json -> boolean";
+    String comparison = "anyjson, anyjson -> boolean";
     table
         .define("@>", "True if the first value contains the second.")
-        .addRowFunction(
-            comparison, row -> containsAtTop(readJson(row), JsonValue.readArgument(row, 1)));
+        .addRowFunction(comparison, row -> containsAtTop(readJson(row), row.getJson(1)));
     table
         .define("<@", "True if the second value contains the first.")
-        .addRowFunction(
-            comparison, row -> containsAtTop(JsonValue.readArgument(row, 1), readJson(row)));
+        .addRowFunction(comparison, row -> containsAtTop(row.getJson(1), readJson(row)));
     table
         .define("?, jsonb_exists", "True if the string is a key or an element.")
-        .addRowFunction("json, text -> boolean", row -> hasKey(readJson(row), row.getString(1)));
+        .addRowFunction("anyjson, text -> boolean", row -> hasKey(readJson(row), row.getString(1)));
     table
         .define("?|, jsonb_exists_any", "`?` for any of the strings.")
         .addRowFunction(
-            "json, text[] -> boolean",
+            "anyjson, text[] -> boolean",
             row -> readKeys(row).anyMatch(key -> hasKey(readJson(row), key)));
     table
         .define("?&, jsonb_exists_all", "`?` for all of the strings.")
         .addRowFunction(
-            "json, text[] -> boolean",
+            "anyjson, text[] -> boolean",
             row -> readKeys(row).allMatch(key -> hasKey(readJson(row), key)));
     table
         .define("||", "Merges two objects, or concatenates other values as arrays.")
-        .addRowFunction(
-            "json, json -> json",
-            row -> concatenate(readJson(row), JsonValue.readArgument(row, 1)));
+        .addRowFunction("jsonb, jsonb -> jsonb", row -> concatenate(readJson(row), row.getJson(1)));
     table
         .define("-", "Removes keys, string elements, or the element at an index.")
-        .addRowFunction("json, integer -> json", JsonFunctions::removeElement)
+        .addRowFunction("anyjson, integer -> jsonb", JsonFunctions::removeElement)
         .addRowFunction(
-            "json, text -> json", row -> removeKeys(readJson(row), List.of(row.getString(1))))
+            "anyjson, text -> jsonb", row -> removeKeys(readJson(row), List.of(row.getString(1))))
         .addRowFunction(
-            "json, text[] -> json", row -> removeKeys(readJson(row), readKeys(row).toList()));
+            "anyjson, text[] -> jsonb", row -> removeKeys(readJson(row), readKeys(row).toList()));
     table
         .define(
             "jsonb_set",
             "Replaces the value at a path. A missing last step is added unless the fourth argument is false.")
         .addRowFunction(
-            "json, text[], json, boolean? -> json",
+            "anyjson, text[], anyjson, boolean? -> jsonb",
             row ->
                 replacePath(
                     readJson(row),
                     readKeys(row).toList(),
-                    JsonValue.readArgument(row, 2).normalize(),
+                    row.getJson(2).normalize(),
                     row.getCount() == 3 || row.getBoolean(3)));
     table
         .define("#-", "Removes the value at a path.")
         .addRowFunction(
-            "json, text[] -> json",
+            "anyjson, text[] -> jsonb",
             row -> replacePath(readJson(row), readKeys(row).toList(), null, false));
     table
         .define("jsonb_pretty", "Indented text.")
         .addRowFunction(
-            "json -> text",
+            "anyjson -> text",
             row -> indentValue(JsonValue.parseText(readJson(row).normalize()), "\n"));
     defineVariants(
         table,
         "json_strip_nulls",
         "Removes the object members that are null.",
-        "json -> json",
+        "anyjson -> json",
         row -> stripNulls(readJson(row)));
   }
 
@@ -139,22 +140,22 @@ final class JsonFunctions {
 
   private static void defineExtraction(FunctionTable table) {
     for (boolean asText : new boolean[] {false, true}) {
-      String result = asText ? " -> text" : " -> json";
+      String result = asText ? " -> text" : " -> anyjson";
       String suffix = asText ? ", as text." : ".";
       table
           .define(
               asText ? "->>" : "->",
               "The member of a key, or the element at an index from 0" + suffix)
           .addRowFunction(
-              "json, text" + result,
+              "anyjson, text" + result,
               row -> convertResult(readJson(row).findMember(row.getString(1)), asText))
           .addRowFunction(
-              "json, bigint" + result,
+              "anyjson, bigint" + result,
               row -> convertResult(readJson(row).findElement(row.getLong(1)), asText));
       table
           .define(asText ? "#>>" : "#>", "The value at a path" + suffix)
           .addRowFunction(
-              "json, text[]" + result,
+              "anyjson, text[]" + result,
               row ->
                   row.getElements(1).stream().anyMatch(ScalarValue::isNull)
                       ? null
@@ -162,11 +163,12 @@ final class JsonFunctions {
       String name = asText ? "json_extract_path_text" : "json_extract_path";
       table
           .define(name, "The value at a path" + suffix)
-          .addRowFunction("json, text..." + result, row -> extractPath(readJson(row), row, asText));
+          .addRowFunction(
+              "anyjson, text..." + result, row -> extractPath(readJson(row), row, asText));
       table
           .define(name.replace("json", "jsonb"), "Like `" + name + "`, in normal form.")
           .addRowFunction(
-              "json, text..." + result,
+              "jsonb, text..." + result,
               row -> extractPath(JsonValue.parseText(readJson(row).normalize()), row, asText));
     }
   }
@@ -180,7 +182,7 @@ final class JsonFunctions {
   private static void defineConstruction(FunctionTable table) {
     table
         .define("jsonb", "The normal form of jsonb: sorted unique keys and fixed spacing.")
-        .addRowFunction("json -> json", row -> readJson(row).normalize());
+        .addRowFunction("anyjson -> jsonb", row -> readJson(row).normalize());
     defineVariants(
         table, "to_json", "Converts any value.", "any -> json", row -> encodeArgument(row, 0));
     table
@@ -248,11 +250,14 @@ final class JsonFunctions {
     table.define(name, description).addRowFunction(signature, function::apply, traits);
     table
         .define(name.replace("json", "jsonb"), "Like `" + name + "`, in normal form.")
-        .addRowFunction(signature, row -> JsonEncoder.normalizeText(function.apply(row)), traits);
+        .addRowFunction(
+            signature.replace("-> json", "-> jsonb"),
+            row -> JsonEncoder.normalizeText(function.apply(row)),
+            traits);
   }
 
   private static JsonValue readJson(Arguments row) {
-    return JsonValue.readArgument(row, 0);
+    return row.getJson(0);
   }
 
   private static List<JsonValue> readElements(Arguments row) {

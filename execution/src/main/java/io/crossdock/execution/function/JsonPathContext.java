@@ -2,6 +2,7 @@ package io.crossdock.execution.function;
 
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.JsonValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

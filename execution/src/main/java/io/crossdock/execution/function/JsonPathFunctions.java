@@ -4,6 +4,7 @@ import io.crossdock.execution.function.JsonPathContext.Path;
 import io.crossdock.execution.function.JsonPathParser.ParsedPath;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.JsonValue;
 import io.crossdock.vector.text.TextBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * silent}.
  */
 final class JsonPathFunctions {
-  private static final String PARAMETERS = "json, text, json?, boolean? -> ";
-  private static final String OPERANDS = "json, text -> boolean";
+  private static final String PARAMETERS = "anyjson, text, anyjson?, boolean? -> ";
+  private static final String OPERANDS = "anyjson, text -> boolean";
   private static final JsonValue NO_VARIABLES = JsonValue.parseText("{}");
 
   private interface PathFunction {
@@ -41,11 +42,11 @@ final class JsonPathFunctions {
         .add(OPERANDS, mapPaths(JsonPathFunctions::testPredicate, true));
     table
         .define("jsonb_path_items_array", "The rows of `jsonb_path_query`.")
-        .add(PARAMETERS + "json[]", mapPaths(JsonPathFunctions::queryItems, false));
+        .add(PARAMETERS + "jsonb[]", mapPaths(JsonPathFunctions::queryItems, false));
     table
         .define("jsonb_path_query_array", "The items that a JSON path selects, as a JSON array.")
         .add(
-            PARAMETERS + "json",
+            PARAMETERS + "jsonb",
             mapPaths(
                 (context, path, isSilent) ->
                     JsonValue.formatArray(queryItems(context, path, isSilent)),
@@ -53,7 +54,7 @@ final class JsonPathFunctions {
     table
         .define("jsonb_path_query_first", "The first item that a JSON path selects.")
         .add(
-            PARAMETERS + "json",
+            PARAMETERS + "jsonb",
             mapPaths(
                 (context, path, isSilent) ->
                     queryItems(context, path, isSilent).stream().findFirst().orElse(null),
@@ -80,7 +81,7 @@ final class JsonPathFunctions {
   }
 
   private static JsonValue readNormalized(Arguments row, int index) {
-    return JsonValue.parseText(JsonValue.readArgument(row, index).normalize());
+    return JsonValue.parseText(row.getJson(index).normalize());
   }
 
   private static @Nullable Boolean testExistence(

@@ -6,6 +6,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.Quotients;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.JsonValue;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;

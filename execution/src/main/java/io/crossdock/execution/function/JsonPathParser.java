@@ -12,6 +12,7 @@ import io.crossdock.execution.function.JsonPathOperations.Range;
 import io.crossdock.execution.function.JsonPathOperations.Truth;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.JsonValue;
 import io.crossdock.vector.text.NumberText;
 import java.math.BigDecimal;
 import java.util.ArrayList;

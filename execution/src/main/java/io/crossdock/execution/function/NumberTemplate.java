@@ -11,7 +11,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** A parsed template of {@code to_char} for numbers, and of {@code to_number}. */
 final class NumberTemplate {
@@ -51,13 +50,46 @@ final class NumberTemplate {
     }
   }
 
-  /** Formats {@code value}, or prints number signs if it is null or has too many digits. */
-  String formatNumber(@Nullable BigDecimal value, RoundingMode rounding) {
-    BigDecimal rounded = value == null ? BigDecimal.ZERO : value.setScale(fractionDigits, rounding);
+  /** Copies {@code template} with only its first {@code fractionDigits}. */
+  private NumberTemplate(NumberTemplate template, int fractionDigits) {
+    isFillMode = template.isFillMode;
+    int digitCount = template.integerDigits + fractionDigits;
+    for (String token : template.tokens) {
+      if (token.equals("9") || token.equals("0")) {
+        if (digitCount-- > 0) {
+          addDigit(token);
+        }
+      } else if (fractionDigits > 0 || !token.equals(".")) {
+        tokens.add(token);
+      }
+    }
+  }
+
+  /** Omits the fraction digits beyond the {@code significantDigits} of the value's type. */
+  String formatFloatingPoint(double value, int significantDigits) {
+    if (!Double.isFinite(value)) {
+      String word = Double.toString(Math.abs(value));
+      return (word.length() > integerDigits ? this : new NumberTemplate(this, 0))
+          .formatDigits(word, BigDecimal.valueOf(value < 0 ? -1 : 0));
+    }
+    BigDecimal number = new BigDecimal(value);
+    int maxFractionDigits =
+        Math.max(0, significantDigits - number.setScale(0, RoundingMode.HALF_EVEN).precision());
+    return (fractionDigits > maxFractionDigits ? new NumberTemplate(this, maxFractionDigits) : this)
+        .formatNumber(number, RoundingMode.HALF_EVEN);
+  }
+
+  /** Formats {@code value}, or prints number signs if it has too many digits. */
+  String formatNumber(BigDecimal value, RoundingMode rounding) {
+    BigDecimal rounded = value.setScale(fractionDigits, rounding);
+    return formatDigits(
+        rounded.signum() == 0 ? "" : rounded.unscaledValue().abs().toString(), rounded);
+  }
+
+  private String formatDigits(String significant, BigDecimal rounded) {
     int digitCount = integerDigits + fractionDigits;
-    String significant = rounded.signum() == 0 ? "" : rounded.unscaledValue().abs().toString();
     String digits =
-        value == null || significant.length() > digitCount || integerDigits == 0
+        significant.length() > digitCount || integerDigits == 0
             ? "#".repeat(digitCount)
             : "0".repeat(digitCount - significant.length()) + significant;
     // Digits are printed from firstShown to before shownEnd.

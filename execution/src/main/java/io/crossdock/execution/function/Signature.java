@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The parameters and result of an overload, declared as {@code "text, bigint? -> text"}. A
  * parameter is a type, {@code numeric} of any precision, {@code any}, {@code anynonarray}, {@code
- * anymap}, or {@code anyelement} and {@code anyarray}, which share one element type. The suffix
- * {@code ?} makes it optional and {@code ...} repeats it.
+ * anyjson}, {@code anymap}, or {@code anyelement} and {@code anyarray}, which share one element
+ * type. The suffix {@code ?} makes it optional and {@code ...} repeats it.
  */
 final class Signature {
   private static final Map<String, DataType> TYPES_BY_NAME = new HashMap<>();
@@ -68,6 +68,8 @@ final class Signature {
       case "anyelement" -> match.elementType();
       case "anyarray" -> DataType.ofArray(match.elementType());
       case "numeric" -> match.argumentTypes().getFirst();
+      case "anyjson" -> match.argumentTypes().getFirst();
+      case "anyjson[]" -> DataType.ofArray(match.argumentTypes().getFirst());
       default -> requireNonNull(TYPES_BY_NAME.get(result), declaration);
     };
   }
@@ -144,6 +146,7 @@ final class Signature {
     return switch (parameter) {
       case "any" -> actual;
       case "anynonarray" -> actual.kind() == TypeKind.ARRAY ? null : actual;
+      case "anyjson" -> actual.isJson() ? actual : DataType.JSON;
       case "anymap" -> actual.kind() == TypeKind.MAP ? actual : null;
       case "anyelement" -> elementType;
       case "anyarray" -> DataType.ofArray(elementType);

@@ -40,6 +40,7 @@ public final class TypeCoercion {
     }
     return from.kind() == TypeKind.UNKNOWN
         || from.kind() == to.kind()
+        || (from.kind() == TypeKind.JSON && to.kind() == TypeKind.JSONB)
         || precedes(NUMBER_KINDS, from, to)
         || precedes(DATE_KINDS, from, to);
   }
@@ -61,7 +62,7 @@ public final class TypeCoercion {
         || from.kind() == TypeKind.TEXT
         || (from.kind() == TypeKind.BOOLEAN && to.isInteger())
         || (from.isInteger() && to.kind() == TypeKind.BOOLEAN)
-        || (from.kind() == TypeKind.JSON && (to.isNumber() || to.kind() == TypeKind.BOOLEAN))
+        || (from.isJson() && (to.isNumber() || to.kind() == TypeKind.BOOLEAN))
         || matchFields(from, to, TypeCoercion::canCast);
   }
 
@@ -89,8 +90,16 @@ public final class TypeCoercion {
         Math.max(left.scale(), right.scale()));
   }
 
-  /** Returns the type in which the two are compared: a REAL and another number use DOUBLE. */
+  /**
+   * Returns the type in which the two are compared: a REAL and another number use DOUBLE, and a
+   * CHAR and a VARCHAR use CHAR.
+   */
   public static @Nullable DataType findComparisonType(DataType left, DataType right) {
+    if (left.equals(right) && (left.isChar() || right.isChar())) {
+      return left.textVariant() == null || right.textVariant() == null
+          ? DataType.TEXT
+          : DataType.CHAR;
+    }
     DataType common = findCommonType(left, right);
     return DataType.REAL.equals(common)
             && left.isNumber()

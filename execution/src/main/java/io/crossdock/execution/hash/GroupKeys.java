@@ -1,6 +1,5 @@
 package io.crossdock.execution.hash;
 
-import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DictionaryVector;
@@ -90,7 +89,7 @@ final class GroupKeys {
         appendRows(valueIds[i], integerKeys.get(i), rows, count);
       }
       // Equal values of other types can differ in form, so each group keeps its own.
-      if (valueTables[i] == null || !(columns.get(i) instanceof BytesVector)) {
+      if (valueTables[i] == null || !columns.get(i).getType().hasByteOrder()) {
         appendRows(columns.get(i), keys.get(i), rows, count);
       }
     }
@@ -133,7 +132,7 @@ final class GroupKeys {
       int column, int offset, int count, FlatVector flat, DictionaryVector encoded) {
     GroupTable values = valueTables[column];
     flat.clear();
-    if (values == null || !(flat instanceof BytesVector)) {
+    if (values == null || !flat.getType().hasByteOrder()) {
       flat.appendRange(columns.get(column), offset, count);
       return flat;
     }

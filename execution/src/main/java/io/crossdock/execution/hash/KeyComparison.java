@@ -47,7 +47,7 @@ final class KeyComparison {
           groupIds,
           rowCount,
           differences);
-    } else if (base instanceof BytesVector bytes) {
+    } else if (base instanceof BytesVector bytes && bytes.getType().hasByteOrder()) {
       compareBytes(bytes, indexes, (BytesVector) stored, groupIds, rowCount, differences);
     } else {
       compareValues(column, stored, groupIds, rowCount, differences);

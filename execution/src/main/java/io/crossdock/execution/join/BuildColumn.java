@@ -31,7 +31,7 @@ final class BuildColumn {
     if (interner == null
         && values.getSize() == 0
         && source instanceof DictionaryVector
-        && type.getPhysicalType() == PhysicalType.BYTES) {
+        && type.hasByteOrder()) {
       interner = new ValueInterner(type);
       values = interner.getValues();
     }

@@ -79,7 +79,7 @@ final class ShuffleBuffer {
     for (int i = 0; addedRowCount == 0 && i < stringIds.length; i++) {
       boolean isEncoded =
           batch.getColumn(i) instanceof DictionaryVector dictionary
-              && dictionary.getBase() instanceof BytesVector;
+              && dictionary.getType().hasByteOrder();
       stringIds[i] = isEncoded ? new StringIds(types.get(i)) : null;
     }
     addedRowCount += batch.rowCount();

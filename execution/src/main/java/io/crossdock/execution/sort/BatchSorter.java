@@ -165,6 +165,8 @@ public final class BatchSorter {
       if (tieEnd - start > 1) {
         if (pass.hasDroppedBits()) {
           sortRange(start, tieEnd, termIndex, level, depth + 1);
+        } else if (term.hasOnlyPrefix(column)) {
+          sortByComparison(start, tieEnd, termIndex);
         } else if (term.hasNextWord(column, rows[start], level)) {
           sortRange(start, tieEnd, termIndex, level + 1, depth + 1);
         } else {

@@ -30,9 +30,10 @@ record RowOrder(SortTerm[] terms) {
     }
     List<SortTerm> bitwiseTerms = new ArrayList<>();
     for (int i = 0; breaksTies && i < columns.size(); i++) {
-      terms.putIfAbsent(i, new SortTerm(i, true, false, false));
-      if (columns.get(i).type().isFloatingPoint()
-          || columns.get(i).type().equals(DataType.INTERVAL)) {
+      DataType type = columns.get(i).type();
+      // Any total order breaks ties, and that of the bytes needs no parsing.
+      terms.putIfAbsent(i, new SortTerm(i, true, false, type.isJson()));
+      if (!type.hasExactEquality() && !type.isNested()) {
         bitwiseTerms.add(new SortTerm(i, true, false, true));
       }
     }

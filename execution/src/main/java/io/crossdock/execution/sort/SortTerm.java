@@ -28,6 +28,13 @@ record SortTerm(int columnIndex, boolean isAscending, boolean nullsFirst, boolea
       int order = Boolean.compare(left.isNull(leftRow), right.isNull(rightRow));
       return nullsFirst ? -order : order;
     }
+    if (isBitwise && left.getBase() instanceof BytesVector bytes) {
+      return ValueOrder.compareBytes(
+          bytes,
+          left.getBaseIndex(leftRow),
+          (BytesVector) right.getBase(),
+          right.getBaseIndex(rightRow));
+    }
     if (isBitwise || left instanceof IntVector || left instanceof LongVector) {
       FlatVector first = left.getBase();
       FlatVector second = right.getBase();
@@ -57,7 +64,10 @@ record SortTerm(int columnIndex, boolean isAscending, boolean nullsFirst, boolea
     } else if (vector instanceof IntVector ints) {
       word = ints.getValues()[row];
     } else if (vector instanceof BytesVector bytes) {
-      word = computeBytesWord(bytes, row, level);
+      word =
+          hasOnlyPrefix(bytes)
+              ? ValueOrder.computePrefix(bytes, row)
+              : computeBytesWord(bytes, row, level);
     } else if (vector instanceof DoubleVector doubles) {
       word = computeDoubleWord(doubles.getValues()[row]);
     } else if (vector instanceof Int128Vector wide) {
@@ -91,7 +101,7 @@ record SortTerm(int columnIndex, boolean isAscending, boolean nullsFirst, boolea
       for (int i = from; i < to; i++) {
         output[i + shift] = computeDoubleWord(values[rows[i]]) ^ mask;
       }
-    } else if (vector instanceof BytesVector bytes) {
+    } else if (vector instanceof BytesVector bytes && !hasOnlyPrefix(bytes)) {
       for (int i = from; i < to; i++) {
         output[i + shift] = computeBytesWord(bytes, rows[i], level) ^ mask;
       }
@@ -105,6 +115,11 @@ record SortTerm(int columnIndex, boolean isAscending, boolean nullsFirst, boolea
   /** Returns true if no value of {@code vector} has more than one word. */
   static boolean hasOneWord(FlatVector vector) {
     return !(vector instanceof BytesVector || vector instanceof Int128Vector);
+  }
+
+  /** Returns true if a value has one word, which unequal values can share. */
+  boolean hasOnlyPrefix(FlatVector vector) {
+    return vector instanceof BytesVector && !isBitwise && !vector.getType().hasByteOrder();
   }
 
   /** Returns true if the value has a word after {@code level}. */

@@ -138,8 +138,12 @@ final class ParameterDecoder {
         yield new Int128Value(Intervals.packHigh(input.getInt(), days), micros);
       }
       case BYTEA -> new BytesValue(readRemainingBytes(input));
-      case TEXT, JSON ->
-          ValueText.parse(type, decodeString(readRemainingBytes(input)), ZoneOffset.UTC);
+      case TEXT, JSON, JSONB -> {
+        if (type.kind() == TypeKind.JSONB && input.get() != RowEncoder.JSONB_FORMAT_VERSION) {
+          throw createFormatError(type);
+        }
+        yield ValueText.parse(type, decodeString(readRemainingBytes(input)), ZoneOffset.UTC);
+      }
       default -> throw QueryException.createUnsupported("binary parameters of type " + type);
     };
   }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes RowDescription and DataRow messages, with each column in text or binary format. */
 final class RowEncoder {
+  /** The first byte of a jsonb value in binary format. Its text follows. */
+  static final int JSONB_FORMAT_VERSION = 1;
+
   private static final int NULL_LENGTH = -1;
 
   private final MessageWriter writer;
@@ -96,6 +99,10 @@ final class RowEncoder {
           BinaryNumeric.writeNumber(ScalarValue.readRow(vector, row).toBigDecimal(type), writer);
       case DATE -> writer.putInt(vector.getInt(row) - PostgresEpoch.DAYS);
       case TIMESTAMP, TIMESTAMPTZ -> writer.putLong(vector.getLong(row) - PostgresEpoch.MICROS);
+      case JSONB -> {
+        writer.putByte(JSONB_FORMAT_VERSION);
+        writeText(vector, row);
+      }
       case TEXT, BYTEA, JSON -> {
         BytesVector bytes = (BytesVector) vector;
         writer.putBytes(bytes.getData(), bytes.getStarts()[row], bytes.getLengths()[row]);

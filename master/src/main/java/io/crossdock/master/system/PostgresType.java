@@ -19,6 +19,7 @@ public enum PostgresType {
   INT4(23, 1007, 4, DataType.INTEGER),
   TEXT(25, 1009, -1, DataType.TEXT),
   JSON(114, 199, -1, DataType.JSON),
+  JSONB(3802, 3807, -1, DataType.JSONB),
   FLOAT4(700, 1021, 4, DataType.REAL),
   FLOAT8(701, 1022, 8, DataType.DOUBLE),
   DATE(1082, 1182, 4, DataType.DATE),
@@ -33,8 +34,8 @@ public enum PostgresType {
   // The remaining types occur only as parameters.
   NAME(19, 1003, 64, DataType.TEXT),
   OID(26, 1028, 4, DataType.BIGINT),
-  BPCHAR(1042, 1014, -1, DataType.TEXT),
-  VARCHAR(1043, 1015, -1, DataType.TEXT);
+  BPCHAR(1042, 1014, -1, DataType.CHAR),
+  VARCHAR(1043, 1015, -1, DataType.VARCHAR);
 
   private static final int UNSPECIFIED_OID = 0;
   private static final int UNKNOWN_OID = 705;

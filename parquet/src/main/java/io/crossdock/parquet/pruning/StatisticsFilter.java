@@ -85,7 +85,7 @@ public final class StatisticsFilter {
 
   /** JSON is compared in a normal form, about which the statistics of its text say nothing. */
   private static boolean isComparedAsStored(DataType type) {
-    return type.kind() != TypeKind.JSON;
+    return !type.isJson();
   }
 
   private int findOutcomes(Expression predicate) {

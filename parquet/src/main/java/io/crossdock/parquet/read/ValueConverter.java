@@ -74,7 +74,7 @@ final class ValueConverter {
                   && source.precision() <= target.precision();
           case TIMESTAMP, TIMESTAMPTZ ->
               source.kind() == TypeKind.TIMESTAMP || source.kind() == TypeKind.TIMESTAMPTZ;
-          case TEXT, JSON, BYTEA -> source.getPhysicalType() == target.getPhysicalType();
+          case TEXT, JSON, JSONB, BYTEA -> source.getPhysicalType() == target.getPhysicalType();
           case UUID, INTERVAL ->
               source.kind() == TypeKind.BYTEA && leaf.typeLength() == INT128_BYTES;
           default -> false;

@@ -105,7 +105,7 @@ final class SchemaBuilder {
       case REAL -> element.setType(Type.FLOAT);
       case DOUBLE -> element.setType(Type.DOUBLE);
       case NUMERIC -> setDecimalType(element, type);
-      case TEXT, JSON ->
+      case TEXT, JSON, JSONB ->
           element
               .setType(Type.BYTE_ARRAY)
               .setConverted_type(ConvertedType.UTF8)

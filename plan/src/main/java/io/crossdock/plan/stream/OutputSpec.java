@@ -24,6 +24,16 @@ public record OutputSpec(
     int keyGroupCount,
     long retentionMicros,
     boolean isCopyOnWrite) {
+  public OutputSpec {
+    // The first release assigned json keys to key groups by their text. With one key group, a
+    // restore merges all of its ranges.
+    AggregationPlan aggregation = plan.aggregation();
+    if (aggregation != null
+        && aggregation.groupKeys().stream()
+            .anyMatch(key -> key.type().containsType(DataType.JSON::equals))) {
+      keyGroupCount = 1;
+    }
+  }
 
   /** The columns of every error table. */
   public static final List<DataType.Field> ERROR_FIELDS =

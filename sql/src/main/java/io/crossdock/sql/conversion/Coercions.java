@@ -119,7 +119,9 @@ final class Coercions {
 
   /** Converts by any cast that exists. An untyped literal is parsed now, as in PostgreSQL. */
   Expression convertType(Expression expression, DataType type) {
-    if (expression.type().equals(type)) {
+    if (type.isChar() && !expression.type().isChar() && !isUntyped(expression)) {
+      return new Expression.Call("rtrim", List.of(convertType(expression, DataType.TEXT)), type);
+    } else if (expression.type().equals(type)) {
       return expression;
     } else if (expression instanceof Literal literal && isUntyped(literal)) {
       Integer parameterIndex = untypedParameterIndexes.get(literal);
@@ -216,8 +218,8 @@ final class Coercions {
 
   Expression castExplicitly(Expression operand, TypeName typeName) {
     DataType type = typeName.type();
-    if (typeName.name().equals("jsonb") && type.kind() == TypeKind.JSON) {
-      return createCall("jsonb", List.of(convertType(operand, type)));
+    if (type.kind() == TypeKind.TEXT) {
+      return castToText(operand, typeName);
     } else if (!typeName.hasModifier()) {
       return type.kind() == TypeKind.NUMERIC
           ? castToAnyNumeric(operand, type)
@@ -229,17 +231,32 @@ final class Coercions {
                 ? operand.getChildren().getFirst()
                 : operand,
             type);
-    if (type.kind() == TypeKind.TEXT) {
-      Expression prefix =
-          createCall("left", List.of(value, Literal.ofLong(DataType.INTEGER, typeName.modifier())));
-      // The trailing spaces of character(n) are insignificant, and text has no padding.
-      return typeName.name().equals("bpchar") ? createCall("rtrim", List.of(prefix)) : prefix;
-    } else if (!typeName.restrictsValues()) {
+    if (!typeName.restrictsValues()) {
       return value;
     } else if (type.kind() == TypeKind.INTERVAL) {
       throw QueryException.createUnsupported("intervals with a precision below 6");
     }
     return roundFraction(value, typeName.modifier());
+  }
+
+  private Expression castToText(Expression operand, TypeName typeName) {
+    DataType type = typeName.type();
+    Expression value =
+        convertType(
+            typeName.hasModifier()
+                ? createCall(
+                    "left",
+                    List.of(
+                        convertType(operand, DataType.TEXT),
+                        Literal.ofLong(DataType.INTEGER, typeName.modifier())))
+                : operand,
+            type);
+    if (value.type().textVariant() == type.textVariant()) {
+      return value;
+    }
+    return value instanceof Literal literal
+        ? new Literal(type, literal.value())
+        : new Expression.Cast(value, type);
   }
 
   /** Unlike a cast, storing text in a column does not truncate anything but spaces. */
@@ -268,22 +285,20 @@ final class Coercions {
   /** Rounds a time or timestamp to {@code digitCount} digits of a second. */
   private Expression roundFraction(Expression value, int digitCount) {
     long unitMicros = Math.powExact(10L, TypeName.MICROSECOND_DIGITS - digitCount);
-    DataType timestampType = value.type().equals(DataType.TIME) ? DataType.TIMESTAMP : value.type();
-    Expression timestamp =
-        value.type().equals(DataType.TIME)
-            ? createCall("+", List.of(Literal.ofLong(DataType.DATE, ROUNDING_ORIGIN_DAYS), value))
-            : value;
-    Predicates.validateRepeatedOperand(timestamp);
+    if (value.type().equals(DataType.TIME)) {
+      return createCall("round_time", List.of(value, Literal.ofLong(DataType.BIGINT, unitMicros)));
+    }
+    Predicates.validateRepeatedOperand(value);
     Expression origin =
-        Literal.ofLong(timestampType, ROUNDING_ORIGIN_DAYS * Intervals.MICROS_PER_DAY);
+        Literal.ofLong(value.type(), ROUNDING_ORIGIN_DAYS * Intervals.MICROS_PER_DAY);
     Expression halfUnit =
         new Expression.Case(
             List.of(
                 new Expression.When(
-                    createComparison(ComparisonOperator.LESS, timestamp, origin),
+                    createComparison(ComparisonOperator.LESS, value, origin),
                     createInterval(unitMicros / 2 - 1))),
             createInterval(unitMicros / 2));
-    Expression shifted = createCall("+", List.of(timestamp, halfUnit));
+    Expression shifted = createCall("+", List.of(value, halfUnit));
     return convertType(
         createCall("date_bin", List.of(createInterval(unitMicros), shifted, origin)), value.type());
   }

@@ -37,8 +37,6 @@ final class GroupingConverter {
   private static final Set<String> NULL_SKIPPING_AGGREGATES =
       Set.of("count", "sum", "avg", "min", "max");
 
-  private static final Set<String> CONCATENATING_AGGREGATES = Set.of("string_agg", "array_agg");
-
   private final QueryContext context;
   private final AlgebraNodes.Grouping grouping;
   private final List<RexNode> inputValues;
@@ -171,7 +169,7 @@ final class GroupingConverter {
     boolean takesInputOrder =
         !call.isDistinct()
             && call.sortKeys().isEmpty()
-            && CONCATENATING_AGGREGATES.contains(call.name());
+            && AggregateAligner.CONCATENATING_AGGREGATES.contains(call.name());
     calls.add(
         takesInputOrder
             ? new AggregateCall(

@@ -33,7 +33,7 @@ final class OrderedSetRewriter {
   private final PlanBuilder builder;
   private final Map<SortKey, Ranking> rankings = new HashMap<>();
   private final List<AggregateCall> calls = new ArrayList<>();
-  private final List<Assignment> arrayResults = new ArrayList<>();
+  private final List<Assignment> derivedResults = new ArrayList<>();
 
   private OrderedSetRewriter(QueryContext context, PlanNode input, List<Column> keys) {
     this.context = context;
@@ -45,10 +45,15 @@ final class OrderedSetRewriter {
   static PlanNode createAggregate(
       QueryContext context, PlanNode input, List<Column> keys, List<AggregateCall> calls) {
     OrderedSetRewriter rewriter = new OrderedSetRewriter(context, input, keys);
-    calls.forEach(rewriter::addCall);
+    AggregateAligner.alignAnyValues(
+            context,
+            rewriter.builder,
+            AggregateAligner.completeSortKeys(calls),
+            rewriter.derivedResults)
+        .forEach(rewriter::addCall);
     return LogicalNodes.appendColumns(
         LogicalNodes.createAggregate(rewriter.builder.getNode(), keys, rewriter.calls),
-        rewriter.arrayResults);
+        rewriter.derivedResults);
   }
 
   private void addCall(AggregateCall call) {
@@ -70,7 +75,7 @@ final class OrderedSetRewriter {
         addPercentile(call, output, element);
         elements.add(output);
       }
-      arrayResults.add(
+      derivedResults.add(
           new Assignment(
               call.output(),
               selectIf(

@@ -144,6 +144,13 @@ final class Predicates {
     }
     String operator = quantified.operator();
     DataType elementType = array.type().getElementType();
+    // Unlike an IN list, the elements are not converted to the type of the value.
+    if (value.type().equals(DataType.REAL) || elementType.equals(DataType.REAL)) {
+      DataType comparisonType = TypeCoercion.findComparisonType(value.type(), elementType);
+      if (DataType.DOUBLE.equals(comparisonType) && !value.type().equals(comparisonType)) {
+        return compareWithArray(quantified, coercions.convertType(value, DataType.DOUBLE), array);
+      }
+    }
     List<Expression> elements =
         switch (context.foldConstants(array)) {
           case Literal(_, ScalarValue.ListValue(List<ScalarValue> values)) ->

@@ -1,5 +1,7 @@
 package io.crossdock.sql.optimizer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
@@ -15,6 +17,7 @@ import io.crossdock.plan.PlanNode.AggregateStep;
 import io.crossdock.plan.PlanNode.Assignment;
 import io.crossdock.plan.PlanNode.Expand;
 import io.crossdock.plan.PlanNode.Project;
+import io.crossdock.plan.SortKey;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,7 +49,11 @@ final class DistinctAggregateRewriter {
     PlanNode node = plan.mapInputs(this::rewritePlan);
     if (!(node instanceof Aggregate aggregate)
         || aggregate.calls().stream().noneMatch(AggregateCall::isDistinct)
-        || aggregate.calls().stream().anyMatch(call -> !call.sortKeys().isEmpty())) {
+        || aggregate.calls().stream()
+            .anyMatch(call ->
+                !call.sortKeys().stream()
+                    .allMatch(
+                        key -> call.isDistinct() && call.arguments().contains(key.column())))) {
       return node;
     }
     Map<Set<Column>, List<AggregateCall>> distinctCalls =
@@ -75,7 +82,15 @@ final class DistinctAggregateRewriter {
         new Aggregate(aggregate.input(), innerKeys, List.of(), AggregateStep.SINGLE),
         aggregate.groupKeys(),
         aggregate.calls().stream()
-            .map(call -> AggregateCall.of(call.output(), call.name(), call.arguments()))
+            .map(call ->
+                new AggregateCall(
+                    call.output(),
+                    call.name(),
+                    call.arguments(),
+                    false,
+                    null,
+                    call.sortKeys(),
+                    List.of()))
             .toList(),
         AggregateStep.SINGLE);
   }
@@ -199,7 +214,11 @@ final class DistinctAggregateRewriter {
             .toList(),
         false,
         filter,
-        List.of(),
+        call.sortKeys().stream()
+            .map(key ->
+                new SortKey(
+                    requireNonNull(copies.get(key.column())), key.isAscending(), key.nullsFirst()))
+            .toList(),
         List.of());
   }
 

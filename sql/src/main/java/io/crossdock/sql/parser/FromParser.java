@@ -394,7 +394,7 @@ final class FromParser {
       throw QueryException.createUnsupported(
           "a column of type " + type.type() + " in json_to_record");
     }
-    boolean isJson = scalarType.kind() == TypeKind.JSON;
+    boolean isJson = scalarType.isJson();
     // json_keys_array fails for a value that is not an object.
     SqlNode member =
         TextParser.parseMacro(

@@ -156,7 +156,8 @@ final class TypeParser {
       case "bytea" -> createType(name, DataType.BYTEA);
       case "uuid" -> createType(name, DataType.UUID);
       case "jsonpath" -> createType(name, DataType.TEXT);
-      case "json", "jsonb" -> createType(name, DataType.JSON);
+      case "json" -> createType(name, DataType.JSON);
+      case "jsonb" -> createType(name, DataType.JSONB);
       case "date" -> createType(name, DataType.DATE);
       default -> null;
     };
@@ -180,13 +181,14 @@ final class TypeParser {
             : createType("float8", DataType.DOUBLE);
       }
       case "numeric", "decimal", "dec" -> parseNumeric();
-      case "varchar", "bpchar" -> new TypeName(name, DataType.TEXT, parseModifier());
+      case "varchar" -> new TypeName(name, DataType.VARCHAR, parseModifier());
+      case "bpchar" -> new TypeName(name, DataType.CHAR, parseModifier());
       case "char", "character" ->
           cursor.acceptTokens("varying")
-              ? new TypeName("varchar", DataType.TEXT, parseModifier())
+              ? new TypeName("varchar", DataType.VARCHAR, parseModifier())
               : new TypeName(
                   "bpchar",
-                  DataType.TEXT,
+                  DataType.CHAR,
                   cursor.isAt("(") || cursor.peekToken().category == Category.STRING
                       ? parseModifier()
                       : 1);

@@ -155,7 +155,8 @@ final class DateTimeParser {
         timeMicros %= MICROS_PER_DAY / 2;
         timeMicros += word.equals("pm") ? MICROS_PER_DAY / 2 : 0;
       }
-      default -> setZone(word.contains("/") ? TimeZones.parseZone(word) : TimeZones.findZone(word));
+      default ->
+          setZone(word.contains("/") ? TimeZones.parseZone(word) : TimeZones.findZone(word, true));
     }
   }
 

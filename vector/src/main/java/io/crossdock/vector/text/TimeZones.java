@@ -8,6 +8,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRulesProvider;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -21,7 +22,7 @@ public final class TimeZones {
       Pattern.compile("(?:[a-z]{3,}|<[^>]*>)?([+-]?)(\\d{1,2})(?::(\\d\\d))?(?::(\\d\\d))?");
   private static final String ABBREVIATIONS =
       "z=+00 zulu=+00 ut=+00 utc=+00 gmt=+00 wet=+00 bst=+01 cet=+01 met=+01 cest=+02 mest=+02"
-          + " eet=+02 eest=+03 msk=+03 sast=+02 pkt=+05 ict=+07 hkt=+08 sgt=+08 awst=+08 jst=+09"
+          + " eet=+02 eest=+03 sast=+02 pkt=+05 ict=+07 hkt=+08 sgt=+08 awst=+08 jst=+09"
           + " kst=+09 acst=+09:30 acdt=+10:30 aest=+10 aedt=+11 nzst=+12 nzdt=+13 nst=-03:30"
           + " ndt=-02:30 brt=-03 ast=-04 adt=-03 est=-05 edt=-04 cst=-06 cdt=-05 mst=-07 mdt=-06"
           + " pst=-08 pdt=-07 akst=-09 akdt=-08 hst=-10 ist=+02";
@@ -29,11 +30,13 @@ public final class TimeZones {
   /** Holds the names, which are loaded only when a zone other than UTC is used. */
   private static final class Names {
     static final Map<String, String> ZONE_IDS = new HashMap<>();
+    static final Map<String, String> OFFSETS = new HashMap<>();
 
     static {
+      ZoneRulesProvider.registerProvider(new MoscowStandardTime());
       ZoneId.getAvailableZoneIds().forEach(id -> ZONE_IDS.put(id.toLowerCase(Locale.ROOT), id));
       for (String entry : ABBREVIATIONS.split(" ")) {
-        ZONE_IDS.put(entry.split("=")[0], entry.split("=")[1]);
+        OFFSETS.put(entry.split("=")[0], entry.split("=")[1]);
       }
     }
   }
@@ -45,7 +48,18 @@ public final class TimeZones {
    * which a positive offset is west of Greenwich.
    */
   public static ZoneId parseZone(String name) {
-    ZoneId zone = findZone(name);
+    return requireZone(findZone(name, false), name);
+  }
+
+  /**
+   * Like {@link #parseZone}, for the argument of a function, where {@code CET} is the abbreviation
+   * of a fixed offset and not the zone of that name.
+   */
+  public static ZoneId parseZoneArgument(String name) {
+    return requireZone(findZone(name, true), name);
+  }
+
+  private static ZoneId requireZone(@Nullable ZoneId zone, String name) {
     if (zone == null) {
       throw new QueryException(
           SqlState.INVALID_PARAMETER_VALUE, "time zone \"%s\" not recognized".formatted(name));
@@ -53,12 +67,15 @@ public final class TimeZones {
     return zone;
   }
 
-  static @Nullable ZoneId findZone(String name) {
+  static @Nullable ZoneId findZone(String name, boolean prefersAbbreviation) {
     if (name.equals("UTC") || name.equals("Z")) {
       return ZoneOffset.UTC;
     }
     String lowerName = name.strip().toLowerCase(Locale.ROOT);
     String id = Names.ZONE_IDS.get(lowerName);
+    if ((id == null || prefersAbbreviation) && Names.OFFSETS.containsKey(lowerName)) {
+      id = Names.OFFSETS.get(lowerName);
+    }
     if (id != null) {
       return ZoneId.of(id).normalized();
     }

@@ -61,7 +61,7 @@ public final class ValueText {
           output.appendString(Decimals.toBigDecimal(base, index).toPlainString());
         }
       }
-      case TEXT, JSON -> {
+      case TEXT, JSON, JSONB -> {
         BytesVector bytes = (BytesVector) base;
         output.appendBytes(bytes.getData(), bytes.getStarts()[index], bytes.getLengths()[index]);
       }
@@ -99,14 +99,22 @@ public final class ValueText {
     switch (type.kind()) {
       case TEXT -> {
         Utf8.checkEncoding(data, offset, offset + length);
+        while (type.isChar() && length > 0 && data[offset + length - 1] == ' ') {
+          length--;
+        }
         ((BytesVector) output).appendBytes(data, offset, length);
         return;
       }
-      case JSON -> {
+      case JSON, JSONB -> {
         JsonScanner scanner = new JsonScanner().reset(data, offset, length);
         scanner.skipValue();
         scanner.expectEnd();
-        ((BytesVector) output).appendBytes(data, offset, length);
+        if (type.kind() == TypeKind.JSONB) {
+          ((BytesVector) output)
+              .appendString(JsonValue.parseBytes(data, offset, length).normalize());
+        } else {
+          ((BytesVector) output).appendBytes(data, offset, length);
+        }
         return;
       }
       case SMALLINT, INTEGER, BIGINT, NUMERIC -> {
@@ -174,7 +182,7 @@ public final class ValueText {
           appendInteger(DateTimeParser.parse(text, type, zone), output);
       case INTERVAL -> IntervalText.appendParsed(text, (Int128Vector) output);
       case ARRAY, MAP, ROW -> NestedText.appendParsed(text, zone, output);
-      case UNKNOWN, TEXT, JSON -> throw createSyntaxError(type, text);
+      case UNKNOWN, TEXT, JSON, JSONB -> throw createSyntaxError(type, text);
     }
   }
 

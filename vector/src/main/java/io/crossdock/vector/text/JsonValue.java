@@ -1,14 +1,12 @@
-package io.crossdock.execution.function;
+package io.crossdock.vector.text;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.memory.HeapGuard;
-import io.crossdock.vector.text.JsonScanner;
-import io.crossdock.vector.text.NumberText;
-import io.crossdock.vector.text.TextBuffer;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -21,9 +19,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A valid JSON value, as a range of bytes that is parsed one level at a time. */
-record JsonValue(byte[] data, int start, int end) {
+public record JsonValue(byte[] data, int start, int end) {
   /** The order of the keys of a jsonb object: by length, then by bytes. */
-  static final Comparator<String> KEY_ORDER =
+  public static final Comparator<String> KEY_ORDER =
       Comparator.comparing(
           (String key) -> key.getBytes(StandardCharsets.UTF_8),
           Comparator.<byte[]>comparingInt(bytes -> bytes.length)
@@ -32,19 +30,22 @@ record JsonValue(byte[] data, int start, int end) {
   private static final int MAX_NUMBER_DIGITS = 2_000;
 
   /** One member of an object. */
-  record Member(String key, JsonValue value) {}
+  public record Member(String key, JsonValue value) {}
 
-  static JsonValue readArgument(Arguments row, int index) {
-    return readNext(
-        new JsonScanner().reset(row.getData(index), row.getStart(index), row.getLength(index)));
+  public static JsonValue parseBytes(byte[] data, int start, int length) {
+    return readNext(new JsonScanner().reset(data, start, length));
   }
 
-  static JsonValue parseText(String text) {
+  public static JsonValue readRow(BytesVector vector, int row) {
+    return parseBytes(vector.getData(), vector.getStarts()[row], vector.getLengths()[row]);
+  }
+
+  public static JsonValue parseText(String text) {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     return readNext(new JsonScanner().reset(bytes, 0, bytes.length));
   }
 
-  static String quoteString(String text) {
+  public static String quoteString(String text) {
     StringBuilder output = new StringBuilder("\"");
     for (int i = 0; i < text.length(); i++) {
       char character = text.charAt(i);
@@ -61,26 +62,26 @@ record JsonValue(byte[] data, int start, int end) {
   }
 
   /** Returns an object in the output form of jsonb. */
-  static String formatObject(Map<String, String> members) {
+  public static String formatObject(Map<String, String> members) {
     return members.keySet().stream()
         .sorted(KEY_ORDER)
         .map(key -> quoteString(key) + ": " + members.get(key))
         .collect(Collectors.joining(", ", "{", "}"));
   }
 
-  static String formatArray(List<String> elements) {
+  public static String formatArray(List<String> elements) {
     return "[" + String.join(", ", elements) + "]";
   }
 
-  boolean isObject() {
+  public boolean isObject() {
     return data[start] == '{';
   }
 
-  boolean isArray() {
+  public boolean isArray() {
     return data[start] == '[';
   }
 
-  String getTypeName() {
+  public String getTypeName() {
     return switch (data[start]) {
       case '{' -> "object";
       case '[' -> "array";
@@ -92,7 +93,7 @@ record JsonValue(byte[] data, int start, int end) {
   }
 
   /** Returns the elements of an array, and none for another value. */
-  List<JsonValue> getElements() {
+  public List<JsonValue> getElements() {
     List<JsonValue> elements = new ArrayList<>();
     JsonScanner scanner = new JsonScanner().reset(data, start, end - start);
     for (boolean hasMember = isArray() && scanner.enterContainer('[');
@@ -104,7 +105,7 @@ record JsonValue(byte[] data, int start, int end) {
   }
 
   /** Returns the members of an object, repeated keys included, and none for another value. */
-  List<Member> getMembers() {
+  public List<Member> getMembers() {
     List<Member> members = new ArrayList<>();
     JsonScanner scanner = new JsonScanner().reset(data, start, end - start);
     TextBuffer key = new TextBuffer();
@@ -119,7 +120,7 @@ record JsonValue(byte[] data, int start, int end) {
   }
 
   /** Returns the last member named {@code key}, if any. */
-  @Nullable JsonValue findMember(String key) {
+  public @Nullable JsonValue findMember(String key) {
     return getMembers().reversed().stream()
         .filter(member -> member.key().equals(key))
         .map(Member::value)
@@ -128,14 +129,14 @@ record JsonValue(byte[] data, int start, int end) {
   }
 
   /** Returns the element at {@code index} from 0, or from the end if it is negative. */
-  @Nullable JsonValue findElement(long index) {
+  public @Nullable JsonValue findElement(long index) {
     List<JsonValue> elements = getElements();
     long position = index < 0 ? index + elements.size() : index;
     return position >= 0 && position < elements.size() ? elements.get((int) position) : null;
   }
 
   /** Returns a string without quotes, null for null, and any other value as JSON. */
-  @Nullable String toSqlText() {
+  public @Nullable String toSqlText() {
     if (data[start] != '"') {
       return data[start] == 'n' ? null : toString();
     }
@@ -145,7 +146,7 @@ record JsonValue(byte[] data, int start, int end) {
   }
 
   /** Returns the output form of jsonb: sorted unique keys, fixed spacing and plain numbers. */
-  String normalize() {
+  public String normalize() {
     return switch (getTypeName()) {
       case "object" -> formatObject(normalizeMembers());
       case "array" -> formatArray(normalizeElements());
@@ -163,13 +164,13 @@ record JsonValue(byte[] data, int start, int end) {
     };
   }
 
-  Map<String, String> normalizeMembers() {
+  public Map<String, String> normalizeMembers() {
     Map<String, String> members = new HashMap<>();
     getMembers().forEach(member -> members.put(member.key(), member.value().normalize()));
     return members;
   }
 
-  List<String> normalizeElements() {
+  public List<String> normalizeElements() {
     return getElements().stream().map(JsonValue::normalize).toList();
   }
 
