@@ -196,7 +196,7 @@ public final class IcebergTable {
         for (ManifestContents manifest : getManifests()) {
           ManifestContents.ColumnSummary summary =
               manifest.getSummary(metadata.schema().findField(column.fieldId()));
-          bounds = bounds.merge(column.type(), summary.bounds());
+          bounds = bounds.merge(column.type(), summary.bounds().convertFromStored(column.type()));
           nullCount += summary.nullCount();
         }
         long distinctCount =

@@ -2,6 +2,7 @@ package io.crossdock.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.vector.DataType;
@@ -44,6 +45,8 @@ final class IcebergTypes {
       Map.of(
           "SMALLINT",
           DataType.SMALLINT,
+          "NUMERIC",
+          DataType.NUMERIC,
           "INTERVAL",
           DataType.INTERVAL,
           "JSON",
@@ -120,7 +123,10 @@ final class IcebergTypes {
       case BIGINT -> Types.LongType.get();
       case REAL -> Types.FloatType.get();
       case DOUBLE -> Types.DoubleType.get();
-      case NUMERIC -> Types.DecimalType.of(column.type().precision(), column.type().scale());
+      case NUMERIC -> {
+        DataType stored = StoredNumerics.getStoredType(column.type());
+        yield Types.DecimalType.of(stored.precision(), stored.scale());
+      }
       case TEXT, JSON, JSONB -> Types.StringType.get();
       case BYTEA -> Types.BinaryType.get();
       case UUID -> Types.UUIDType.get();

@@ -4,6 +4,7 @@ import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.LeafColumn.Representation;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
+import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.TypeKind;
@@ -131,7 +132,9 @@ final class ParquetTypes {
 
   private static boolean isCompatibleLeaf(LeafColumn leaf, DataType target, boolean isImport) {
     DataType source = leaf.type();
-    if (source.equals(target) || leaf.representation() == Representation.ALWAYS_NULL) {
+    if (source.equals(target)
+        || (source.isJson() && target.isJson())
+        || leaf.representation() == Representation.ALWAYS_NULL) {
       return true;
     } else if (leaf.storageType() == Type.INT96) {
       // The format does not say whether INT96 is an instant or a local time.
@@ -139,7 +142,8 @@ final class ParquetTypes {
     }
     return source.isNumber()
         && target.isNumber()
-        && uniteNumbers(source, target).equals(target)
-        && !(isImport && leaf.requiresNumberCast(target));
+        && uniteNumbers(source, StoredNumerics.getStoredType(target))
+            .equals(StoredNumerics.getStoredType(target))
+        && !(isImport && leaf.requiresNumberCast(StoredNumerics.getStoredType(target)));
   }
 }

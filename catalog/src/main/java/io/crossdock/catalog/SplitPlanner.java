@@ -163,7 +163,9 @@ final class SplitPlanner {
             filter,
             column -> {
               NestedField field = fields.get(column);
-              return field == null ? ColumnBounds.UNKNOWN : fieldBounds.apply(field);
+              return field == null
+                  ? ColumnBounds.UNKNOWN
+                  : fieldBounds.apply(field).convertFromStored(column.type());
             });
   }
 

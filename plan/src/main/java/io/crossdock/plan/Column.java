@@ -1,7 +1,6 @@
 package io.crossdock.plan;
 
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.TypeKind;
 
 /**
  * A column of a plan, and the expression that reads it. One node defines it; a node that passes it
@@ -13,10 +12,7 @@ import io.crossdock.vector.TypeKind;
 public record Column(int id, String name, DataType type) implements Expression {
   /** Returns false if equal values can differ (0.0 and -0.0, 1 month and 30 days). */
   public boolean hasExactEquality() {
-    return !type.isFloatingPoint()
-        && !type.isNested()
-        && type.kind() != TypeKind.INTERVAL
-        && type.kind() != TypeKind.JSON;
+    return type.hasExactEquality();
   }
 
   @Override

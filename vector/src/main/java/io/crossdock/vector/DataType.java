@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A SQL type. Every type admits NULL.
  *
- * @param precision the digit count of a NUMERIC, otherwise 0
+ * @param precision the digit count of a NUMERIC; 0 if it is unconstrained, and for other types
  * @param scale the fraction digit count of a NUMERIC, otherwise 0
  * @param fields the fields of a ROW, or the one element field of an ARRAY or MAP
  * @param textVariant how a TEXT was declared, or null for plain text. It only selects the
@@ -31,6 +31,10 @@ public record DataType(
   public static final DataType BIGINT = of(TypeKind.BIGINT);
   public static final DataType REAL = of(TypeKind.REAL);
   public static final DataType DOUBLE = of(TypeKind.DOUBLE);
+
+  /** NUMERIC without a precision; see {@link ScaledDecimals}. */
+  public static final DataType NUMERIC = of(TypeKind.NUMERIC);
+
   public static final DataType TEXT = of(TypeKind.TEXT);
   public static final DataType CHAR =
       new DataType(TypeKind.TEXT, 0, 0, List.of(), TextVariant.CHAR);
@@ -90,6 +94,9 @@ public record DataType(
   }
 
   public PhysicalType getPhysicalType() {
+    if (isUnconstrainedNumeric()) {
+      return PhysicalType.BYTES;
+    }
     return kind == TypeKind.NUMERIC && precision <= MAX_LONG_PRECISION
         ? PhysicalType.LONG
         : kind.widestPhysicalType;
@@ -116,6 +123,10 @@ public record DataType(
     return kind == TypeKind.ARRAY || kind == TypeKind.MAP || kind == TypeKind.ROW;
   }
 
+  public boolean isUnconstrainedNumeric() {
+    return kind == TypeKind.NUMERIC && precision == 0;
+  }
+
   public boolean isJson() {
     return kind == TypeKind.JSON || kind == TypeKind.JSONB;
   }
@@ -126,7 +137,11 @@ public record DataType(
 
   /** Returns false if equal values can differ: 0.0 and -0.0, or 1 month and 30 days. */
   public boolean hasExactEquality() {
-    return !isFloatingPoint() && !isNested() && !isJson() && kind != TypeKind.INTERVAL;
+    return !isFloatingPoint()
+        && !isNested()
+        && !isJson()
+        && !isUnconstrainedNumeric()
+        && kind != TypeKind.INTERVAL;
   }
 
   /** Returns true if values are ordered by their unsigned bytes. */

@@ -2,23 +2,11 @@ package io.crossdock.vector;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.math.MathContext;
 import java.math.RoundingMode;
 
 /** Exact arithmetic on the unscaled values of NUMERIC types. Rounding is half away from zero. */
 public final class Decimals {
-  /**
-   * Stands in for NUMERIC without a precision. PostgreSQL gives at most this scale to a quotient
-   * from 0.0001.
-   */
-  public static final DataType UNCONSTRAINED = DataType.ofNumeric(DataType.MAX_PRECISION, 20);
 
-  /**
-   * The least scale of a result type that cannot hold every digit. A query chose any smaller one.
-   */
-  private static final int MIN_DERIVED_SCALE = 16;
-
-  private static final int MIN_ROUNDED_DIGITS = 10;
   private static final long[] POWER_HIGHS = new long[DataType.MAX_PRECISION + 1];
   private static final long[] POWER_LOWS = new long[DataType.MAX_PRECISION + 1];
   private static final double[] DOUBLE_POWERS = new double[23];
@@ -91,6 +79,10 @@ public final class Decimals {
       int index = vector.getBaseIndex(row);
       return toBigDecimal(wide.getHighs()[index], wide.getLows()[index], scale);
     }
+    if (vector.getBase() instanceof BytesVector bytes) {
+      int index = vector.getBaseIndex(row);
+      return ScaledDecimals.decodeValue(bytes.getData(), bytes.starts[index], bytes.lengths[index]);
+    }
     return BigDecimal.valueOf(vector.getLong(row), scale);
   }
 
@@ -115,11 +107,18 @@ public final class Decimals {
     }
   }
 
-  /** Rounds {@code value} to the scale of a NUMERIC vector and appends it. */
+  /** Rounds {@code value} to the scale of a NUMERIC vector, if it has one, and appends it. */
   public static void appendBigDecimal(FlatVector vector, BigDecimal value) {
     DataType type = vector.getType();
     // The magnitude is tested first, because rescaling a value like 1e999999999 is expensive.
     long integerDigits = (long) value.precision() - value.scale();
+    if (vector instanceof BytesVector bytes) {
+      if (value.signum() != 0 && integerDigits > DataType.MAX_PRECISION) {
+        throw createOverflow(type);
+      }
+      ScaledDecimals.appendValue(bytes, value);
+      return;
+    }
     if (value.signum() == 0 || integerDigits < -type.scale()) {
       appendUnscaled(vector, 0, 0);
       return;
@@ -131,41 +130,6 @@ public final class Decimals {
     appendUnscaled(vector, unscaled.shiftRight(Long.SIZE).longValue(), unscaled.longValue());
   }
 
-  /**
-   * Like {@link #appendBigDecimal}, for a conversion. {@link #UNCONSTRAINED} requests no rounding,
-   * so a value with more fraction digits is an error.
-   */
-  public static void appendConverted(FlatVector vector, BigDecimal value) {
-    if (value.scale() > UNCONSTRAINED.scale()
-        && vector.getType().equals(UNCONSTRAINED)
-        && value.stripTrailingZeros().scale() > UNCONSTRAINED.scale()) {
-      throw createUnderflow(value, UNCONSTRAINED);
-    }
-    appendBigDecimal(vector, value);
-  }
-
-  /**
-   * Like {@link #appendBigDecimal}, for the result of arithmetic. If the limit of 38 digits leaves
-   * fewer than {@link #MIN_ROUNDED_DIGITS} significant digits of it, that is an error.
-   */
-  public static void appendComputed(FlatVector vector, BigDecimal value) {
-    int scale = vector.getType().scale();
-    if (value.scale() > scale
-        && scale >= MIN_DERIVED_SCALE
-        && (long) value.precision() - value.scale() + scale < MIN_ROUNDED_DIGITS
-        && value.stripTrailingZeros().scale() > scale) {
-      throw createUnderflow(value, vector.getType());
-    }
-    appendBigDecimal(vector, value);
-  }
-
-  private static QueryException createUnderflow(BigDecimal value, DataType type) {
-    return new QueryException(
-        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-        "numeric field underflow: type %s has too few fraction digits for %s; use double precision, or cast to numeric(p, s) to round"
-            .formatted(type, value.round(MathContext.DECIMAL64).stripTrailingZeros()));
-  }
-
   /** Returns the 22003 error for a value that does not fit {@code type}. */
   public static QueryException createOverflow(DataType type) {
     return new QueryException(
@@ -173,7 +137,7 @@ public final class Decimals {
         type.kind() == TypeKind.NUMERIC
             ? "numeric field overflow: the value does not fit type "
                 + type
-                + (type.equals(UNCONSTRAINED) ? "; use double precision" : "")
+                + (type.isUnconstrainedNumeric() ? "; use double precision" : "")
             : type + " out of range");
   }
 }

@@ -5,12 +5,12 @@ import java.math.RoundingMode;
 
 /**
  * NUMERIC division. PostgreSQL rounds each quotient to a scale that depends on the magnitudes of
- * the operands in base 10,000, and that keeps at least 16 significant digits. A vector has one
- * scale, so the rounded quotient is padded with zeros.
+ * the operands in base 10,000, and that keeps at least 16 significant digits.
  */
 public final class Quotients {
   public static final int MIN_SIGNIFICANT_DIGITS = 16;
 
+  public static final int MAX_RESULT_SCALE = 1_000;
   private static final int GROUP_DIGITS = 4;
   private static final int MAX_SHIFT = DataType.MAX_LONG_PRECISION;
 
@@ -23,26 +23,11 @@ public final class Quotients {
         : Math.floorDiv(value.precision() - value.scale() - 1, GROUP_DIGITS);
   }
 
-  /**
-   * Returns the scale that PostgreSQL has for {@code value}. A value of {@link
-   * Decimals#UNCONSTRAINED} is padded to the scale of that type.
-   */
-  public static int getOperandScale(BigDecimal value) {
-    return value.scale() == Decimals.UNCONSTRAINED.scale()
-        ? Math.max(0, value.stripTrailingZeros().scale())
-        : Math.max(0, value.scale());
-  }
-
-  public static int selectScale(BigDecimal dividend, BigDecimal divisor) {
-    int scale =
-        selectScale(
-            getWeight(dividend) - getWeight(divisor),
-            getFirstGroup(dividend) <= getFirstGroup(divisor),
-            0);
-    // Finding an operand's scale takes a division for each trailing zero.
-    return scale >= Math.max(dividend.scale(), divisor.scale())
-        ? scale
-        : Math.max(scale, Math.max(getOperandScale(dividend), getOperandScale(divisor)));
+  private static int selectScale(BigDecimal dividend, BigDecimal divisor) {
+    return selectScale(
+        getWeight(dividend) - getWeight(divisor),
+        getFirstGroup(dividend) <= getFirstGroup(divisor),
+        Math.max(dividend.scale(), divisor.scale()));
   }
 
   /** Returns PostgreSQL's quotient. {@code divisor} is not zero. */
@@ -55,10 +40,9 @@ public final class Quotients {
    */
   public static void appendQuotient(
       FlatVector vector, long dividend, int dividendScale, long divisor, int divisorScale) {
-    if (dividend == 0) {
-      Decimals.appendUnscaled(vector, 0, 0);
-    } else if (!tryAppendQuotient(vector, dividend, dividendScale, divisor, divisorScale)) {
-      Decimals.appendComputed(
+    if (!(vector instanceof BytesVector bytes)
+        || !tryAppendQuotient(bytes, dividend, dividendScale, divisor, divisorScale)) {
+      Decimals.appendBigDecimal(
           vector,
           divide(
               BigDecimal.valueOf(dividend, dividendScale),
@@ -66,24 +50,9 @@ public final class Quotients {
     }
   }
 
-  /** Returns false if an operand does not fit in 64 bits, or the divisor is zero. */
-  public static boolean tryAppendQuotient(
-      FlatVector vector, QuotientOperand dividend, QuotientOperand divisor) {
-    if (!dividend.fitsLong() || !divisor.fitsLong() || divisor.getUnscaled() == 0) {
-      return false;
-    }
-    appendQuotient(
-        vector,
-        dividend.getUnscaled(),
-        dividend.getScale(),
-        divisor.getUnscaled(),
-        divisor.getScale());
-    return true;
-  }
-
-  /** Returns false if the division needs more than 128 bits, or the vector's scale is too small. */
+  /** Returns false if the division needs more than 128 bits. */
   private static boolean tryAppendQuotient(
-      FlatVector vector, long dividend, int dividendScale, long divisor, int divisorScale) {
+      BytesVector vector, long dividend, int dividendScale, long divisor, int divisorScale) {
     long numerator = Math.abs(dividend);
     long denominator = Math.abs(divisor);
     int operandScale = Math.max(dividendScale, divisorScale);
@@ -91,7 +60,8 @@ public final class Quotients {
       return false;
     }
     int numeratorDigits = countDigits(numerator);
-    int dividendWeight = Math.floorDiv(numeratorDigits - dividendScale - 1, GROUP_DIGITS);
+    int dividendWeight =
+        dividend == 0 ? 0 : Math.floorDiv(numeratorDigits - dividendScale - 1, GROUP_DIGITS);
     int divisorWeight = Math.floorDiv(countDigits(denominator) - divisorScale - 1, GROUP_DIGITS);
     int scale =
         selectScale(
@@ -101,8 +71,7 @@ public final class Quotients {
             operandScale);
     int shift = scale - dividendScale + divisorScale;
     int firstShift = Math.max(0, shift - MAX_SHIFT);
-    int padding = vector.getType().scale() - scale;
-    if (padding < 0 || padding > MAX_SHIFT || numeratorDigits + firstShift > MAX_SHIFT) {
+    if (numeratorDigits + firstShift > MAX_SHIFT) {
       return false;
     }
     numerator *= Decimals.getPowerOfTen(firstShift);
@@ -113,23 +82,18 @@ public final class Quotients {
     high += Decimals.computeCarry(low, denominator / 2);
     low = divideUnsigned(high % denominator, low + denominator / 2, denominator);
     high /= denominator;
-    long paddingFactor = Decimals.getPowerOfTen(padding);
-    if (Math.multiplyHigh(high + 1, 2 * paddingFactor) != 0) {
-      return false;
-    }
-    high = high * paddingFactor + Math.unsignedMultiplyHigh(low, paddingFactor);
-    low *= paddingFactor;
     if ((dividend ^ divisor) < 0) {
-      Decimals.appendUnscaled(vector, Decimals.negateHigh(high, low), -low);
+      ScaledDecimals.appendUnscaled(vector, Decimals.negateHigh(high, low), -low, scale);
     } else {
-      Decimals.appendUnscaled(vector, high, low);
+      ScaledDecimals.appendUnscaled(vector, high, low, scale);
     }
     return true;
   }
 
   private static int selectScale(int weightDifference, boolean isFirstGroupSmaller, int minScale) {
     int weight = weightDifference - (isFirstGroupSmaller ? 1 : 0);
-    return Math.max(MIN_SIGNIFICANT_DIGITS - weight * GROUP_DIGITS, minScale);
+    return Math.clamp(
+        Math.max(MIN_SIGNIFICANT_DIGITS - weight * GROUP_DIGITS, minScale), 0, MAX_RESULT_SCALE);
   }
 
   private static int getFirstGroup(BigDecimal value) {

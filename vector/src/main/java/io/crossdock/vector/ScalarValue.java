@@ -73,6 +73,11 @@ public sealed interface ScalarValue {
    * NUMERIC type.
    */
   static ScalarValue ofNumeric(DataType type, BigDecimal number) {
+    if (type.isUnconstrainedNumeric()) {
+      BytesVector vector = new BytesVector(type);
+      Decimals.appendBigDecimal(vector, number);
+      return readRow(vector, 0);
+    }
     BigInteger unscaled = number.setScale(type.scale()).unscaledValue();
     return type.getPhysicalType() == PhysicalType.LONG
         ? new LongValue(unscaled.longValueExact())
@@ -110,6 +115,9 @@ public sealed interface ScalarValue {
 
   /** Returns this non-NULL value of an integer or NUMERIC type as a number. */
   default BigDecimal toBigDecimal(DataType type) {
+    if (this instanceof BytesValue(byte[] bytes)) {
+      return ScaledDecimals.decodeValue(bytes, 0, bytes.length);
+    }
     return this instanceof Int128Value wide
         ? new BigDecimal(wide.toBigInteger(), type.scale())
         : BigDecimal.valueOf(((LongValue) this).value(), type.scale());

@@ -10,7 +10,10 @@ public enum TypeKind {
   BIGINT("bigint", PhysicalType.LONG),
   REAL("real", PhysicalType.DOUBLE),
   DOUBLE("double precision", PhysicalType.DOUBLE),
-  /** The unscaled value: 64 bits up to 18 digits, otherwise 128 bits. */
+  /**
+   * The unscaled value: 64 bits up to 18 digits, otherwise 128 bits. See also {@link
+   * DataType#NUMERIC}.
+   */
   NUMERIC("numeric", PhysicalType.INT128),
   /** UTF-8, ordered by unsigned bytes, which is code point order. */
   TEXT("text", PhysicalType.BYTES),

@@ -71,7 +71,9 @@ public final class ValueOrder {
    * without a byte order.
    */
   public static long computePrefix(BytesVector vector, int row) {
-    return JsonOrder.computePrefix(JsonValue.readRow(vector, row));
+    return vector.getType().isJson()
+        ? JsonOrder.computePrefix(JsonValue.readRow(vector, row))
+        : computeDoublePrefix(Decimals.toBigDecimal(vector, row).doubleValue());
   }
 
   /** Returns a word whose signed order is that of {@code value}. */
@@ -82,6 +84,9 @@ public final class ValueOrder {
 
   private static int compareEncoded(BytesVector left, int i, BytesVector right, int j) {
     int byteOrder = compareBytes(left, i, right, j);
+    if (byteOrder != 0 && left.getType().kind() == TypeKind.NUMERIC) {
+      return ScaledDecimals.compareRows(left, i, right, j);
+    }
     return byteOrder != 0 && left.getType().isJson()
         ? JsonOrder.compareDocuments(JsonValue.readRow(left, i), JsonValue.readRow(right, j))
         : byteOrder;

@@ -147,6 +147,8 @@ public final class VectorHasher {
     return switch (vector) {
       case LongVector longs -> longs.getLong(row);
       case IntVector ints -> ints.getInt(row);
+      case BytesVector numbers when numbers.getType().isUnconstrainedNumeric() ->
+          computeDecimalWord(Decimals.toBigDecimal(numbers, row));
       case BytesVector json when json.getType().isJson() ->
           JsonOrder.computeHash(JsonValue.readRow(json, row));
       case BytesVector bytes ->

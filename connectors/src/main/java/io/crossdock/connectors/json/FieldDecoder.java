@@ -63,7 +63,10 @@ final class FieldDecoder {
     fastPath =
         switch (type.kind()) {
           case SMALLINT, INTEGER, BIGINT -> FastPath.INTEGER;
-          case NUMERIC -> scale <= DataType.MAX_LONG_PRECISION ? FastPath.DECIMAL : FastPath.NONE;
+          case NUMERIC ->
+              !type.isUnconstrainedNumeric() && scale <= DataType.MAX_LONG_PRECISION
+                  ? FastPath.DECIMAL
+                  : FastPath.NONE;
           case DOUBLE -> FastPath.DOUBLE;
           case TEXT -> FastPath.TEXT;
           case TIMESTAMP, TIMESTAMPTZ -> FastPath.TIMESTAMP;

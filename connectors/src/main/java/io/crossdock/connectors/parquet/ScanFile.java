@@ -13,8 +13,10 @@ import io.crossdock.plan.PlanNode.ScanColumn;
 import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.RowLineage;
+import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobCache.Blob;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import java.util.List;
@@ -115,18 +117,33 @@ final class ScanFile {
     if (source.type().isNested()) {
       return ColumnBounds.UNKNOWN;
     }
+    DataType storedType = source.type();
+    if (storedType.isUnconstrainedNumeric()) {
+      storedType = StoredNumerics.DECIMAL_TYPE;
+      field =
+          footer.fields().stream()
+              .filter(stored ->
+                  stored.fieldId() == source.fieldId()
+                      && stored.type().equals(StoredNumerics.DECIMAL_TYPE))
+              .findFirst()
+              .orElse(null);
+      if (field == null) {
+        return ColumnBounds.UNKNOWN;
+      }
+    }
     StatisticsDecoder decoder = statisticsDecoders[columnIndex];
     if (decoder == null) {
       try {
         FieldReader.checkShape(field, source);
-        decoder =
-            new StatisticsDecoder(field.requireLeaf(), source.type(), footer.hasColumnOrders());
+        decoder = new StatisticsDecoder(field.requireLeaf(), storedType, footer.hasColumnOrders());
       } catch (QueryException failure) {
         throw describeFailure(failure);
       }
       statisticsDecoders[columnIndex] = decoder;
     }
-    return decoder.decodeChunkBounds(rowGroup.getChunk(field.requireLeaf()));
+    return decoder
+        .decodeChunkBounds(rowGroup.getChunk(field.requireLeaf()))
+        .convertFromStored(source.type());
   }
 
   synchronized CompletableFuture<PageIndex> loadPageIndex(FileLoader loader) {

@@ -4,7 +4,6 @@ import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.SortKey;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
@@ -146,8 +145,16 @@ public final class AggregateRegistry {
                       if (!type.isNumber()) {
                         return null;
                       }
+                      if (type.isUnconstrainedNumeric()) {
+                        return bind(
+                            name,
+                            List.of(type),
+                            type,
+                            ScaledMomentsAccumulator.STATE_TYPES,
+                            _ -> new ScaledMomentsAccumulator(statistic));
+                      }
                       DataType resultType =
-                          type.isFloatingPoint() ? DataType.DOUBLE : getQuotientType(type);
+                          type.isFloatingPoint() ? DataType.DOUBLE : DataType.NUMERIC;
                       return bind(
                           name,
                           List.of(type),
@@ -354,7 +361,10 @@ public final class AggregateRegistry {
     DataType resultType =
         switch (type.kind()) {
           case SMALLINT, INTEGER -> DataType.BIGINT;
-          case BIGINT, NUMERIC -> DataType.ofNumeric(DataType.MAX_PRECISION, type.scale());
+          case BIGINT, NUMERIC ->
+              type.isUnconstrainedNumeric()
+                  ? type
+                  : DataType.ofNumeric(DataType.MAX_PRECISION, type.scale());
           default -> type;
         };
     return bind(
@@ -372,7 +382,7 @@ public final class AggregateRegistry {
     List<DataType> stateTypes = new ArrayList<>(getSumStateTypes(type));
     stateTypes.addFirst(DataType.BIGINT);
     DataType resultType =
-        type.isFloatingPoint() ? DataType.DOUBLE : type.isNumber() ? getQuotientType(type) : type;
+        type.isFloatingPoint() ? DataType.DOUBLE : type.isNumber() ? DataType.NUMERIC : type;
     return bind(
         name,
         List.of(type),
@@ -383,16 +393,10 @@ public final class AggregateRegistry {
                 createSum(type, options.store()), stateTypes.size() - 1, options.store()));
   }
 
-  /** Returns the type of a mean or a deviation. That of BIGINT needs 19 integer digits. */
-  private static DataType getQuotientType(DataType type) {
-    return DataType.ofNumeric(
-        DataType.MAX_PRECISION,
-        type.kind() == TypeKind.BIGINT
-            ? Decimals.UNCONSTRAINED.scale() - 1
-            : Math.max(Decimals.UNCONSTRAINED.scale(), type.scale()));
-  }
-
   private static List<DataType> getSumStateTypes(DataType type) {
+    if (type.isUnconstrainedNumeric()) {
+      return List.of(type);
+    }
     return switch (type.kind()) {
       case REAL, DOUBLE ->
           BinnedSumAccumulator.getStateTypes(BinnedSumAccumulator.DEFAULT_BIN_COUNT);
@@ -402,6 +406,9 @@ public final class AggregateRegistry {
   }
 
   private static SumAccumulator createSum(DataType type, StateWords store) {
+    if (type.isUnconstrainedNumeric()) {
+      return new ScaledSumAccumulator();
+    }
     return switch (type.kind()) {
       case REAL, DOUBLE -> new BinnedSumAccumulator(BinnedSumAccumulator.DEFAULT_BIN_COUNT);
       case INTERVAL -> new IntervalSumAccumulator();

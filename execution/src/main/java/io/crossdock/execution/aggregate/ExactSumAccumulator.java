@@ -248,7 +248,7 @@ final class ExactSumAccumulator extends WordAccumulator implements SumAccumulato
   @Override
   public void appendAverage(int groupId, long rowCount, FlatVector results) {
     if (hasCarry(groupId)) {
-      Decimals.appendComputed(
+      Decimals.appendBigDecimal(
           results,
           Quotients.divide(new BigDecimal(getTotal(groupId), scale), BigDecimal.valueOf(rowCount)));
     } else {

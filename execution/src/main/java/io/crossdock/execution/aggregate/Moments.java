@@ -95,7 +95,7 @@ record Moments(
 
   private @Nullable BigDecimal divideSpread(BigDecimal spread, BigDecimal divisor) {
     return isNumeric && divisor.signum() != 0
-        ? Quotients.divide(spread, divisor)
+        ? spread.signum() == 0 ? BigDecimal.ZERO : Quotients.divide(spread, divisor)
         : divide(spread, divisor);
   }
 

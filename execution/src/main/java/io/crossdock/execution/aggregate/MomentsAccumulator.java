@@ -119,7 +119,7 @@ final class MomentsAccumulator extends CompositeAccumulator {
       } else if (results instanceof DoubleVector doubles) {
         ExactValues.appendFinite(doubles, value.doubleValue());
       } else {
-        Decimals.appendComputed(results, value);
+        Decimals.appendBigDecimal(results, value);
       }
     }
   }

@@ -19,7 +19,6 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
-import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -267,7 +266,7 @@ public final class ExpressionCompiler {
   private static boolean isLimitedWidening(Expression expression) {
     return expression instanceof Expression.Cast(Expression operand, DataType type)
         && type.precision() == DataType.MAX_PRECISION
-        && operand.type().kind() == TypeKind.NUMERIC
+        && operand.type().precision() > 0
         && operand.type().scale() < type.scale()
         && Casts.canFail(operand.type(), type);
   }

@@ -66,15 +66,7 @@ final class ArrayFunctions {
             "anymap, any -> any",
             (types, _) -> getEntryType(types, 1),
             ArrayFunctions::createMapLookupKernel);
-    table
-        .define("array_slice", "`array[from:to]`.")
-        .addRowFunction(
-            "anyarray, bigint, bigint -> anyarray",
-            row -> {
-              int end = Math.clamp(row.getLong(2), 0, row.getLength(0));
-              return row.getElements(0).subList(Math.clamp(row.getLong(1), 1, end + 1) - 1, end);
-            },
-            INFALLIBLE);
+
     table
         .define("cardinality", "Number of elements.")
         .add("anyarray -> integer", mapToInteger(row -> row.getLength(0)), INFALLIBLE)
@@ -101,6 +93,7 @@ final class ArrayFunctions {
               }
               return row.getElements(0).subList(0, row.getLength(0) - (int) row.getLong(1));
             });
+    ArrayDimensions.defineFunctions(table);
     defineConcatenation(table);
     defineSearch(table);
     defineQuantifiedComparisons(table);

@@ -23,7 +23,7 @@ final class BacktrackingMatcher implements RegexMatcher {
   private static final long STEP_LIMIT_PER_CHARACTER = 200;
 
   /** Counts the engine's accesses, and records the end of those that it has read. */
-  private static final class MeteredText implements CharSequence {
+  static final class MeteredText implements CharSequence {
     final String text;
     long remainingSteps;
     int readEnd;
@@ -56,7 +56,7 @@ final class BacktrackingMatcher implements RegexMatcher {
       return text;
     }
 
-    private void countStep() {
+    void countStep() {
       if (--remainingSteps < 0) {
         throw createLimitError();
       }
@@ -139,6 +139,6 @@ final class BacktrackingMatcher implements RegexMatcher {
   private static QueryException createLimitError() {
     return new QueryException(
         SqlState.STATEMENT_TOO_COMPLEX,
-        "a regular expression with lookaround, a word boundary or a back reference needs too much backtracking for this text");
+        "a regular expression needs too much backtracking for this text");
   }
 }

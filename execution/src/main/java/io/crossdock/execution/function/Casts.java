@@ -26,6 +26,7 @@ import io.crossdock.vector.PhysicalType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.ScaledDecimals;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.Dates;
@@ -59,7 +60,10 @@ public final class Casts {
     }
     CallSite site = new CallSite(List.of(new Column(0, "", from)), to, context);
     boolean isDense =
-        !from.isNested() && from.getPhysicalType() != PhysicalType.BYTES && to.isNumber();
+        !from.isNested()
+            && from.getPhysicalType() != PhysicalType.BYTES
+            && to.isNumber()
+            && !to.isUnconstrainedNumeric();
     return new BoundKernel(
         selectFactory(from, to).createKernel(site), isDense ? Set.of(DENSE) : Set.of());
   }
@@ -82,6 +86,9 @@ public final class Casts {
   }
 
   private static boolean isWidening(DataType from, DataType to) {
+    if (from.isUnconstrainedNumeric() || to.isUnconstrainedNumeric()) {
+      return to.isUnconstrainedNumeric();
+    }
     int addedDigits = TypeCoercion.getIntegerDigits(to) - TypeCoercion.getIntegerDigits(from);
     return to.scale() >= from.scale() && addedDigits >= (to.isInteger() ? 1 : 0);
   }
@@ -151,15 +158,21 @@ public final class Casts {
             _ ->
                 (arguments, rowCount, result) -> {
                   for (int i = 0; i < rowCount; i++) {
-                    Decimals.appendConverted(
+                    Decimals.appendBigDecimal(
                         result, convertToDecimal(arguments[0].getDouble(i), from));
                   }
                 };
         default -> mapToInteger(row -> roundToLong(row.getDouble(0), to));
       };
     }
+    if (to.isUnconstrainedNumeric()) {
+      return _ -> Casts::convertToUnconstrained;
+    }
     return switch (to.kind()) {
-      case DOUBLE -> _ -> Casts::convertToDouble;
+      case DOUBLE ->
+          from.isUnconstrainedNumeric()
+              ? mapToDouble(row -> row.getDecimal(0).doubleValue())
+              : _ -> Casts::convertToDouble;
       case REAL -> mapToDouble(row -> row.getDecimal(0).floatValue());
       default ->
           _ ->
@@ -186,6 +199,15 @@ public final class Casts {
     }
   }
 
+  private static void convertToUnconstrained(
+      FlatVector[] arguments, int rowCount, FlatVector result) {
+    int scale = arguments[0].getType().scale();
+    for (int i = 0; i < rowCount; i++) {
+      ScaledDecimals.appendUnscaled(
+          (BytesVector) result, getHigh(arguments[0], i), getLow(arguments[0], i), scale);
+    }
+  }
+
   private static void widenToLong(FlatVector[] arguments, int rowCount, FlatVector result) {
     long factor = Decimals.getPowerOfTen(result.getType().scale() - arguments[0].getType().scale());
     long[] output = resetLongs(result, rowCount);
@@ -205,19 +227,13 @@ public final class Casts {
   /** Converts between integer and NUMERIC types, with rounding and a range check. */
   static void rescaleExact(FlatVector[] arguments, int rowCount, FlatVector result) {
     DataType type = result.getType();
-    int shift = type.scale() - arguments[0].getType().scale();
-    if (shift < 0 && type.equals(Decimals.UNCONSTRAINED)) {
-      for (int i = 0; i < rowCount; i++) {
-        Decimals.appendConverted(result, Decimals.toBigDecimal(arguments[0], i));
-      }
-      return;
-    }
-    boolean hasFactor = Math.abs(shift) <= DataType.MAX_LONG_PRECISION;
-    long factor = hasFactor ? Decimals.getPowerOfTen(Math.abs(shift)) : 0;
     for (int i = 0; i < rowCount; i++) {
+      int shift = type.scale() - Kernels.getScale(arguments[0], i);
       long high = getHigh(arguments[0], i);
       long low = getLow(arguments[0], i);
-      if (shift != 0 && (!hasFactor || !Decimals.fitsLong(high, low))) {
+      if (Math.abs(shift) > DataType.MAX_LONG_PRECISION
+          || ((shift != 0 || arguments[0] instanceof BytesVector)
+              && !Kernels.fitsLong(arguments[0], i))) {
         BigInteger unscaled =
             Decimals.toBigDecimal(arguments[0], i)
                 .setScale(type.scale(), RoundingMode.HALF_UP)
@@ -228,10 +244,11 @@ public final class Casts {
         high = unscaled.shiftRight(Long.SIZE).longValue();
         low = unscaled.longValue();
       } else if (shift > 0) {
+        long factor = Decimals.getPowerOfTen(shift);
         high = Math.multiplyHigh(low, factor);
         low *= factor;
       } else if (shift < 0) {
-        low = Decimals.divideRounding(low, factor);
+        low = Decimals.divideRounding(low, Decimals.getPowerOfTen(-shift));
         high = low >> 63;
       }
       if (!type.isInteger()) {
@@ -260,11 +277,12 @@ public final class Casts {
   }
 
   /** Keeps the 15 or 6 significant digits that PostgreSQL keeps. */
-  public static BigDecimal convertToDecimal(double value, DataType from) {
+  static BigDecimal convertToDecimal(double value, DataType from) {
     if (!Double.isFinite(value)) {
       throw QueryException.createUnsupported("NaN and infinity in type numeric");
     }
-    return new BigDecimal(value, from.kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS);
+    return new BigDecimal(value, from.kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS)
+        .stripTrailingZeros();
   }
 
   private static Object convertJsonScalar(String json, DataType to) {

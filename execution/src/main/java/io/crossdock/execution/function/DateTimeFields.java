@@ -21,6 +21,7 @@ import io.crossdock.vector.text.Dates;
 import io.crossdock.vector.text.TimeZones;
 import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.EnumSet;
@@ -164,7 +165,7 @@ final class DateTimeFields {
     } else if (unit == DateTimeUnit.JULIAN) {
       BigDecimal julianDay =
           BigDecimal.valueOf(time)
-              .divide(BigDecimal.valueOf(MICROS_PER_DAY), DecimalMath.CONTEXT)
+              .divide(BigDecimal.valueOf(MICROS_PER_DAY), MathContext.DECIMAL128)
               .add(BigDecimal.valueOf(day - Dates.MIN_DAY));
       appendDecimal(julianDay, result);
     } else if (kind == TypeKind.TIMESTAMPTZ && unit.compareTo(DateTimeUnit.TIMEZONE) >= 0) {

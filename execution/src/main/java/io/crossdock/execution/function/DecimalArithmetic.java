@@ -19,7 +19,6 @@ import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
-import io.crossdock.vector.QuotientOperand;
 import io.crossdock.vector.Quotients;
 import io.crossdock.vector.TypeKind;
 import java.math.BigDecimal;
@@ -31,7 +30,12 @@ import java.util.List;
  * 64-bit result needs no overflow test. Operands that exceed 64 bits use {@link BigDecimal}.
  */
 final class DecimalArithmetic {
-  private static final int MIN_REDUCED_PRODUCT_SCALE = Decimals.UNCONSTRAINED.scale();
+
+  /**
+   * With a larger scale, a product of 38 digits has too few integer digits, so it is unconstrained.
+   */
+  private static final int MAX_WIDE_PRODUCT_SCALE = 20;
+
   private static final String BINARY = "numeric, numeric -> numeric";
 
   private DecimalArithmetic() {}
@@ -39,9 +43,11 @@ final class DecimalArithmetic {
   static void defineFunctions(FunctionTable table) {
     FunctionTable.ResultRule sumRule =
         (types, _) ->
-            createNumericType(
-                Math.max(getIntegerDigits(types.get(0)), getIntegerDigits(types.get(1))) + 1,
-                getMaxScale(types));
+            types.contains(DataType.NUMERIC)
+                ? DataType.NUMERIC
+                : createNumericType(
+                    Math.max(getIntegerDigits(types.get(0)), getIntegerDigits(types.get(1))) + 1,
+                    getMaxScale(types));
     table
         .define("+", "Exact addition.")
         .add(BINARY, sumRule, site -> createSumKernel(site, 1), DENSE);
@@ -49,9 +55,7 @@ final class DecimalArithmetic {
         .define("-", "Exact subtraction.")
         .add(BINARY, sumRule, site -> createSumKernel(site, -1), DENSE);
     table
-        .define(
-            "*",
-            "Multiplication. It is exact unless the result type would exceed 38 digits and 20 fraction digits.")
+        .define("*", "Exact multiplication.")
         .add(
             BINARY,
             (types, _) -> deriveProductType(types),
@@ -59,19 +63,17 @@ final class DecimalArithmetic {
             DENSE);
     table
         .define("/", "Division, rounded to at least 16 significant digits.")
-        .add(
-            BINARY,
-            DecimalMath.deriveResultType(
-                operands -> Quotients.divide(operands.get(0), checkDivisor(operands.get(1)))),
-            _ -> DecimalArithmetic::divide);
+        .add(BINARY, (_, _) -> DataType.NUMERIC, _ -> DecimalArithmetic::divide);
     table
         .define("%, mod", "Remainder, with the sign of the dividend.")
         .add(
             BINARY,
             (types, _) ->
-                createNumericType(
-                    Math.min(getIntegerDigits(types.get(0)), getIntegerDigits(types.get(1))),
-                    getMaxScale(types)),
+                types.contains(DataType.NUMERIC)
+                    ? DataType.NUMERIC
+                    : createNumericType(
+                        Math.min(getIntegerDigits(types.get(0)), getIntegerDigits(types.get(1))),
+                        getMaxScale(types)),
             mapRows(row -> row.getDecimal(0).remainder(checkDivisor(row.getDecimal(1)))));
     table
         .define(
@@ -83,22 +85,24 @@ final class DecimalArithmetic {
         .add(
             BINARY,
             (types, _) ->
-                createNumericType(getIntegerDigits(types.get(0)) + types.get(1).scale(), 0),
+                types.contains(DataType.NUMERIC)
+                    ? createNumericType(DataType.MAX_PRECISION, 0)
+                    : createNumericType(getIntegerDigits(types.get(0)) + types.get(1).scale(), 0),
             mapRows(row ->
                 row.getDecimal(0).divide(checkDivisor(row.getDecimal(1)), 0, RoundingMode.DOWN)));
     table
         .define("-", "Negation.")
-        .add("numeric -> numeric", _ -> createNegationKernel(true), DENSE, INFALLIBLE);
+        .add("numeric -> numeric", site -> createNegationKernel(site, true), DENSE, INFALLIBLE);
     table.define("+", "Identity.").add("numeric -> numeric", copyFirstArgument(), INFALLIBLE);
     table
         .define("abs, @", "Absolute value.")
-        .add("numeric -> numeric", _ -> createNegationKernel(false), DENSE, INFALLIBLE);
+        .add("numeric -> numeric", site -> createNegationKernel(site, false), DENSE, INFALLIBLE);
   }
 
   /** Returns true for a sum, difference or product whose type has room for every result. */
   static boolean alwaysFits(Expression.Call call) {
     return (call.name().equals("+") || call.name().equals("-") || call.name().equals("*"))
-        && call.type().kind() == TypeKind.NUMERIC
+        && call.type().precision() > 0
         && call.type().precision() < DataType.MAX_PRECISION
         && call.arguments().stream()
             .allMatch(argument -> argument.type().kind() == TypeKind.NUMERIC);
@@ -110,12 +114,11 @@ final class DecimalArithmetic {
 
   private static DataType deriveProductType(List<DataType> types) {
     int integerDigits = getIntegerDigits(types.get(0)) + getIntegerDigits(types.get(1));
-    int scaleLimit =
-        Math.max(
-            DataType.MAX_PRECISION - integerDigits,
-            Math.max(MIN_REDUCED_PRODUCT_SCALE, getMaxScale(types)));
-    return createNumericType(
-        integerDigits, Math.min(types.get(0).scale() + types.get(1).scale(), scaleLimit));
+    int scale = types.get(0).scale() + types.get(1).scale();
+    return types.contains(DataType.NUMERIC)
+            || (integerDigits + scale > DataType.MAX_PRECISION && scale > MAX_WIDE_PRODUCT_SCALE)
+        ? DataType.NUMERIC
+        : createNumericType(integerDigits, scale);
   }
 
   private static Kernel createSumKernel(CallSite site, int sign) {
@@ -125,7 +128,8 @@ final class DecimalArithmetic {
         mapRows(row ->
                 row.getDecimal(0).add(sign < 0 ? row.getDecimal(1).negate() : row.getDecimal(1)))
             .createKernel(site);
-    if (Math.max(leftShift, rightShift) > DataType.MAX_LONG_PRECISION) {
+    if (site.resultType().isUnconstrainedNumeric()
+        || Math.max(leftShift, rightShift) > DataType.MAX_LONG_PRECISION) {
       return general;
     }
     long leftFactor = Decimals.getPowerOfTen(leftShift);
@@ -178,7 +182,8 @@ final class DecimalArithmetic {
     Kernel general =
         DecimalMath.mapOperands(operands -> operands.get(0).multiply(operands.get(1)))
             .createKernel(site);
-    if (site.resultType().scale() != site.getType(0).scale() + site.getType(1).scale()) {
+    if (site.resultType().isUnconstrainedNumeric()
+        || site.resultType().scale() != site.getType(0).scale() + site.getType(1).scale()) {
       return general;
     }
     return (arguments, rowCount, result) -> {
@@ -204,14 +209,17 @@ final class DecimalArithmetic {
   }
 
   private static void divide(FlatVector[] arguments, int rowCount, FlatVector result) {
-    QuotientOperand dividend = new QuotientOperand(arguments[0].getType().scale());
-    QuotientOperand divisor = new QuotientOperand(arguments[1].getType().scale());
     for (int i = 0; i < rowCount; i++) {
-      if (!Quotients.tryAppendQuotient(
-          result,
-          dividend.load(getHigh(arguments[0], i), getLow(arguments[0], i)),
-          divisor.load(getHigh(arguments[1], i), getLow(arguments[1], i)))) {
-        Decimals.appendComputed(
+      long divisor = getLow(arguments[1], i);
+      if (divisor != 0 && Kernels.fitsLong(arguments[0], i) && Kernels.fitsLong(arguments[1], i)) {
+        Quotients.appendQuotient(
+            result,
+            getLow(arguments[0], i),
+            Kernels.getScale(arguments[0], i),
+            divisor,
+            Kernels.getScale(arguments[1], i));
+      } else {
+        Decimals.appendBigDecimal(
             result,
             Quotients.divide(
                 Decimals.toBigDecimal(arguments[0], i),
@@ -236,7 +244,11 @@ final class DecimalArithmetic {
     }
   }
 
-  private static Kernel createNegationKernel(boolean negatesPositive) {
+  private static Kernel createNegationKernel(CallSite site, boolean negatesPositive) {
+    if (site.resultType().isUnconstrainedNumeric()) {
+      return mapRows(row -> negatesPositive ? row.getDecimal(0).negate() : row.getDecimal(0).abs())
+          .createKernel(site);
+    }
     return (arguments, rowCount, result) -> {
       result.reset(rowCount);
       long[] lows = getLows(result);

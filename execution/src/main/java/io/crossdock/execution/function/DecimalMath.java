@@ -12,14 +12,15 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Roots, exponentials and logarithms of NUMERIC values. Each is rounded to the scale that
  * PostgreSQL 15 selects from an estimate of the result's magnitude.
  */
 final class DecimalMath {
-  static final MathContext CONTEXT = new MathContext(60);
+  private static final int BASE_PRECISION = 60;
+  private static final int GUARD_DIGITS = 20;
+  private static final int DOUBLE_DIGITS = 15;
 
   private static final double LOG10_E = 0.434294481903252;
   private static final int MAX_EXPONENT = 100;
@@ -41,53 +42,42 @@ final class DecimalMath {
             for (int i = 0; i < operands.length; i++) {
               operands[i] = Decimals.toBigDecimal(arguments[i], row);
             }
-            Decimals.appendComputed(result, operation.computeValue(Arrays.asList(operands)));
+            Decimals.appendBigDecimal(result, operation.computeValue(Arrays.asList(operands)));
           }
         };
   }
 
-  /** The type is exact if all operands are literals and the result has at most 38 digits. */
-  static FunctionTable.ResultRule deriveResultType(Operation operation) {
-    return (types, arguments) -> {
-      List<BigDecimal> constants =
-          arguments.stream().map(CallSite::findConstantNumber).filter(Objects::nonNull).toList();
-      if (constants.size() == arguments.size()) {
-        try {
-          BigDecimal value = operation.computeValue(constants);
-          // Further zeros would take integer digits from the expression that contains the value.
-          int maxScale =
-              Math.max(Decimals.UNCONSTRAINED.scale(), value.stripTrailingZeros().scale());
-          return TypeCoercion.getLiteralType(value.setScale(Math.min(value.scale(), maxScale)));
-        } catch (QueryException _) {
-          // The kernel raises the error if a row reaches the call.
-        }
-      }
-      return DataType.ofNumeric(
-          DataType.MAX_PRECISION,
-          types.stream()
-              .mapToInt(DataType::scale)
-              .reduce(Decimals.UNCONSTRAINED.scale(), Math::max));
-    };
+  /** Returns a precision that covers the scale of any result of {@code operands}. */
+  private static MathContext selectContext(BigDecimal... operands) {
+    return new MathContext(BASE_PRECISION + selectScale(0, operands));
+  }
+
+  private static int selectScale(int minScale, BigDecimal... operands) {
+    int scale = minScale;
+    for (BigDecimal operand : operands) {
+      scale = Math.max(scale, operand.scale());
+    }
+    return Math.clamp(scale, 0, Quotients.MAX_RESULT_SCALE);
   }
 
   static BigDecimal computeRoundedRoot(BigDecimal value) {
-    return roundResult(value.sqrt(CONTEXT), 2 * Quotients.getWeight(value) + 1, value);
+    return roundResult(value.sqrt(selectContext(value)), 2 * Quotients.getWeight(value) + 1, value);
   }
 
   static BigDecimal computeRoundedExp(BigDecimal exponent) {
-    return roundResult(computeExp(exponent), (int) (exponent.doubleValue() * LOG10_E), exponent);
+    return roundResult(
+        computeExp(exponent, selectContext(exponent)),
+        (int) (exponent.doubleValue() * LOG10_E),
+        exponent);
   }
 
   static BigDecimal computeRoundedLn(BigDecimal value) {
-    return roundResult(computeLn(value), estimateLnMagnitude(value), value);
+    return roundResult(computeLn(value, selectContext(value)), estimateLnMagnitude(value), value);
   }
 
   /** {@code magnitude} estimates the power of ten of the first digit of {@code result}. */
   private static BigDecimal roundResult(BigDecimal result, int magnitude, BigDecimal... operands) {
-    int scale = Math.max(0, Quotients.MIN_SIGNIFICANT_DIGITS - magnitude);
-    for (BigDecimal operand : operands) {
-      scale = Math.max(scale, Quotients.getOperandScale(operand));
-    }
+    int scale = selectScale(Quotients.MIN_SIGNIFICANT_DIGITS - magnitude, operands);
     // Rescaling a value like 1e-999999 is expensive.
     return result.precision() - result.scale() < -scale
         ? BigDecimal.ZERO.setScale(scale)
@@ -102,7 +92,7 @@ final class DecimalMath {
     return offset.signum() == 0 ? 0 : offset.precision() - offset.scale() - 1;
   }
 
-  private static BigDecimal computeExp(BigDecimal exponent) {
+  private static BigDecimal computeExp(BigDecimal exponent, MathContext context) {
     if (exponent.doubleValue() > MAX_EXPONENT) {
       throw Decimals.createOverflow(WIDEST_TYPE);
     }
@@ -113,45 +103,51 @@ final class DecimalMath {
               .formatted(exponent.doubleValue()));
     }
     // The series converges quickly for x / 2^16, and 16 squarings undo the division.
-    BigDecimal reduced = exponent.divide(BigDecimal.valueOf(1 << HALVING_COUNT), CONTEXT);
+    BigDecimal reduced = exponent.divide(BigDecimal.valueOf(1 << HALVING_COUNT), context);
     BigDecimal sum = BigDecimal.ONE;
-    for (int n = 16; n > 0; n--) {
-      sum = BigDecimal.ONE.add(sum.multiply(reduced).divide(BigDecimal.valueOf(n), CONTEXT));
+    for (int n = context.getPrecision() * 2 / 7; n > 0; n--) {
+      sum = BigDecimal.ONE.add(sum.multiply(reduced).divide(BigDecimal.valueOf(n), context));
     }
     for (int i = 0; i < HALVING_COUNT; i++) {
-      sum = sum.multiply(sum, CONTEXT);
+      sum = sum.multiply(sum, context);
     }
     return sum;
   }
 
-  private static BigDecimal computeLn(BigDecimal value) {
+  private static BigDecimal computeLn(BigDecimal value, MathContext context) {
     BigDecimal estimate =
         BigDecimal.valueOf(
             StrictMath.log(MathFunctions.checkLogarithmArgument(value.doubleValue())));
     // One step of Halley's method triples the correct digits of the double estimate.
-    BigDecimal power = computeExp(estimate);
-    return estimate.add(
-        value.subtract(power).multiply(BigDecimal.TWO).divide(value.add(power), CONTEXT));
+    for (int digits = DOUBLE_DIGITS; digits < context.getPrecision() - GUARD_DIGITS; digits *= 3) {
+      BigDecimal power = computeExp(estimate, context);
+      estimate =
+          estimate.add(
+              value.subtract(power).multiply(BigDecimal.TWO).divide(value.add(power), context));
+    }
+    return estimate;
   }
 
   static BigDecimal computeRoundedLog(BigDecimal base, BigDecimal value) {
-    BigDecimal divisor = computeLn(base);
-    BigDecimal dividend = computeLn(value);
+    MathContext context = selectContext(base, value);
+    BigDecimal divisor = computeLn(base, context);
+    BigDecimal dividend = computeLn(value, context);
     if (divisor.signum() == 0) {
       throw createDivisionByZero();
     }
     return roundResult(
-        dividend.divide(divisor, CONTEXT),
+        dividend.divide(divisor, context),
         estimateLnMagnitude(value) - estimateLnMagnitude(base),
         base,
         value);
   }
 
   static BigDecimal computeRoundedPower(BigDecimal base, BigDecimal exponent) {
+    MathContext context = selectContext(base, exponent);
     boolean isInteger = exponent.stripTrailingZeros().scale() <= 0;
     MathFunctions.checkPowerArguments(base.signum(), exponent.signum() * (isInteger ? 1 : 0.5));
     if (isInteger && Math.abs(exponent.doubleValue()) <= 1_000_000) {
-      BigDecimal power = base.pow(exponent.intValue(), CONTEXT);
+      BigDecimal power = base.pow(exponent.intValue(), context);
       if (power.precision() - power.scale() > DataType.MAX_PRECISION) {
         throw Decimals.createOverflow(WIDEST_TYPE);
       }
@@ -160,10 +156,13 @@ final class DecimalMath {
     if (base.signum() == 0) {
       return roundResult(base, 0);
     }
-    BigDecimal logarithm = computeLn(base.abs()).multiply(exponent, CONTEXT);
+    BigDecimal logarithm = computeLn(base.abs(), context).multiply(exponent, context);
     BigDecimal magnitude =
         roundResult(
-            computeExp(logarithm), (int) (logarithm.doubleValue() * LOG10_E), base, exponent);
+            computeExp(logarithm, context),
+            (int) (logarithm.doubleValue() * LOG10_E),
+            base,
+            exponent);
     return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? magnitude.negate() : magnitude;
   }
 

@@ -61,11 +61,13 @@ final class FormattingFunctions {
             "text, text -> numeric",
             (_, arguments) -> {
               String template = CallSite.findConstantText(arguments.get(1));
-              return DataType.ofNumeric(
-                  DataType.MAX_PRECISION,
-                  template == null
-                      ? 16
-                      : Math.min(new NumberTemplate(template).getFractionDigits(), 20));
+              return template == null
+                  ? DataType.NUMERIC
+                  : DataType.ofNumeric(
+                      DataType.MAX_PRECISION,
+                      Math.min(
+                          new NumberTemplate(template).getFractionDigits(),
+                          DataType.MAX_PRECISION));
             },
             mapTemplate(
                 NumberTemplate::new, (row, template) -> template.parseNumber(row.getString(0))));

@@ -1,5 +1,6 @@
 package io.crossdock.execution.function;
 
+import com.google.common.collect.Sets;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
@@ -102,8 +103,13 @@ public final class FunctionRegistry {
       }
     }
     CallSite site = new CallSite(call.arguments(), call.type(), context);
+    Set<Trait> traits = resolution.overload().traits();
+    // A NULL row of an unconstrained NUMERIC has no bytes that a kernel could decode.
     return new BoundKernel(
-        resolution.overload().factory().createKernel(site), resolution.overload().traits());
+        resolution.overload().factory().createKernel(site),
+        types.contains(DataType.NUMERIC)
+            ? Sets.difference(traits, Set.of(Trait.DENSE)).immutableCopy()
+            : traits);
   }
 
   static List<FunctionTable.Definition> getDefinitions() {

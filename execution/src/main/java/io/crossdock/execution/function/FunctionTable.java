@@ -49,8 +49,7 @@ final class FunctionTable {
 
     /** Adds a NUMERIC overload whose result is rounded to a scale that depends on the operands. */
     Definition addInexact(String signature, DecimalMath.Operation operation) {
-      return add(
-          signature, DecimalMath.deriveResultType(operation), DecimalMath.mapOperands(operation));
+      return add(signature, (_, _) -> DataType.NUMERIC, DecimalMath.mapOperands(operation));
     }
 
     /** Adds an overload whose kernel calls {@code function} once per row. */

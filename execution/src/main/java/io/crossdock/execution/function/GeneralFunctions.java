@@ -9,6 +9,7 @@ import static io.crossdock.execution.function.Trait.VOLATILE;
 
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.table.PartitionTransforms;
+import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
@@ -72,6 +73,17 @@ final class GeneralFunctions {
                 PartitionTransforms.getResultType(readTransform(arguments), types.getFirst()),
             GeneralFunctions::createTransformKernel,
             DENSE);
+    table
+        .define(
+            "check_storable",
+            "Internal: the value, or error 22003 if it has a number too large for a table column.")
+        .add(
+            "anyelement -> anyelement",
+            _ ->
+                (arguments, rowCount, result) -> {
+                  StoredNumerics.convertToDecimals(arguments[0], rowCount);
+                  result.appendRange(arguments[0], 0, rowCount);
+                });
     table
         .define("nullif", "NULL if the arguments are equal, otherwise the first.")
         .add(

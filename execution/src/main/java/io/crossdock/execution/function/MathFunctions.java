@@ -12,7 +12,6 @@ import static io.crossdock.execution.function.TypeCoercion.getIntegerDigits;
 
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.math.BigDecimal;
@@ -36,6 +35,16 @@ final class MathFunctions {
             "numeric -> numeric",
             (_, _) -> createNumericType(1, 0),
             mapToInteger(row -> row.getDecimal(0).signum()),
+            INFALLIBLE);
+    table
+        .define("scale", "Number of fraction digits.")
+        .add("numeric -> integer", mapToInteger(row -> row.getDecimal(0).scale()), INFALLIBLE);
+    table
+        .define("trim_scale", "Removes the trailing zeros of the fraction.")
+        .add(
+            "numeric -> numeric",
+            (_, _) -> DataType.NUMERIC,
+            mapRows(row -> row.getDecimal(0).stripTrailingZeros()),
             INFALLIBLE);
     table
         .define("sqrt, |/", "Square root.")
@@ -180,7 +189,7 @@ final class MathFunctions {
                       : CallSite.findConstantInteger(site.arguments().get(1));
               return digits != null
                       && digits == site.resultType().scale()
-                      && !site.resultType().equals(Decimals.UNCONSTRAINED)
+                      && !site.resultType().isUnconstrainedNumeric()
                   ? Casts::rescaleExact
                   : roundDecimals(RoundingMode.HALF_UP).createKernel(site);
             })
@@ -247,7 +256,7 @@ final class MathFunctions {
     return mapToDouble(row -> function.applyAsDouble(row.getDouble(0)));
   }
 
-  /** A literal digit count is the scale of the result; otherwise the scale is unchanged. */
+  /** A literal digit count is the scale of the result; otherwise the result is unconstrained. */
   private static DataType deriveRoundedType(List<DataType> types, List<Expression> arguments) {
     Long digits =
         arguments.size() == 1 ? Long.valueOf(0) : CallSite.findConstantInteger(arguments.get(1));
@@ -257,13 +266,14 @@ final class MathFunctions {
         Math.max(
             type.scale(),
             Math.max(MIN_ROUNDING_SCALE_LIMIT, DataType.MAX_PRECISION - integerDigits));
-    return createNumericType(
-        integerDigits, digits == null ? type.scale() : Math.clamp(digits, 0, maxScale));
+    return digits == null || digits > maxScale
+        ? DataType.NUMERIC
+        : createNumericType(integerDigits, (int) Math.max(digits, 0));
   }
 
   private static KernelFactory roundDecimals(RoundingMode mode) {
     return mapRows(
-        row -> row.getDecimal(0).setScale(Math.clamp(row.getLong(1, 0), -100, 100), mode));
+        row -> row.getDecimal(0).setScale(Math.clamp(row.getLong(1, 0), -2_000, 2_000), mode));
   }
 
   private static KernelFactory roundDoubles(RoundingMode mode) {

@@ -23,6 +23,7 @@ import java.util.function.Function;
 final class RegexTranslator {
   private static final int MAX_EXPANDED_SIZE = 20_000;
   private static final int MAX_GROUP_DEPTH = 100;
+  private static final Pattern QUANTIFIED_GROUP = Pattern.compile("\\)[*+?{]");
   private static final String WORD_CLASS = "\\p{L}\\p{Nd}_";
   private static final String SPACE_CLASS =
       "\\t-\\r \\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200A}\\x{2028}\\x{2029}\\x{205F}\\x{3000}";
@@ -56,6 +57,7 @@ final class RegexTranslator {
 
   private boolean needsBacktracking;
   private boolean hasWordBoundary;
+  private boolean hasBackReference;
   // The depth of the outermost open lookaround or lookbehind group; 0 if there is none.
   private int lookaroundDepth;
   private int lookbehindDepth;
@@ -91,20 +93,23 @@ final class RegexTranslator {
     RegexTranslator translator = new RegexTranslator(pattern, false, flags);
     translator.translatePattern();
     try {
-      if (translator.needsBacktracking) {
-        return compileForJdk(pattern, flags);
+      // The engines select PostgreSQL's match and groups for any other pattern.
+      boolean needsPreferences =
+          translator.hasLazyQuantifier
+              || (pattern.contains("|") && pattern.contains("("))
+              || QUANTIFIED_GROUP.matcher(pattern).find();
+      if (!needsPreferences || translator.hasBackReference) {
+        return translator.compileSearch(flags, !translator.hasLazyQuantifier);
       }
-      Pattern compiled =
-          Pattern.compile(
-              translator.output.toString(),
-              translator.hasLazyQuantifier ? flags : flags | Pattern.LONGEST_MATCH);
-      // The word boundaries of RE2/J know only ASCII letters.
-      Function<String, RegexMatcher> unicodeMatcher =
-          translator.hasWordBoundary ? compileForJdk(pattern, flags) : null;
-      return text ->
-          unicodeMatcher == null || CharMatcher.ascii().matchesAllOf(text)
-              ? new RegexMatcher.Linear(compiled.matcher(text))
-              : unicodeMatcher.apply(text);
+      // Compilation validates the syntax, so it precedes the tree's parser.
+      Function<String, RegexMatcher> longestSearch = translator.compileSearch(flags, true);
+      RegexNode root =
+          RegexTreeParser.parsePattern(translateForJdk(pattern, flags), convertFlags(flags));
+      Function<String, RegexMatcher> search =
+          root.getPreference() == RegexNode.Preference.SHORTEST
+              ? translator.compileSearch(flags, false)
+              : longestSearch;
+      return text -> new PreferenceMatcher(search.apply(text), root, text);
     } catch (PatternSyntaxException e) {
       throw createSyntaxError(e.getDescription(), e);
     } catch (java.util.regex.PatternSyntaxException e) {
@@ -112,11 +117,30 @@ final class RegexTranslator {
     }
   }
 
-  private static Function<String, RegexMatcher> compileForJdk(String pattern, int flags) {
+  private Function<String, RegexMatcher> compileSearch(int flags, boolean findsLongest) {
+    if (needsBacktracking) {
+      return compileForJdk(flags, findsLongest);
+    }
+    Pattern compiled =
+        Pattern.compile(output.toString(), findsLongest ? flags | Pattern.LONGEST_MATCH : flags);
+    // The word boundaries of RE2/J know only ASCII letters.
+    Function<String, RegexMatcher> unicodeMatcher =
+        hasWordBoundary ? compileForJdk(flags, findsLongest) : null;
+    return text ->
+        unicodeMatcher == null || CharMatcher.ascii().matchesAllOf(text)
+            ? new RegexMatcher.Linear(compiled.matcher(text))
+            : unicodeMatcher.apply(text);
+  }
+
+  private Function<String, RegexMatcher> compileForJdk(int flags, boolean findsLongest) {
+    return BacktrackingMatcher.compilePattern(
+        translateForJdk(source, flags), convertFlags(flags), findsLongest);
+  }
+
+  private static String translateForJdk(String pattern, int flags) {
     RegexTranslator translator = new RegexTranslator(pattern, true, flags);
     translator.translatePattern();
-    return BacktrackingMatcher.compilePattern(
-        translator.output.toString(), convertFlags(flags), !translator.hasLazyQuantifier);
+    return translator.output.toString();
   }
 
   private static int convertFlags(int flags) {
@@ -306,6 +330,7 @@ final class RegexTranslator {
         output.append(escape == 'm' ? WORD_START : WORD_END);
       }
       case '1', '2', '3', '4', '5', '6', '7', '8', '9' -> {
+        hasBackReference = true;
         needsBacktracking = true;
         output.append('\\').append(escape);
       }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
@@ -85,6 +84,9 @@ public final class TypeCoercion {
     if (wider == null || wider.kind() != TypeKind.NUMERIC || left.kind() == TypeKind.UNKNOWN) {
       return wider;
     }
+    if (left.isUnconstrainedNumeric() || right.isUnconstrainedNumeric()) {
+      return DataType.NUMERIC;
+    }
     return createNumericType(
         Math.max(getIntegerDigits(left), getIntegerDigits(right)),
         Math.max(left.scale(), right.scale()));
@@ -136,6 +138,25 @@ public final class TypeCoercion {
             expressions.stream().map(operand -> requireNonNull(findNumericType(operand))).toList());
   }
 
+  /**
+   * Like {@link #deriveCommonType}, but numbers of different scales each keep theirs. A literal
+   * beside a column still takes the column's scale, so that {@code 0} does not make it
+   * unconstrained.
+   */
+  public static DataType deriveScalePreservingType(List<Expression> expressions) {
+    DataType common = deriveCommonType(expressions);
+    boolean areAllLiterals = expressions.stream().allMatch(Expression.Literal.class::isInstance);
+    return common.kind() == TypeKind.NUMERIC
+            && expressions.stream()
+                .filter(operand ->
+                    !(operand instanceof Expression.Literal literal)
+                        || (areAllLiterals && !literal.value().isNull()))
+                .anyMatch(
+                    operand -> requireNonNull(findNumericType(operand)).scale() != common.scale())
+        ? DataType.NUMERIC
+        : common;
+  }
+
   /** Converts {@code expression} to {@code type}, or fails with 42846 if there is no such cast. */
   public static Expression coerce(Expression expression, DataType type) {
     if (expression.type().equals(type)) {
@@ -158,7 +179,7 @@ public final class TypeCoercion {
 
   /** Returns the NUMERIC type that holds every value of an integer or NUMERIC type. */
   public static DataType toNumericType(DataType type) {
-    return createNumericType(getIntegerDigits(type), type.scale());
+    return type.isInteger() ? createNumericType(getIntegerDigits(type), 0) : type;
   }
 
   /** Returns the smallest NUMERIC type for {@code value}, with fewer fraction digits if needed. */
@@ -175,12 +196,13 @@ public final class TypeCoercion {
         Math.clamp((long) integerDigits + scale, 1, DataType.MAX_PRECISION), scale);
   }
 
-  static int getIntegerDigits(DataType type) {
+  public static int getIntegerDigits(DataType type) {
     return switch (type.kind()) {
       case SMALLINT -> 5;
       case INTEGER -> 10;
       case BIGINT -> 19;
-      default -> type.precision() - type.scale();
+      default ->
+          type.isUnconstrainedNumeric() ? DataType.MAX_PRECISION : type.precision() - type.scale();
     };
   }
 
@@ -192,13 +214,13 @@ public final class TypeCoercion {
       if (text == null) {
         return expression instanceof Expression.Literal
             ? createNumericType(1, 0)
-            : Decimals.UNCONSTRAINED;
+            : DataType.NUMERIC;
       }
       try {
         return getLiteralType(NumberText.parseNumeric(text));
       } catch (QueryException _) {
         // Another overload may accept the text; if this one is chosen, the cast reports the error.
-        return Decimals.UNCONSTRAINED;
+        return DataType.NUMERIC;
       }
     }
     Long constant = CallSite.findConstantInteger(expression);

@@ -2,7 +2,6 @@ package io.crossdock.execution.shuffle;
 
 import io.crossdock.exchange.PartitionWriter;
 import io.crossdock.execution.hash.BucketSorter;
-import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DictionaryVector;

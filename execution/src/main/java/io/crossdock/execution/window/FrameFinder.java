@@ -142,6 +142,7 @@ final class FrameFinder {
         switch (offset.value()) {
           case ScalarValue.LongValue(long value) -> value >= 0;
           case ScalarValue.DoubleValue(double value) -> value >= 0;
+          case ScalarValue.BytesValue number -> number.toBigDecimal(offset.type()).signum() >= 0;
           case ScalarValue.Int128Value(long high, long low) ->
               offset.type().equals(DataType.INTERVAL)
                   ? Intervals.compare(high, low, 0, 0) >= 0

@@ -89,6 +89,7 @@ final class RangeBound {
     if (type.isNumber()
         && offset.value() instanceof ScalarValue.LongValue(long distance)
         && type.getPhysicalType() != PhysicalType.INT128
+        && !type.isUnconstrainedNumeric()
         && type.scale() == offset.type().scale()) {
       long value = keys.getLong(row);
       long target = subtracts ? value - distance : value + distance;

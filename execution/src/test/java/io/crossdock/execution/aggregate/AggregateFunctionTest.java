@@ -54,9 +54,9 @@ class AggregateFunctionTest {
   @Test
   void averagesAreRounded() {
     assertThat(aggregate("avg", DataType.INTEGER, 1, 2, 2, null))
-        .isEqualTo(new BigDecimal("1.66666666666666670000"));
+        .isEqualTo(new BigDecimal("1.6666666666666667"));
     assertThat(aggregate("avg", DataType.BIGINT, Long.MAX_VALUE, Long.MAX_VALUE))
-        .isEqualTo(BigDecimal.valueOf(Long.MAX_VALUE).setScale(19));
+        .isEqualTo(BigDecimal.valueOf(Long.MAX_VALUE));
     assertThat(aggregate("avg", DataType.DOUBLE, 1.0, 2.0)).isEqualTo(1.5);
     assertThat(
             aggregate("avg", DataType.INTERVAL, createInterval(1, 0, 0), createInterval(0, 1, 0)))

@@ -7,7 +7,6 @@ import io.crossdock.execution.expression.ConstantFolder;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.Decimals;
 import io.crossdock.vector.Quotients;
 import io.crossdock.vector.ScalarValue;
 import java.math.BigDecimal;
@@ -85,21 +84,22 @@ class DecimalArithmeticTest {
             case "%" -> first.remainder(second);
             default -> first;
           };
-      BigDecimal expected = exact.setScale(scale, RoundingMode.HALF_UP);
-      boolean isUnderflow =
-          expected.compareTo(exact) != 0
-              && (operator.equals("cast")
-                  ? call.type().equals(Decimals.UNCONSTRAINED)
-                  : exact.precision() - exact.scale() + scale < 10);
-      if (isUnderflow) {
-        assertThatThrownBy(() -> ConstantFolder.evaluateConstant(call, CONTEXT))
-            .hasMessageStartingWith("numeric field underflow");
-      } else if (expected.precision() <= call.type().precision()) {
+      BigDecimal expected =
+          operator.equals("cast")
+              ? exact.setScale(scale, RoundingMode.HALF_UP)
+              : operator.equals("%") ? exact.setScale(scale) : exact;
+      boolean isUnconstrained = call.type().isUnconstrainedNumeric();
+      if (isUnconstrained
+          ? expected.precision() - expected.scale() <= DataType.MAX_PRECISION
+          : expected.precision() <= call.type().precision()) {
         assertThat(ConstantFolder.evaluateConstant(call, CONTEXT).toBigDecimal(call.type()))
             .as("%s %s %s", first, operator, second)
             .isEqualTo(expected);
       } else {
-        assertThat(operator.equals("cast") || call.type().precision() == DataType.MAX_PRECISION)
+        assertThat(
+                operator.equals("cast")
+                    || isUnconstrained
+                    || call.type().precision() == DataType.MAX_PRECISION)
             .isTrue();
         assertThatThrownBy(() -> ConstantFolder.evaluateConstant(call, CONTEXT))
             .hasMessageStartingWith("numeric field overflow");

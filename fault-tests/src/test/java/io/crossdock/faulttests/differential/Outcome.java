@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.differential;
 
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -18,7 +19,7 @@ import org.postgresql.jdbc.PgResultSet;
  * @param sqlState null if the query succeeded
  */
 record Outcome(List<String> typeNames, List<List<String>> rows, String sqlState, String message) {
-  private static final Set<String> INEXACT_TYPES = Set.of("NUMERIC", "FLOAT4", "FLOAT8");
+  private static final Set<String> INEXACT_TYPES = Set.of("FLOAT4", "FLOAT8");
   private static final Map<Integer, Integer> TYPE_ALIASES =
       Map.of(Oid.JSONB, Oid.JSON, Oid.VARCHAR, Oid.TEXT);
 
@@ -52,7 +53,8 @@ record Outcome(List<String> typeNames, List<List<String>> rows, String sqlState,
   /**
    * Describes the first difference of {@code actual} from this outcome, or returns null.
    *
-   * @param isApproximate true to compare NUMERIC and floating-point values as numbers, to 12 digits
+   * @param isApproximate true to ignore the trailing zeros of NUMERIC values, and to compare
+   *     floating-point values to 12 digits
    */
   String findDifference(Outcome actual, boolean isApproximate) {
     if (isError() || actual.isError()) {
@@ -68,9 +70,7 @@ record Outcome(List<String> typeNames, List<List<String>> rows, String sqlState,
         String expectedValue = rows.get(i).get(column);
         String actualValue = actual.rows.get(i).get(column);
         if (!Objects.equals(expectedValue, actualValue)
-            && !(isApproximate
-                && INEXACT_TYPES.contains(typeNames.get(column))
-                && areClose(expectedValue, actualValue))) {
+            && !(isApproximate && areClose(typeNames.get(column), expectedValue, actualValue))) {
           return "row %d of %d (got %d rows): expected %s, got %s"
               .formatted(i + 1, rows.size(), actual.rows.size(), rows.get(i), actual.rows.get(i));
         }
@@ -87,9 +87,13 @@ record Outcome(List<String> typeNames, List<List<String>> rows, String sqlState,
         : rows.subList(0, Math.min(3, rows.size())).toString();
   }
 
-  private static boolean areClose(String expected, String actual) {
+  private static boolean areClose(String typeName, String expected, String actual) {
     if (expected == null || actual == null) {
       return false;
+    }
+    if (!INEXACT_TYPES.contains(typeName)) {
+      return typeName.equals("NUMERIC")
+          && new BigDecimal(expected).compareTo(new BigDecimal(actual)) == 0;
     }
     double first = Double.parseDouble(expected);
     double second = Double.parseDouble(actual);

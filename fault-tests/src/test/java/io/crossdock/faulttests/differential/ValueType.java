@@ -17,6 +17,8 @@ enum ValueType {
       "-92233720368547758.09",
       "9999999999999999999999999999999.99",
       "-9999999999999999999999999999999.99"),
+  /** Unconstrained values. They are not divided, because the digits would depend on the scale. */
+  QUOTIENT("numeric", "0", "1", "1.00", "2.5", "-0.75", "0.33333333333333333333", "1e-25"),
   /** Small multiples of 1/4, whose sums are exact in any order. */
   DOUBLE(
       "double precision",

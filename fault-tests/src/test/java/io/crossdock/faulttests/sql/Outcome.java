@@ -2,7 +2,6 @@ package io.crossdock.faulttests.sql;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
-import java.math.RoundingMode;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -15,15 +14,14 @@ import org.postgresql.core.Oid;
 import org.postgresql.jdbc.PgResultSet;
 
 /**
- * The rows or the error of a statement. Values are in PostgreSQL's text form, except where the
- * engines can differ: a NUMERIC has at most 10 fraction digits and no trailing zeros, and a
- * floating-point number has 12 digits and no negative zero.
+ * The rows or the error of a statement. Values are in PostgreSQL's text form, except that a
+ * floating-point number has 12 digits.
  */
 record Outcome(List<List<String>> rows, @Nullable SQLException error) {
   static final String NULL_VALUE = "NULL";
 
   private static final int TIMEOUT_SECONDS = 120;
-  private static final int FRACTION_DIGITS = 10;
+
   private static final MathContext FLOATING_POINT_DIGITS = new MathContext(12);
 
   static Outcome executeSql(Connection connection, String sql) {
@@ -72,15 +70,10 @@ record Outcome(List<List<String>> rows, @Nullable SQLException error) {
   private static String formatValue(@Nullable String text, int typeOid) {
     if (text == null || text.isEmpty()) {
       return text == null ? NULL_VALUE : "(empty)";
-    } else if (!Character.isDigit(text.charAt(text.length() - 1))) {
+    } else if (text.equals("-0") || !Character.isDigit(text.charAt(text.length() - 1))) {
       return text;
     }
     return switch (typeOid) {
-      case Oid.NUMERIC ->
-          new BigDecimal(text)
-              .setScale(FRACTION_DIGITS, RoundingMode.HALF_UP)
-              .stripTrailingZeros()
-              .toPlainString();
       case Oid.FLOAT4, Oid.FLOAT8 ->
           new BigDecimal(text, FLOATING_POINT_DIGITS).stripTrailingZeros().toPlainString();
       default -> text;

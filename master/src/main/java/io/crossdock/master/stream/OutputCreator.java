@@ -9,6 +9,7 @@ import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.statement.StatementContext;
 import io.crossdock.master.statement.StreamService;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
@@ -16,6 +17,7 @@ import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.sql.LogicalPlan;
@@ -177,7 +179,9 @@ final class OutputCreator {
             context.getEvaluationContext(),
             new OptimizerSettings(1, 1, 1L << 30));
     return StreamPlanner.planStream(
-        logical.root(), optimizer::optimizeLogical, context.getEvaluationContext());
+        checkStoredNumbers(logical.root()),
+        optimizer::optimizeLogical,
+        context.getEvaluationContext());
   }
 
   private Relation createErrorTable(QualifiedName name, StreamPlan plan) {
@@ -197,6 +201,25 @@ final class OutputCreator {
       }
     }
     return tables;
+  }
+
+  /**
+   * A number that the table cannot hold fails its row in the plan, instead of the file's writer.
+   */
+  private PlanNode checkStoredNumbers(PlanNode query) {
+    if (query.getOutputTypes().stream().noneMatch(StoredNumerics::needsExactCopy)) {
+      return query;
+    }
+    return new PlanNode.Project(
+        query,
+        query.getOutputColumns().stream()
+            .map(column ->
+                new PlanNode.Assignment(
+                    ids.createColumn(column.name(), column.type()),
+                    StoredNumerics.needsExactCopy(column.type())
+                        ? new Expression.Call("check_storable", List.of(column), column.type())
+                        : column))
+            .toList());
   }
 
   private StreamOutput createOutput(

@@ -101,7 +101,7 @@ public enum PostgresType {
   }
 
   public static int getModifier(DataType type) {
-    return type.kind() == TypeKind.NUMERIC
+    return type.precision() > 0
         ? ((type.precision() << 16) | type.scale()) + TYPE_MODIFIER_OFFSET
         : -1;
   }

@@ -46,6 +46,8 @@ public record LeafColumn(
         && !type.isFloatingPoint()
         && (target.kind() == TypeKind.DOUBLE
             || (target.kind() == TypeKind.NUMERIC
-                && (type.isInteger() || type.scale() < target.scale())));
+                && (type.isInteger()
+                    || target.isUnconstrainedNumeric()
+                    || type.scale() < target.scale())));
   }
 }

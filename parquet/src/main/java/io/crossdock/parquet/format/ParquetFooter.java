@@ -1,5 +1,6 @@
 package io.crossdock.parquet.format;
 
+import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
@@ -188,6 +189,12 @@ public record ParquetFooter(
    * Returns the field that stores {@code column}: by id if both sides have ids, otherwise by name.
    */
   public static @Nullable ParquetField findField(List<ParquetField> fields, TableColumn column) {
+    for (ParquetField field : fields) {
+      if (column.fieldId() != TableColumn.NO_FIELD_ID
+          && field.fieldId() == StoredNumerics.getExactFieldId(column.fieldId())) {
+        return field;
+      }
+    }
     for (ParquetField field : fields) {
       boolean hasIds =
           column.fieldId() != TableColumn.NO_FIELD_ID && field.fieldId() != TableColumn.NO_FIELD_ID;

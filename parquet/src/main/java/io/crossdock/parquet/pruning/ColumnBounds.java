@@ -1,8 +1,10 @@
 package io.crossdock.parquet.pruning;
 
+import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ValueOrder;
+import java.math.BigDecimal;
 
 /**
  * What statistics guarantee about a column in a file, row group or page.
@@ -55,5 +57,26 @@ public record ColumnBounds(
     return Integer.signum(ValueOrder.compareValues(type, first, second)) == direction
         ? first
         : second;
+  }
+
+  /**
+   * Converts the bounds of stored values to those of a column of {@code type}; see {@link
+   * StoredNumerics}.
+   */
+  public ColumnBounds convertFromStored(DataType type) {
+    return type.isUnconstrainedNumeric()
+        ? new ColumnBounds(widenDecimal(min, -1), widenDecimal(max, 1), mayHaveNulls, mayHaveValues)
+        : this;
+  }
+
+  /** The stored decimals are rounded, so a bound moves outward by one unit. */
+  private static ScalarValue widenDecimal(ScalarValue bound, int direction) {
+    return bound.isNull()
+        ? bound
+        : ScalarValue.ofNumeric(
+            DataType.NUMERIC,
+            bound
+                .toBigDecimal(StoredNumerics.DECIMAL_TYPE)
+                .add(BigDecimal.valueOf(direction, StoredNumerics.DECIMAL_TYPE.scale())));
   }
 }

@@ -76,7 +76,7 @@ public final class StatisticsFilter {
 
   private static @Nullable EqualityConstraint createConstraint(
       Column column, List<ScalarValue> values) {
-    if (!isComparedAsStored(column.type())) {
+    if (!isComparedAsStored(column.type()) || column.type().isUnconstrainedNumeric()) {
       return null;
     }
     return new EqualityConstraint(

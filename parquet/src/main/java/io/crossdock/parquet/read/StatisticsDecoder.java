@@ -90,6 +90,7 @@ public final class StatisticsDecoder {
     boolean hasOrder =
         leaf.storageType() != Type.INT96
             && type.kind() != TypeKind.INTERVAL
+            && !type.isUnconstrainedNumeric()
             && (hasColumnOrders || hasSignedOrder());
     if (minBytes == null || maxBytes == null || !hasOrder) {
       return new ColumnBounds(

@@ -7,6 +7,7 @@ import io.crossdock.parquet.format.LittleEndian;
 import io.crossdock.parquet.format.ParquetFormatException;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
 import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
@@ -18,7 +19,9 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.Utf8;
+import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
+import java.time.ZoneOffset;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +55,8 @@ final class ValueConverter {
         };
     boolean isInPlace =
         leaf.representation() == Representation.ALWAYS_NULL
-            || rawType.getPhysicalType() == targetType.getPhysicalType();
+            || (rawType.getPhysicalType() == targetType.getPhysicalType()
+                && !targetType.isUnconstrainedNumeric());
     this.leaf = leaf;
     this.storedType = isInPlace ? targetType : rawType;
     this.output = isInPlace ? null : FlatVector.create(targetType);
@@ -62,6 +66,7 @@ final class ValueConverter {
   private static boolean isReadableAs(LeafColumn leaf, DataType target) {
     DataType source = leaf.type();
     return source.equals(target)
+        || (target.isUnconstrainedNumeric() && source.kind() == TypeKind.TEXT)
         || leaf.representation() == Representation.ALWAYS_NULL
         || switch (target.kind()) {
           case SMALLINT, INTEGER ->
@@ -92,6 +97,9 @@ final class ValueConverter {
 
   /** Returns {@code stored}, converted in place, or a reused vector. No value is NULL. */
   FlatVector convertValues(FlatVector stored) {
+    if (output instanceof BytesVector numbers) {
+      return parseNumbers((BytesVector) stored, numbers);
+    }
     FlatVector result = stored;
     if (output != null) {
       output.reset(stored.getSize());
@@ -129,6 +137,9 @@ final class ValueConverter {
       BigDecimal number = ScalarValue.readRow(values, i).toBigDecimal(values.getType());
       if (result instanceof DoubleVector doubles) {
         doubles.appendDouble(number.doubleValue());
+      } else if (result.getType().isUnconstrainedNumeric()) {
+        // The column pads a value that has no exact copy.
+        Decimals.appendBigDecimal(result, number.stripTrailingZeros());
       } else if (number.precision() - number.scale()
               > result.getType().precision() - result.getType().scale()
           && number.signum() != 0) {
@@ -138,6 +149,16 @@ final class ValueConverter {
       } else {
         ScalarValue.ofNumeric(result.getType(), number).appendTo(result);
       }
+    }
+    return result;
+  }
+
+  /** Reads the exact copy of an unconstrained NUMERIC column. */
+  private static FlatVector parseNumbers(BytesVector text, BytesVector result) {
+    result.clear();
+    for (int i = 0; i < text.getSize(); i++) {
+      ValueText.appendParsed(
+          text.getData(), text.getStarts()[i], text.getLengths()[i], ZoneOffset.UTC, result);
     }
     return result;
   }

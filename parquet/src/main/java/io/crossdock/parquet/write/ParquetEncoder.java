@@ -7,6 +7,7 @@ import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.parquet.format.SchemaParser;
 import io.crossdock.parquet.write.ChunkBuilder.EncodedChunk;
+import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget.Compression;
 import io.crossdock.plan.table.WrittenFile.ColumnMetrics;
@@ -49,6 +50,7 @@ public final class ParquetEncoder {
 
   private final List<SchemaElement> schema;
   private final List<ParquetField> fields;
+  private final int columnCount;
   private final PageBuffers buffers = new PageBuffers();
   private final List<LeafWriter> leafWriters = new ArrayList<>();
   private final Queue<LeafWriter> leavesWithFullPage = new ArrayDeque<>();
@@ -62,7 +64,8 @@ public final class ParquetEncoder {
   private int rowGroupRowCount;
 
   public ParquetEncoder(List<TableColumn> columns, Compression compression) {
-    SchemaBuilder builder = new SchemaBuilder(columns);
+    SchemaBuilder builder = new SchemaBuilder(StoredNumerics.listFileColumns(columns));
+    columnCount = columns.size();
     schema = builder.getElements();
     fields = SchemaParser.parseSchema(schema, List.of());
     CompressionCodec codec =
@@ -103,12 +106,13 @@ public final class ParquetEncoder {
    * time with {@link #encodeNextPart}; otherwise the next call encodes all columns.
    */
   public void bufferBatch(RowBatch batch) {
+    RowBatch fileBatch = fields.size() == columnCount ? batch : StoredNumerics.convertBatch(batch);
     for (int offset = 0; offset < batch.rowCount(); ) {
       encodePendingRows();
       int count =
           Math.min(batch.rowCount() - offset, PAGE_ROW_COUNT - rowGroupRowCount % PAGE_ROW_COUNT);
       for (int i = 0; i < fieldWriters.size(); i++) {
-        fieldWriters.get(i).appendRows(batch.getColumn(i), offset, count);
+        fieldWriters.get(i).appendRows(fileBatch.getColumn(i), offset, count);
       }
       offset += count;
       rowCount += count;
@@ -296,6 +300,7 @@ public final class ParquetEncoder {
   /** Returns the metrics of the top-level flat columns of a finished file. */
   public List<ColumnMetrics> getColumnMetrics() {
     return fields.stream()
+        .limit(columnCount)
         .filter(field -> !field.type().isNested())
         .map(field -> leafWriters.get(field.requireLeaf().index()).getMetrics(field.fieldId()))
         .toList();

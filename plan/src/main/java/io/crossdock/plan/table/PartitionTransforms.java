@@ -30,7 +30,7 @@ public final class PartitionTransforms {
 
   public static DataType getResultType(Transform transform, DataType sourceType) {
     return switch (transform) {
-      case IDENTITY, TRUNCATE, VOID -> sourceType;
+      case IDENTITY, TRUNCATE, VOID -> StoredNumerics.getStoredType(sourceType);
       case DAY -> DataType.DATE;
       case YEAR, MONTH, HOUR, BUCKET -> DataType.INTEGER;
     };
@@ -43,6 +43,9 @@ public final class PartitionTransforms {
   public static void applyTransform(
       Transform transform, int parameter, ColumnVector input, int rowCount, FlatVector output) {
     output.clear();
+    if (input.getType().isUnconstrainedNumeric()) {
+      input = StoredNumerics.convertToDecimals(input, rowCount);
+    }
     if (transform == Transform.IDENTITY) {
       output.appendRange(input, 0, rowCount);
       return;

@@ -1,7 +1,7 @@
 package io.crossdock.sql.conversion;
 
 import com.google.common.primitives.Longs;
-import io.crossdock.execution.expression.ConstantFolder;
+import io.crossdock.execution.function.ArrayDimensions;
 import io.crossdock.execution.function.Casts;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.ResolvedFunction;
@@ -14,7 +14,6 @@ import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.Decimals;
 import io.crossdock.vector.Intervals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -27,6 +26,7 @@ import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,14 +49,15 @@ final class Coercions {
       Arrays.stream(ComparisonOperator.values())
           .collect(Collectors.toMap(ComparisonOperator::getSymbol, operator -> operator));
 
-  private final EvaluationContext context;
   private ZoneId timeZone;
+  private final EvaluationContext context;
   private final List<Literal> parameters;
   private final List<DataType> parameterTypes;
   private final IdentityHashMap<Expression, Integer> untypedParameterIndexes =
       new IdentityHashMap<>();
 
   Coercions(EvaluationContext context, List<Literal> parameters) {
+
     this.context = context;
     timeZone = TimeZones.parseZone(context.timeZone());
     this.parameters = parameters;
@@ -140,7 +141,11 @@ final class Coercions {
       // Long lists of numbers are common, and these two conversions need no kernel.
       if (type.equals(DataType.BIGINT) && literalType.isInteger()) {
         return new Literal(type, value);
-      } else if (type.kind() == TypeKind.NUMERIC && type.scale() >= literalType.scale()) {
+      } else if (type.isUnconstrainedNumeric()) {
+        return new Literal(type, ScalarValue.ofNumeric(type, value.toBigDecimal(literalType)));
+      } else if (type.kind() == TypeKind.NUMERIC
+          && !literalType.isUnconstrainedNumeric()
+          && type.scale() >= literalType.scale()) {
         BigDecimal number = value.toBigDecimal(literalType).setScale(type.scale());
         if (number.precision() <= type.precision()) {
           return new Literal(type, ScalarValue.ofNumeric(type, number));
@@ -180,6 +185,13 @@ final class Coercions {
     return expressions.stream().map(expression -> convertType(expression, type)).toList();
   }
 
+  List<Expression> convertPreservingScales(List<Expression> expressions) {
+    return convertTypes(
+        expressions,
+        Collections.nCopies(
+            expressions.size(), TypeCoercion.deriveScalePreservingType(expressions)));
+  }
+
   Expression createComparison(ComparisonOperator operator, Expression left, Expression right) {
     DataType type = TypeCoercion.findComparisonType(left.type(), right.type());
     if (type == null) {
@@ -194,16 +206,17 @@ final class Coercions {
   }
 
   Expression createCall(String name, List<Expression> arguments) {
-    if (name.equals("round")
-        && arguments.size() == 2
-        && arguments.getLast() instanceof Literal(DataType type, ScalarValue.LongValue(long scale))
-        && type.isInteger()
-        && scale >= 0
-        && scale < Decimals.UNCONSTRAINED.scale()
-        && isUnconstrainedCast(arguments.getFirst())) {
-      return convertType(
-          arguments.getFirst().getChildren().getFirst(),
-          DataType.ofNumeric(DataType.MAX_PRECISION, (int) scale));
+    if (ArrayDimensions.ignoresDimensions(name)) {
+      arguments =
+          arguments.stream()
+              .map(argument ->
+                  ArrayDimensions.isMultidimensional(argument.type())
+                      ? createCall("flatten_array", List.of(argument))
+                      : argument)
+              .toList();
+    }
+    if (name.equals("greatest") || name.equals("least")) {
+      arguments = convertPreservingScales(arguments);
     }
     ResolvedFunction function = FunctionRegistry.resolveFunction(name, arguments);
     return new Expression.Call(
@@ -225,12 +238,7 @@ final class Coercions {
           ? castToAnyNumeric(operand, type)
           : convertType(operand, type);
     }
-    Expression value =
-        convertType(
-            type.kind() == TypeKind.NUMERIC && isUnconstrainedCast(operand)
-                ? operand.getChildren().getFirst()
-                : operand,
-            type);
+    Expression value = convertType(operand, type);
     if (!typeName.restrictsValues()) {
       return value;
     } else if (type.kind() == TypeKind.INTERVAL) {
@@ -273,15 +281,6 @@ final class Coercions {
         checked, new TypeName(modifier.typeName(), value.type(), modifier.value()));
   }
 
-  /**
-   * Returns true for {@code x::numeric}. That cast fails for a value with too many digits, so an
-   * expression that rounds its result converts {@code x} directly.
-   */
-  private static boolean isUnconstrainedCast(Expression expression) {
-    return expression instanceof Expression.Cast
-        && expression.type().equals(Decimals.UNCONSTRAINED);
-  }
-
   /** Rounds a time or timestamp to {@code digitCount} digits of a second. */
   private Expression roundFraction(Expression value, int digitCount) {
     long unitMicros = Math.powExact(10L, TypeName.MICROSECOND_DIGITS - digitCount);
@@ -309,15 +308,6 @@ final class Coercions {
   private Expression castToAnyNumeric(Expression operand, DataType defaultType) {
     if (isExactNumber(operand.type())) {
       return convertType(operand, TypeCoercion.toNumericType(operand.type()));
-    } else if (operand.type().isFloatingPoint()
-        && ConstantFolder.foldConstants(operand, context)
-            instanceof Literal(DataType type, ScalarValue.DoubleValue(double value))
-        && Double.isFinite(value)) {
-      BigDecimal number = Casts.convertToDecimal(value, type).stripTrailingZeros();
-      if (fitsNumeric(number)) {
-        DataType exactType = TypeCoercion.getLiteralType(number);
-        return new Literal(exactType, ScalarValue.ofNumeric(exactType, number));
-      }
     } else if (operand instanceof Literal literal
         && literal.value() instanceof ScalarValue.BytesValue text) {
       BigDecimal number = NumberText.parseNumeric(text.toString());
@@ -329,7 +319,7 @@ final class Coercions {
   }
 
   private static boolean fitsNumeric(BigDecimal number) {
-    return number.stripTrailingZeros().scale() <= TypeCoercion.getLiteralType(number).scale()
+    return number.scale() <= TypeCoercion.getLiteralType(number).scale()
         && (long) number.precision() - number.scale() <= DataType.MAX_PRECISION;
   }
 
@@ -342,8 +332,9 @@ final class Coercions {
     }
     BigDecimal number = NumberText.parseNumeric(text);
     DataType type = TypeCoercion.getLiteralType(number);
-    if (!fitsNumeric(number) && (text.contains("e") || text.contains("E"))) {
-      type = DataType.DOUBLE;
+    if (!fitsNumeric(number)) {
+      boolean hasExponent = text.contains("e") || text.contains("E");
+      type = hasExponent && type.scale() == 0 ? DataType.DOUBLE : DataType.NUMERIC;
     }
     return new Literal(type, ValueText.parse(type, text, timeZone));
   }

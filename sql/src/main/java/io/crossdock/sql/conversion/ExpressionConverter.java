@@ -182,14 +182,15 @@ final class ExpressionConverter {
                   operands.subList(1, operands.size()));
       case COALESCE ->
           new Expression.Coalesce(
-              coercions.convertToCommonType(withoutMultiplier().convertExpressions(operands)));
+              coercions.convertPreservingScales(withoutMultiplier().convertExpressions(operands)));
       case NULLIF -> coercions.createCall("nullif", convertExpressions(operands));
       case ARRAY -> {
         if (operands.isEmpty()) {
           throw new QueryException(
               SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
         }
-        yield coercions.createCall("array", convertExpressions(operands));
+        yield coercions.createCall(
+            "array", coercions.convertPreservingScales(convertExpressions(operands)));
       }
       case SUBSCRIPT ->
           coercions.createCall(

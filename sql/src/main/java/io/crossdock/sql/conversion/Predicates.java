@@ -8,7 +8,6 @@ import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.Expressions;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
@@ -137,7 +136,7 @@ final class Predicates {
           coercions.convertType(
               array,
               DataType.ofArray(
-                  elementType.kind() == TypeKind.NUMERIC ? Decimals.UNCONSTRAINED : elementType));
+                  elementType.kind() == TypeKind.NUMERIC ? DataType.NUMERIC : elementType));
     } else if (array.type().kind() != TypeKind.ARRAY) {
       throw new QueryException(
           SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");

@@ -5,7 +5,6 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.sql.validation.AlgebraNodes.RecursiveUnion;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
@@ -76,13 +75,13 @@ final class RecursionEvaluator {
   }
 
   /**
-   * The types are those of the first term. A NUMERIC takes the scale of the recursive term, and if
-   * that grows with each iteration, the scale of a NUMERIC without a precision.
+   * The types are those of the first term. A NUMERIC to which the recursive term adds fraction
+   * digits is unconstrained.
    */
   private List<DataType> deriveTypes() {
     List<DataType> current =
-        firstTerm.fields().stream().map(Column::type).map(type -> widenType(type, 0)).toList();
-    for (int minScale = 0; ; minScale = Decimals.UNCONSTRAINED.scale()) {
+        firstTerm.fields().stream().map(Column::type).map(RecursionEvaluator::widenType).toList();
+    while (true) {
       ConvertedPlan next =
           new RelationConverter(
                   context.startIteration(union.getWorkTable(), new EvaluatedRows(current, FEATURE)))
@@ -90,7 +89,10 @@ final class RecursionEvaluator {
       List<DataType> widened = new ArrayList<>();
       for (DataType type : current) {
         DataType common = matchType(widened.size(), type, next.getUntypedField(widened.size()));
-        widened.add(common.equals(type) ? type : widenType(common, minScale));
+        widened.add(
+            common.equals(type)
+                ? type
+                : common.kind() == TypeKind.NUMERIC ? DataType.NUMERIC : common);
       }
       if (widened.equals(current)) {
         return current;
@@ -110,10 +112,8 @@ final class RecursionEvaluator {
     return common;
   }
 
-  private static DataType widenType(DataType type, int minScale) {
-    return type.kind() == TypeKind.NUMERIC
-        ? DataType.ofNumeric(DataType.MAX_PRECISION, Math.max(type.scale(), minScale))
-        : type;
+  private static DataType widenType(DataType type) {
+    return type.precision() > 0 ? DataType.ofNumeric(DataType.MAX_PRECISION, type.scale()) : type;
   }
 
   private int compareRows(List<ScalarValue> left, List<ScalarValue> right) {

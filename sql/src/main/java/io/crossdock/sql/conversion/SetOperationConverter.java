@@ -38,7 +38,7 @@ final class SetOperationConverter {
       fields.add(
           context.createColumn(
               field.name(),
-              TypeCoercion.deriveCommonType(
+              TypeCoercion.deriveScalePreservingType(
                   plans.stream().map(plan -> plan.getUntypedField(index)).toList())));
     }
     List<PlanNode> inputs = plans.stream().map(plan -> convertOperand(plan, fields)).toList();

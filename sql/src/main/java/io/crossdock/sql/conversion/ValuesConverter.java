@@ -103,7 +103,7 @@ final class ValuesConverter {
                   : converter.convertLeaf(item);
       values.add(target == null ? value : context.coercions.convertForAssignment(value, target));
     }
-    return target == null ? context.coercions.convertToCommonType(values) : values;
+    return target == null ? context.coercions.convertPreservingScales(values) : values;
   }
 
   private static List<Construct> getItems(RexNode list) {

@@ -1,5 +1,7 @@
 package io.crossdock.sql.optimizer;
 
+import static io.crossdock.execution.function.TypeCoercion.getIntegerDigits;
+
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
@@ -32,7 +34,8 @@ final class CastUnwrapper {
     ComparisonOperator operator = comparison.operator();
     if (isExactNumber(type)
         && isExactNumber(castType)
-        && castType.scale() >= type.scale()
+        && !type.isUnconstrainedNumeric()
+        && (castType.isUnconstrainedNumeric() || castType.scale() >= type.scale())
         && getIntegerDigits(castType) >= getIntegerDigits(type)
         && (castType.kind() == TypeKind.NUMERIC || type.isInteger())) {
       // The cast is injective and increasing, so a constant of the operand's type compares equally.
@@ -82,14 +85,5 @@ final class CastUnwrapper {
 
   private static boolean isExactNumber(DataType type) {
     return type.isInteger() || type.kind() == TypeKind.NUMERIC;
-  }
-
-  private static int getIntegerDigits(DataType type) {
-    return switch (type.kind()) {
-      case SMALLINT -> 5;
-      case INTEGER -> 10;
-      case BIGINT -> 19;
-      default -> type.precision() - type.scale();
-    };
   }
 }

@@ -142,7 +142,7 @@ final class TopNAggregationRewriter {
   private static boolean hasExactBound(DataType type) {
     return switch (type.kind()) {
       case SMALLINT, INTEGER, BIGINT -> true;
-      case NUMERIC -> type.precision() <= MAX_SUMMED_PRECISION;
+      case NUMERIC -> !type.isUnconstrainedNumeric() && type.precision() <= MAX_SUMMED_PRECISION;
       default -> false;
     };
   }

@@ -288,8 +288,7 @@ final class ExpressionParser {
       if (cursor.acceptTokens("::")) {
         operand = typeParser.parseCast(operand);
       } else if (cursor.acceptTokens("[")) {
-        operand = parseSubscript(operand);
-        cursor.expectTokens("]");
+        operand = parseSubscripts(operand);
       } else if (cursor.acceptTokens(".")) {
         if (cursor.acceptTokens("*")) {
           return createCall(Form.ALL_FIELDS, operand);
@@ -301,16 +300,32 @@ final class ExpressionParser {
     }
   }
 
-  private SqlNode parseSubscript(SqlNode array) throws ParseException {
-    SqlNode index = cursor.isAt(":") ? createConstant(ConstantKind.NUMBER, "1") : parseExpression();
-    if (!cursor.acceptTokens(":")) {
-      return createCall(Form.SUBSCRIPT, array, index);
+  /** If one of consecutive subscripts is a slice, all are, and {@code [n]} means {@code [1:n]}. */
+  private SqlNode parseSubscripts(SqlNode array) throws ParseException {
+    List<SqlNode> operands = new ArrayList<>(List.of(array));
+    boolean isSlice = false;
+    do {
+      SqlNode first = createConstant(ConstantKind.NUMBER, "1");
+      SqlNode last = cursor.isAt(":") ? first : parseExpression();
+      if (cursor.acceptTokens(":")) {
+        isSlice = true;
+        first = last;
+        last =
+            cursor.isAt("]")
+                ? createConstant(ConstantKind.NUMBER, Integer.toString(Integer.MAX_VALUE))
+                : parseExpression();
+      }
+      cursor.expectTokens("]");
+      operands.addAll(List.of(first, last));
+    } while (cursor.acceptTokens("["));
+    if (isSlice) {
+      return createCall(Form.SUBSCRIPT, operands);
     }
-    SqlNode lastIndex =
-        cursor.isAt("]")
-            ? createConstant(ConstantKind.NUMBER, Integer.toString(Integer.MAX_VALUE))
-            : parseExpression();
-    return createCall(Form.SUBSCRIPT, array, index, lastIndex);
+    SqlNode element = array;
+    for (int i = 2; i < operands.size(); i += 2) {
+      element = createCall(Form.SUBSCRIPT, element, operands.get(i));
+    }
+    return element;
   }
 
   private SqlNode parsePrimary() throws ParseException {

@@ -7,7 +7,6 @@ import io.crossdock.sql.syntax.Construct.ConstantKind;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
@@ -225,7 +224,7 @@ final class TypeParser {
 
   private TypeName parseNumeric() throws ParseException {
     if (!cursor.acceptTokens("(")) {
-      return createType("numeric", Decimals.UNCONSTRAINED);
+      return createType("numeric", DataType.NUMERIC);
     }
     int precision = cursor.parseUnsignedInteger();
     int scale = cursor.acceptTokens(",") ? cursor.parseUnsignedInteger() : 0;

@@ -91,6 +91,16 @@ public final class NumberText {
         + Math.abs(exponent);
   }
 
+  /** Returns the number of bytes after the decimal point, or 0 if there is none. */
+  static int countFractionDigits(byte[] data, int start, int length) {
+    for (int count = 0; count < length; count++) {
+      if (data[start + length - 1 - count] == '.') {
+        return count;
+      }
+    }
+    return 0;
+  }
+
   static void appendDecimal(long unscaled, int scale, TextBuffer output) {
     if (scale == 0) {
       output.appendLong(unscaled);

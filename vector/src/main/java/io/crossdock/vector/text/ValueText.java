@@ -15,6 +15,7 @@ import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.ScaledDecimals;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import java.io.ByteArrayOutputStream;
@@ -118,7 +119,15 @@ public final class ValueText {
         return;
       }
       case SMALLINT, INTEGER, BIGINT, NUMERIC -> {
-        long value = NumberText.parseUnscaled(data, offset, length, type.scale());
+        int scale =
+            type.isUnconstrainedNumeric()
+                ? NumberText.countFractionDigits(data, offset, length)
+                : type.scale();
+        long value = NumberText.parseUnscaled(data, offset, length, scale);
+        if (value != NumberText.NO_MATCH && output instanceof BytesVector numbers) {
+          ScaledDecimals.appendUnscaled(numbers, value >> 63, value, scale);
+          return;
+        }
         if (value != NumberText.NO_MATCH && !type.isInteger()) {
           Decimals.appendUnscaled(output, value >> 63, value);
           return;
@@ -175,7 +184,7 @@ public final class ValueText {
       case SMALLINT, INTEGER, BIGINT -> appendInteger(NumberText.parseInteger(text, type), output);
       case REAL, DOUBLE ->
           ((DoubleVector) output).appendDouble(NumberText.parseFloatingPoint(text, type));
-      case NUMERIC -> Decimals.appendConverted(output, NumberText.parseNumeric(text));
+      case NUMERIC -> Decimals.appendBigDecimal(output, NumberText.parseNumeric(text));
       case BYTEA -> ((BytesVector) output).appendBytes(parseBytea(text));
       case UUID -> appendUuid(text, (Int128Vector) output);
       case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->

@@ -1,0 +1,113 @@
+package io.crossdock.vector;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteOrder;
+import java.util.stream.IntStream;
+
+/**
+ * The values of NUMERIC without a precision, each of which has its own scale. A value is its scale
+ * in two bytes, and then its unscaled value in big-endian two's complement: 8 or 16 bytes if those
+ * suffice, and otherwise as few as possible.
+ */
+public final class ScaledDecimals {
+  /** PostgreSQL's limit on fraction digits. */
+  private static final int MAX_SCALE = 16_383;
+
+  private static final VarHandle SHORTS =
+      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final int LONG_VALUE_BYTES = Short.BYTES + Long.BYTES;
+  private static final int INT128_VALUE_BYTES = LONG_VALUE_BYTES + Long.BYTES;
+  private static final double MAX_ESTIMATE_ERROR = 1e-12;
+  private static final double[] INVERSE_POWERS =
+      IntStream.range(0, 100).mapToDouble(scale -> Math.pow(10, -scale)).toArray();
+
+  private ScaledDecimals() {}
+
+  public static int getScale(BytesVector vector, int row) {
+    return (short) SHORTS.get(vector.getData(), vector.starts[row]);
+  }
+
+  public static boolean fitsLong(BytesVector vector, int row) {
+    return vector.lengths[row] == LONG_VALUE_BYTES;
+  }
+
+  /** Returns the low word of the unscaled value. */
+  public static long getLow(BytesVector vector, int row) {
+    return (long)
+        LONGS.get(vector.getData(), vector.starts[row] + vector.lengths[row] - Long.BYTES);
+  }
+
+  static BigDecimal decodeValue(byte[] data, int start, int length) {
+    int scale = (short) SHORTS.get(data, start);
+    return length == LONG_VALUE_BYTES
+        ? BigDecimal.valueOf((long) LONGS.get(data, start + Short.BYTES), scale)
+        : new BigDecimal(new BigInteger(data, start + Short.BYTES, length - Short.BYTES), scale);
+  }
+
+  /** Appends a 128-bit unscaled value that has at most 38 integer digits at {@code scale}. */
+  public static void appendUnscaled(BytesVector vector, long high, long low, int scale) {
+    boolean fitsLong = Decimals.fitsLong(high, low);
+    int position = appendScale(vector, scale, fitsLong ? Long.BYTES : 2 * Long.BYTES);
+    if (!fitsLong) {
+      LONGS.set(vector.getData(), position, high);
+      position += Long.BYTES;
+    }
+    LONGS.set(vector.getData(), position, low);
+  }
+
+  /** Appends {@code value} without rounding, and without a limit on its integer digits. */
+  public static void appendValue(BytesVector vector, BigDecimal value) {
+    if (value.scale() > MAX_SCALE) {
+      throw Decimals.createOverflow(vector.getType());
+    }
+    int scale = Math.max(0, value.scale());
+    BigInteger unscaled = value.setScale(scale).unscaledValue();
+    if (unscaled.bitLength() < Long.SIZE) {
+      appendUnscaled(vector, unscaled.longValue() >> 63, unscaled.longValue(), scale);
+    } else if (unscaled.bitLength() < 2 * Long.SIZE) {
+      appendUnscaled(
+          vector, unscaled.shiftRight(Long.SIZE).longValue(), unscaled.longValue(), scale);
+    } else {
+      byte[] bytes = unscaled.toByteArray();
+      int position = appendScale(vector, scale, bytes.length);
+      System.arraycopy(bytes, 0, vector.getData(), position, bytes.length);
+    }
+  }
+
+  static int compareRows(BytesVector left, int i, BytesVector right, int j) {
+    double first = estimateValue(left, i);
+    double second = estimateValue(right, j);
+    return Math.abs(first - second) > MAX_ESTIMATE_ERROR * Math.abs(first)
+        ? Double.compare(first, second)
+        : Decimals.toBigDecimal(left, i).compareTo(Decimals.toBigDecimal(right, j));
+  }
+
+  /** Returns NaN for a value with many digits. */
+  private static double estimateValue(BytesVector vector, int row) {
+    int scale = getScale(vector, row);
+    if (vector.lengths[row] > INT128_VALUE_BYTES || scale >= INVERSE_POWERS.length) {
+      return Double.NaN;
+    }
+    long low = getLow(vector, row);
+    double unscaled = (double) low;
+    if (!fitsLong(vector, row)) {
+      long high = (long) LONGS.get(vector.getData(), vector.starts[row] + Short.BYTES);
+      unscaled += ((double) high + (low < 0 ? 1 : 0)) * 0x1p64;
+    }
+    return unscaled * INVERSE_POWERS[scale];
+  }
+
+  /** Appends a row, and returns the position of its unscaled value of {@code byteCount} bytes. */
+  private static int appendScale(BytesVector vector, int scale, int byteCount) {
+    int length = Short.BYTES + byteCount;
+    int start = vector.allocateData(length);
+    SHORTS.set(vector.getData(), start, (short) scale);
+    vector.appendView(start, length);
+    return start + Short.BYTES;
+  }
+}
