@@ -9,6 +9,7 @@ import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Construct.Form;
+import io.crossdock.sql.syntax.SetReturningFunctions;
 import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.sql.validation.AlgebraNodes;
 import io.crossdock.vector.DataType;
@@ -226,7 +227,7 @@ final class ExpressionConverter {
   }
 
   private Expression convertFunction(String name, List<RexNode> operands) {
-    if (RowMultiplier.isSetReturning(name)) {
+    if (SetReturningFunctions.hasFunction(name)) {
       if (multiplier == null) {
         throw QueryException.createUnsupported(
             "set-returning function "

@@ -1,5 +1,7 @@
 package io.crossdock.sql.conversion;
 
+import static io.crossdock.sql.syntax.SetReturningFunctions.ARRAY_FUNCTIONS;
+
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Literal;
@@ -30,21 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class RowMultiplier {
   private static final int MAX_WINDOWS_PER_ROW = 100_000;
 
-  /** The function that returns the rows of each set-returning function as an array. */
-  private static final Map<String, String> ARRAY_FUNCTIONS =
-      Map.ofEntries(
-          Map.entry("generate_series", "generate_series_array"),
-          Map.entry("regexp_split_to_table", "regexp_split_to_array"),
-          Map.entry("string_to_table", "string_to_array"),
-          Map.entry("regexp_matches", "regexp_matches_array"),
-          Map.entry("json_array_elements", "json_elements_array"),
-          Map.entry("jsonb_array_elements", "json_elements_array"),
-          Map.entry("json_array_elements_text", "json_elements_text_array"),
-          Map.entry("jsonb_array_elements_text", "json_elements_text_array"),
-          Map.entry("jsonb_path_query", "jsonb_path_items_array"),
-          Map.entry("json_object_keys", "json_keys_array"),
-          Map.entry("jsonb_object_keys", "json_keys_array"));
-
   private final QueryContext context;
   private final PlanBuilder builder;
 
@@ -58,10 +45,6 @@ public final class RowMultiplier {
   RowMultiplier(QueryContext context, PlanBuilder builder) {
     this.context = context;
     this.builder = builder;
-  }
-
-  public static boolean isSetReturning(String name) {
-    return name.equals("unnest") || ARRAY_FUNCTIONS.containsKey(name);
   }
 
   /** Returns the column of a function's values, which exists after {@link #addUnnest}. */

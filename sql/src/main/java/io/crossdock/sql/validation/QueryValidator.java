@@ -208,7 +208,8 @@ final class QueryValidator extends SqlValidatorImpl {
             call,
             construct ->
                 construct instanceof Construct.Aggregate || construct == Construct.Form.QUERY)
-        || !(call.getConstruct() instanceof Construct.Function)) {
+        || !(call.getConstruct() instanceof Construct.Function
+            || call.getConstruct() instanceof Construct.WindowFunction)) {
       call.getOperandList().forEach(operand -> validateFunctions(select, operand));
       return;
     }

@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.Queries;
+import io.crossdock.sql.syntax.SetReturningFunctions;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.validation.FromColumns.VisibleColumn;
 import io.crossdock.vector.DataType;
@@ -294,6 +295,17 @@ final class SelectResolver {
 
   /** Returns {@code row_number() OVER (PARTITION BY keys ORDER BY sortItems) = 1}. */
   private SqlNode createDistinctOnCondition(List<SqlNode> keys, List<SqlNode> sortItems) {
+    // The row number is computed before these functions multiply the rows.
+    if (outputs.stream()
+        .anyMatch(output ->
+            SyntaxNodes.containsConstruct(
+                output.expression(),
+                construct ->
+                    construct instanceof Construct.Function(String name)
+                        && SetReturningFunctions.hasFunction(name)))) {
+      throw QueryException.createUnsupported(
+          "set-returning functions in the select list of DISTINCT ON; call them in FROM");
+    }
     List<SqlNode> unsortedKeys = new ArrayList<>(keys);
     List<SqlNode> operands = new ArrayList<>(keys);
     List<Construct.SortOrder> sortOrders = new ArrayList<>();
