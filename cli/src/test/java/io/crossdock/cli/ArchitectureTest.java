@@ -1,11 +1,15 @@
 package io.crossdock.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.crossdock.execution.aggregate.Accumulator;
+import io.crossdock.execution.hash.GroupTable;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +23,43 @@ final class ArchitectureTest {
   @Test
   void modulesHaveNoCycles() {
     slices().matching("io.crossdock.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void workerPackagesHaveNoCycles() {
+    slices()
+        .matching("io.crossdock.(**)")
+        .that(describe("are in the worker", slice -> slice.getNamePart(1).startsWith("worker")))
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES);
+  }
+
+  /** Window functions have accumulators without groups, and joins have groups without them. */
+  @Test
+  void groupedAggregationHasOneImplementation() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(toPackages("execution.aggregate", "execution.window"))
+        .should()
+        .dependOnClassesThat()
+        .areAssignableTo(Accumulator.class)
+        .check(CLASSES);
+    classes()
+        .that()
+        .haveSimpleName("AggregateSet")
+        .should()
+        .onlyBeAccessed()
+        .byClassesThat()
+        .haveNameMatching(".*[.](AggregateSet|AggregationTable)([$].*)?")
+        .check(CLASSES);
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages("execution.state", "execution.stream", "worker"))
+        .should()
+        .dependOnClassesThat()
+        .areAssignableTo(GroupTable.class)
+        .check(CLASSES);
   }
 
   @Test

@@ -22,6 +22,8 @@ import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskAssignment.ProducerRange;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.worker.context.TaskContext;
+import io.crossdock.worker.context.WorkerContext;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

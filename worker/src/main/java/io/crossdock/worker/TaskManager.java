@@ -18,6 +18,7 @@ import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.SqlState;
+import io.crossdock.worker.context.WorkerContext;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -16,6 +16,8 @@ import io.crossdock.storage.BlobCache;
 import io.crossdock.storage.LocalFiles;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryPool;
+import io.crossdock.worker.context.Connectors;
+import io.crossdock.worker.context.WorkerContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.memory.MemoryClass;
+import io.crossdock.worker.context.WorkerConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

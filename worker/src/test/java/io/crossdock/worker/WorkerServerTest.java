@@ -34,6 +34,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
+import io.crossdock.worker.context.WorkerConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.cli.ByteSizeConverter;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.worker.WorkerConfig;
 import io.crossdock.worker.WorkerServer;
+import io.crossdock.worker.context.WorkerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;

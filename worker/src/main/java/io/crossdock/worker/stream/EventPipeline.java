@@ -29,7 +29,7 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowSelector;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
-import io.crossdock.worker.TaskContext;
+import io.crossdock.worker.context.TaskContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -10,7 +10,7 @@ import io.crossdock.storage.IoClass;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryReservation;
-import io.crossdock.worker.WorkerContext;
+import io.crossdock.worker.context.WorkerContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

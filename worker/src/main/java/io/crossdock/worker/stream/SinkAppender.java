@@ -10,7 +10,7 @@ import io.crossdock.plan.SortKey;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.vector.RowBatch;
-import io.crossdock.worker.WorkerContext;
+import io.crossdock.worker.context.WorkerContext;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;

@@ -3,7 +3,7 @@ package io.crossdock.worker.stream;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.rpc.Connection;
-import io.crossdock.worker.WorkerContext;
+import io.crossdock.worker.context.WorkerContext;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -17,7 +17,7 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryReservation;
-import io.crossdock.worker.WorkerContext;
+import io.crossdock.worker.context.WorkerContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;

@@ -1,4 +1,4 @@
-package io.crossdock.worker;
+package io.crossdock.worker.context;
 
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.S3Config;

@@ -1,4 +1,4 @@
-package io.crossdock.worker;
+package io.crossdock.worker.context;
 
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.exchange.channel.ChannelManager;

@@ -1,4 +1,4 @@
-package io.crossdock.worker;
+package io.crossdock.worker.context;
 
 import io.crossdock.connectors.kafka.KafkaScanOperator;
 import io.crossdock.connectors.parquet.ParquetConnector;
@@ -25,7 +25,7 @@ public final class Connectors {
   private final ParquetConnector parquet;
   private final BlobStore blobStore;
 
-  Connectors(
+  public Connectors(
       BlobStore blobStore,
       BlobCache diskCache,
       IoScheduler ioScheduler,

@@ -1,4 +1,4 @@
-package io.crossdock.worker;
+package io.crossdock.worker.context;
 
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentLostException;
@@ -37,7 +37,7 @@ public final class TaskFailures {
   /**
    * Returns the report; {@code isInput} tells the segments of input stages from the task's spills.
    */
-  static TaskFailed createReport(
+  public static TaskFailed createReport(
       AttemptId attempt, Throwable failure, Predicate<SegmentId> isInput, TaskMetrics metrics) {
     QueryException error = toQueryException(Failures.unwrap(failure));
     if (error instanceof SegmentLostException lost && isInput.test(lost.getSegmentId())) {

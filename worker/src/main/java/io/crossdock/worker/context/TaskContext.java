@@ -1,4 +1,4 @@
-package io.crossdock.worker;
+package io.crossdock.worker.context;
 
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.execution.operator.OperatorContext;
@@ -64,7 +64,7 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
         OperatorContext.super.getWorkingSetBytes());
   }
 
-  SecretCipher createSecretCipher() {
+  public SecretCipher createSecretCipher() {
     return new SecretCipher(worker.config().nodeSecret());
   }
 
