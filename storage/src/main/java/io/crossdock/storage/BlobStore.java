@@ -35,11 +35,18 @@ public interface BlobStore extends AutoCloseable {
     }
   }
 
+  /**
+   * Deletes the objects in as few requests as possible. After a failure, any of them can remain.
+   */
+  default void deleteAll(List<String> locations) throws IOException {
+    for (String location : locations) {
+      delete(location);
+    }
+  }
+
   /** Deletes every object below {@code directory}. */
   default void deleteDirectory(String directory) throws IOException {
-    for (BlobInfo blob : list(directory)) {
-      delete(blob.location());
-    }
+    deleteAll(list(directory).stream().map(BlobInfo::location).toList());
   }
 
   @Override

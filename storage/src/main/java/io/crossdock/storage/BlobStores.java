@@ -63,6 +63,12 @@ public final class BlobStores {
     }
 
     @Override
+    public void deleteAll(List<String> locations) throws IOException {
+      s3Store.deleteAll(locations.stream().filter(BlobStores::isRemote).toList());
+      fileStore.deleteAll(locations.stream().filter(location -> !isRemote(location)).toList());
+    }
+
+    @Override
     public void deleteDirectory(String directory) throws IOException {
       selectStore(directory).deleteDirectory(directory);
     }

@@ -10,13 +10,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
@@ -30,6 +36,7 @@ final class S3BlobStore implements BlobStore {
   private static final int MIN_PART_BYTES = 5 << 20;
 
   private static final int MAX_PART_BYTES = 1 << 30;
+  private static final int MAX_KEYS_PER_DELETION = 1000;
 
   /** A part is buffered in pages, because G1 needs contiguous free regions for one large array. */
   private static final int PAGE_BYTES = 64 << 10;
@@ -145,6 +152,42 @@ final class S3BlobStore implements BlobStore {
     endpoints.send(
         location,
         client -> client.deleteObject(request -> request.bucket(name.bucket()).key(name.key())));
+  }
+
+  @Override
+  public void deleteAll(List<String> locations) throws IOException {
+    Map<String, List<S3ObjectName>> namesByBucket =
+        locations.stream()
+            .map(S3ObjectName::parse)
+            .collect(Collectors.groupingBy(S3ObjectName::bucket));
+    for (List<S3ObjectName> names : namesByBucket.values()) {
+      for (int start = 0; start < names.size(); start += MAX_KEYS_PER_DELETION) {
+        deleteBatch(names.subList(start, Math.min(names.size(), start + MAX_KEYS_PER_DELETION)));
+      }
+    }
+  }
+
+  private void deleteBatch(List<S3ObjectName> names) throws IOException {
+    List<ObjectIdentifier> keys =
+        names.stream().map(name -> ObjectIdentifier.builder().key(name.key()).build()).toList();
+    DeleteObjectsRequest request =
+        DeleteObjectsRequest.builder()
+            .bucket(names.getFirst().bucket())
+            .delete(deletion -> deletion.objects(keys).quiet(true))
+            // The API requires Content-MD5, which the SDK no longer sends by default.
+            .overrideConfiguration(override -> override.addPlugin(LegacyMd5Plugin.create()))
+            .build();
+    // A reply with status 200 lists the keys that were not deleted.
+    for (S3Error error :
+        endpoints
+            .send(names.getFirst().toString(), client -> client.deleteObjects(request))
+            .errors()) {
+      if (!"NoSuchKey".equals(error.code())) {
+        throw new IOException(
+            "could not delete key %s of bucket %s: %s"
+                .formatted(error.key(), request.bucket(), error.code()));
+      }
+    }
   }
 
   @Override

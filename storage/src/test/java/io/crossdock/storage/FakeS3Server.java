@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The part of the S3 API that the blob store uses, for one bucket. It lists two keys per page. */
@@ -24,6 +25,7 @@ final class FakeS3Server implements AutoCloseable {
   final TreeMap<String, byte[]> objects = new TreeMap<>();
   final Map<String, TreeMap<Integer, byte[]>> uploads = new HashMap<>();
   final AtomicInteger unavailableReplyCount = new AtomicInteger();
+  final AtomicInteger batchDeletionCount = new AtomicInteger();
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
@@ -50,6 +52,8 @@ final class FakeS3Server implements AutoCloseable {
       sendXml(exchange, 503, "<Error><Code>ServiceUnavailable</Code></Error>");
     } else if (query.containsKey("list-type")) {
       listObjects(exchange, query);
+    } else if (query.containsKey("delete")) {
+      deleteObjects(exchange, new String(body, StandardCharsets.UTF_8));
     } else if (query.containsKey("uploads")) {
       uploads.put(key, new TreeMap<>());
       sendXml(
@@ -81,6 +85,27 @@ final class FakeS3Server implements AutoCloseable {
             ? "<NextContinuationToken>%s</NextContinuationToken>".formatted(keys.get(2))
             : "";
     sendXml(exchange, 200, "<ListBucketResult>" + contents + next + "</ListBucketResult>");
+  }
+
+  /** Refuses the key "protected" in a reply with status 200. */
+  private void deleteObjects(HttpExchange exchange, String xml) throws IOException {
+    List<String> keys =
+        Pattern.compile("<Key>(.*?)</Key>")
+            .matcher(xml)
+            .results()
+            .map(key -> key.group(1))
+            .toList();
+    if (keys.size() > 1000 || !exchange.getRequestHeaders().containsKey("Content-MD5")) {
+      sendXml(exchange, 400, "<Error><Code>InvalidRequest</Code></Error>");
+      return;
+    }
+    batchDeletionCount.incrementAndGet();
+    keys.stream().filter(key -> !key.equals("protected")).forEach(objects::remove);
+    String errors =
+        keys.contains("protected")
+            ? "<Error><Key>protected</Key><Code>AccessDenied</Code></Error>"
+            : "";
+    sendXml(exchange, 200, "<DeleteResult>" + errors + "</DeleteResult>");
   }
 
   private void continueUpload(

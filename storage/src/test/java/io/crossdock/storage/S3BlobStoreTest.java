@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,5 +112,20 @@ class S3BlobStoreTest {
     assertThat(store.list("s3://bucket/d"))
         .containsExactly(store.findInfo("s3://bucket/d/a").orElseThrow())
         .doesNotContain(original);
+  }
+
+  @Test
+  void deletesOneThousandObjectsPerRequest() throws IOException {
+    IntStream.range(0, 2001).forEach(index -> server.objects.put("key-" + index, new byte[1]));
+    store.deleteAll(server.objects.keySet().stream().map(key -> "s3://bucket/" + key).toList());
+    assertThat(server.objects).isEmpty();
+    assertThat(server.batchDeletionCount).hasValue(3);
+  }
+
+  @Test
+  void reportsKeyThatABatchDeletionRefuses() {
+    assertThatThrownBy(() -> store.deleteAll(List.of("s3://bucket/a", "s3://bucket/protected")))
+        .isInstanceOf(IOException.class)
+        .hasMessageContainingAll("protected", "AccessDenied");
   }
 }
