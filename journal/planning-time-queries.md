@@ -21,4 +21,4 @@ Calcite never sees the recursion. The parser turns `t AS (first UNION next)` int
 work table. The recursive term is converted again for each iteration, because substituting rows into one plan would be wrong
 for a nested query that also runs during planning.
 
-`UPDATE`, `DELETE` and `MERGE` plan twice, and a volatile query would give each plan other rows, so they refuse these constructs.
+A volatile `WITH` query reached the row limit in ordinary use, and is now a [shared stage](shared-rows.md).

@@ -15,7 +15,39 @@ None was timed; the choice was by the amount of new execution code and by the co
 | Copy-on-write in one query, files chosen by statistics | One scan | A join or subquery gives no bounds, so every MERGE rewrites the table. No row count for the command tag |
 | Copy-on-write in two queries | Rewrites only files with a changed row. Exact counts and the 21000 check come from the first query. No new operator | Conditions are evaluated more than once, so volatile ones are refused |
 
-The third was chosen. Both queries are generated SQL, so name resolution, coercions and decorrelation are the planner's.
+The third was built first, with both queries as generated SQL. It was wrong. It assumed that a source without volatile
+functions gives the same rows each time, because sorts break ties on the remaining columns. But each copy of the source kept
+other columns. An `UPDATE ... FROM (SELECT DISTINCT ON ...)` of 100 rows left 49,901 distinct ids of 50,000.
+
+## One job over row positions
+
+One [shared stage](shared-rows.md) now holds the file, position and assigned values of each changed row. The write scans the
+files that this stage names, and joins the changes by position. Its tasks report the replaced files and the row count, so no
+query runs during planning. A runtime filter on the path skips the other files after their footers. A plain predicate on the
+target is evaluated again instead of joined. Deletion vectors stayed out: a deleted row would remain in storage.
+
+A stage divides either splits or partitions, so a union with the inserted rows would shuffle every rewritten row and lose the
+order of the files. Inputs that fit a broadcast are therefore joined to a scan of one row, which one task reads.
+
+Moved rows, also those of compaction, store `_row_id` and `_last_updated_sequence_number`, as Iceberg version 3 requires.
+
+Seconds for a table of 4 million rows on 2 workers of 2 cores; range of three runs after one warm-up. The versions ran one after
+the other, at a load average of about 60, so only large differences mean anything.
+
+| Statement | Two queries | One job |
+| --- | --- | --- |
+| `DELETE` of one row, pruned by statistics | 0.09-0.13 | 0.11-0.17 |
+| `DELETE` of one row, not pruned | 0.10-0.13 | 0.14-0.22 |
+| `UPDATE` of all rows | 0.29-0.32 | 0.22-0.30 |
+| `UPDATE ... FROM`, 2 rows | 0.19-0.28 | 0.18-0.20 |
+| `UPDATE ... FROM`, all rows | 1.25-1.59 | 1.56-1.69 |
+| `MERGE` of 20,001 rows | 0.15-0.20 | 0.22-0.31 |
+| `REPLACE WHERE` of 1 million rows | 0.06 | 0.12-0.15 |
+
+`UPDATE ... FROM` of all rows first took 1.49-1.87 s. The filter that keeps one match per row was estimated to pass one row, so
+all changes were broadcast, and 8 spilling tasks read 39 million rows. With a corrected estimate that join is partitioned by
+position. That gained no time at this size, but its work no longer grows with the task count. It loses the row order of a table
+without a sort order.
 
 ## Conflicts
 

@@ -144,6 +144,25 @@ class RowChangeTest {
   }
 
   @Test
+  void manyChangesAreNotBroadcast() throws SQLException {
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(
+          connection,
+          "CREATE TABLE bulk AS SELECT generate_series(1, 1000) AS id; SET size_estimate_factor = 1000000");
+      for (String change :
+          List.of(
+              "UPDATE bulk SET id = k FROM bulk v(k) WHERE id = k",
+              "MERGE INTO bulk USING bulk v(k) ON id = k WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (k)")) {
+        assertThat(queryRows(connection, "EXPLAIN " + change))
+            .filteredOn(line -> line.contains("_pos = _pos"))
+            .singleElement()
+            .asString()
+            .doesNotContain("broadcast");
+      }
+    }
+  }
+
+  @Test
   void replaceWhereRefusesRowsOutsideItsCondition() throws SQLException {
     try (Connection connection = CLUSTER.connectAdmin()) {
       createParcels(connection, "replaced");

@@ -131,6 +131,9 @@ final class CardinalityEstimator {
       case Values values -> new Estimate(values.rows().size(), Map.of());
       case ExchangeRead read ->
           throw new IllegalArgumentException("stage " + read.stageId() + " has no estimate");
+      case Filter(Window window, Expression predicate) when removesDuplicates(window, predicate) ->
+          getEstimate(window)
+              .withRowCount(getEstimate(window).getGroupCount(window.partitionKeys()));
       case Filter filter ->
           FilterEstimator.applyConjuncts(
               getEstimate(filter.input()), Expressions.splitConjuncts(filter.predicate()));
@@ -170,6 +173,16 @@ final class CardinalityEstimator {
       case Sort _, Window _, PlanNode.Materialize _, PlanNode.Barrier _, TableWrite _ ->
           getEstimate(node.getInputs().getFirst());
     };
+  }
+
+  /** A filter on the row number within unordered partitions usually keeps one row of each. */
+  private static boolean removesDuplicates(Window window, Expression predicate) {
+    return window.sortKeys().isEmpty()
+        && !window.partitionKeys().isEmpty()
+        && window.calls().stream()
+            .anyMatch(call ->
+                call.name().equals("row_number")
+                    && Plans.readsOnly(predicate, List.of(call.output())));
   }
 
   private TableStatistics getStatistics(ScanSource source) {

@@ -14,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Estimates for the output of a node. {@code columns} can lack columns and can have extra ones. */
 record Estimate(double rowCount, Map<Column, ColumnEstimate> columns) {
@@ -39,9 +41,9 @@ record Estimate(double rowCount, Map<Column, ColumnEstimate> columns) {
       domainSize *= getColumn(column).domainSize();
       sourceRowCount = Math.max(sourceRowCount, getColumn(column).sourceRowCount());
     }
-    if (expression instanceof Case(List<When> branches, Literal _)
-        && branches.stream().allMatch(branch -> branch.result() instanceof Literal)) {
-      domainSize = branches.size() + 1;
+    Set<Expression> results = listResults(expression).collect(Collectors.toSet());
+    if (expression instanceof Case && results.stream().allMatch(Literal.class::isInstance)) {
+      domainSize = results.size();
     } else if ((expression instanceof Call call && CALENDAR_FUNCTIONS.contains(call.name()))
         || (expression instanceof Cast && expression.type().kind() == TypeKind.DATE)) {
       domainSize = Math.min(domainSize, CALENDAR_DOMAIN_SIZE);
@@ -51,6 +53,14 @@ record Estimate(double rowCount, Map<Column, ColumnEstimate> columns) {
       domainSize = rowCount;
     }
     return ColumnEstimate.ofDomain(Math.min(domainSize, sourceRowCount), sourceRowCount);
+  }
+
+  /** Returns the results of nested CASE expressions, or any other expression itself. */
+  private static Stream<Expression> listResults(Expression expression) {
+    return expression instanceof Case(List<When> branches, Expression defaultResult)
+        ? Stream.concat(branches.stream().map(When::result), Stream.of(defaultResult))
+            .flatMap(Estimate::listResults)
+        : Stream.of(expression);
   }
 
   /** Returns the number of distinct combinations of {@code keys}. */
