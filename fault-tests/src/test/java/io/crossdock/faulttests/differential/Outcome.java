@@ -14,7 +14,7 @@ import org.postgresql.core.Oid;
 import org.postgresql.jdbc.PgResultSet;
 
 /**
- * The rows or the error of a query.
+ * The rows or the error of a statement. A statement without a result has its row count as one row.
  *
  * @param sqlState null if the query succeeded
  */
@@ -26,7 +26,11 @@ record Outcome(List<String> typeNames, List<List<String>> rows, String sqlState,
   static Outcome runQuery(Connection connection, String sql) {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      ResultSet result = statement.executeQuery(sql);
+      if (!statement.execute(sql)) {
+ List<String> rowCount = List.of(Integer.toString(statement.getUpdateCount()));
+ return new Outcome(List.of("row count"), List.of(rowCount), null, "");
+}
+ResultSet result = statement.getResultSet();
       List<String> typeNames = new ArrayList<>();
       for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
         int oid = result.unwrap(PgResultSet.class).getColumnOID(column);

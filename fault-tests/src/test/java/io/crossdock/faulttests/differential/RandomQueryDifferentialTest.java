@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,14 +25,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Compares seeded random queries with PostgreSQL. The system properties {@code differential.seed},
- * {@code .queries}, {@code .threads} and {@code .options} (of {@code cluster start}) scale it up;
+ * Compares seeded random queries and scripts with PostgreSQL. The system properties {@code differential.seed},
+ * {@code .queries}, {@code .scripts}, {@code .threads} and {@code .options} (of {@code cluster start}) scale it up;
  * {@code differential.kills=true} also kills and restarts workers meanwhile.
  */
 class RandomQueryDifferentialTest {
   private static final long FIRST_SEED = Long.getLong("differential.seed", 1);
   private static final int QUERY_COUNT = Integer.getInteger("differential.queries", 900);
-  private static final int THREAD_COUNT = Integer.getInteger("differential.threads", 2);
+  private static final int SCRIPT_COUNT = Integer.getInteger("differential.scripts", 160);
+private static final int THREAD_COUNT = Integer.getInteger("differential.threads", 2);
   private static final List<Integer> SIZE_FACTORS = List.of(1, 3_000, 1_000_000);
   private static final List<Integer> REWRITE_SIZE_FACTORS = List.of(600, 3_000, 20_000);
 
@@ -58,7 +60,9 @@ class RandomQueryDifferentialTest {
           "(ROWS BETWEEN (?:\\w+ PRECEDING AND [1-9]\\d* PRECEDING|[1-9]\\d* FOLLOWING AND \\w+ FOLLOWING)) EXCLUDE TIES");
 
   private final AtomicLong nextSeed = new AtomicLong(FIRST_SEED);
-  private final AtomicInteger comparedCount = new AtomicInteger();
+  private final AtomicLong nextScriptSeed = new AtomicLong(FIRST_SEED);
+private final ScriptComparison scripts = new ScriptComparison();
+private final AtomicInteger comparedCount = new AtomicInteger();
   private final Multiset<Pattern> rewriteCounts = ConcurrentHashMultiset.create();
   private final Queue<String> differences = new ConcurrentLinkedQueue<>();
 
@@ -77,7 +81,7 @@ class RandomQueryDifferentialTest {
       List<Future<?>> clients = new ArrayList<>();
       for (int i = 0; i < THREAD_COUNT; i++) {
         DatabasePair pair = new DatabasePair(postgres.openConnection(), cluster.openConnection());
-        clients.add(executor.submit(() -> compareQueries(pair)));
+        clients.add(executor.submit(() -> runClient(pair)));
       }
       while (Boolean.getBoolean("differential.kills")
           && !clients.stream().allMatch(Future::isDone)) {
@@ -99,7 +103,8 @@ class RandomQueryDifferentialTest {
     System.out.printf(
         "Compared %d of %d random queries; %d differ; rewrites: %s%n",
         comparedCount.get(), QUERY_COUNT, differences.size(), rewriteCounts);
-    assertThat(
+    System.out.println(scripts.formatCounts());
+assertThat(
             differences.stream()
                 .sorted(Comparator.comparingInt(String::length))
                 .limit(200)
@@ -107,11 +112,32 @@ class RandomQueryDifferentialTest {
         .isEmpty();
     assertThat(comparedCount.get()).isGreaterThan(QUERY_COUNT * 8 / 10);
     assertThat(rewriteCounts).containsAll(REWRITE_PATTERNS);
+scripts.assertCoverage();
   }
 
-  private Void compareQueries(DatabasePair pair) throws SQLException {
-    try (pair) {
-      pair.executeSql("SET statement_timeout = '60s'");
+  private Void runClient(DatabasePair pair) throws SQLException { try (pair) {
+pair.executeSql("SET statement_timeout = '60s'");
+compareScripts(pair);
+pair.executeSql("RESET TimeZone; RESET search_path");
+compareQueries(pair);
+} return null; }
+
+private void compareScripts(DatabasePair pair) throws SQLException {
+for (long seed = nextScriptSeed.getAndIncrement(); seed < FIRST_SEED + SCRIPT_COUNT; seed = nextScriptSeed.getAndIncrement()) {
+SplittableRandom random = new SplittableRandom(~seed);
+String settings = applySettings(pair, SIZE_FACTORS.get(random.nextInt(SIZE_FACTORS.size())), MEMORY_LIMITS_KB.get(random.nextInt(MEMORY_LIMITS_KB.size())));
+String prefix = "script seed %d (%s) of ".formatted(seed, settings);
+scripts.compareScript(pair, seed).ifPresent(difference -> differences.add(prefix + difference));
+}}
+
+/** Returns the statements that it ran on Crossdock. */
+private static String applySettings(DatabasePair pair, int sizeFactor, int memoryLimitKb) throws SQLException {
+String settings = "SET size_estimate_factor = %d; SET operator_memory_kb = %d".formatted(sizeFactor, memoryLimitKb);
+DatabasePair.executeSql(pair.crossdock(), settings);
+return settings;
+}
+
+private void compareQueries(DatabasePair pair) throws SQLException {
       DatabasePair.executeSql(pair.postgres(), "SET statement_timeout = '1s'");
       for (long seed = nextSeed.getAndIncrement();
           seed < FIRST_SEED + QUERY_COUNT;
@@ -134,10 +160,7 @@ class RandomQueryDifferentialTest {
               (targetsRewrites ? REWRITE_SIZE_FACTORS : SIZE_FACTORS)
                   .get((int) (seed % SIZE_FACTORS.size()));
           String settings =
-              "SET size_estimate_factor = %d; SET operator_memory_kb = %d"
-                  .formatted(
-                      sizeFactor, MEMORY_LIMITS_KB.get((int) (seed % MEMORY_LIMITS_KB.size())));
-          DatabasePair.executeSql(pair.crossdock(), settings);
+              applySettings(pair, sizeFactor, MEMORY_LIMITS_KB.get((int) (seed % MEMORY_LIMITS_KB.size())));
           if (targetsRewrites) {
             String plan = Outcome.runQuery(pair.crossdock(), "EXPLAIN " + sql).rows().toString();
             REWRITE_PATTERNS.stream()
@@ -148,10 +171,6 @@ class RandomQueryDifferentialTest {
               expected.findDifference(Outcome.runQuery(pair.crossdock(), sql), true);
           if (difference != null) {
             differences.add("seed %d: %s%n  %s; %s".formatted(seed, difference, settings, sql));
-          }
-        }
-      }
-    }
-    return null;
+          } } }
   }
 }
