@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
@@ -33,11 +34,13 @@ class FaultScenarioTest {
   private static final int TIMEOUT_MINUTES = 20;
   private static final long SEED = Long.getLong("faults.seed", 1);
 
-  @TestFactory
-  Stream<DynamicTest> keepsEveryPromise() throws IOException {
+  @BeforeAll static void requireNamespaces() {
     Prerequisites.requireProgram(
         UNSHARE_COMMAND + " ip link add bridge0 type bridge",
         "iproute2 and util-linux, and permit user namespaces");
+}
+
+@TestFactory Stream<DynamicTest> keepsEveryPromise() throws IOException {
     String build = CommandResult.readOutput(List.of(LocalCluster.getLauncher(), "build")).strip();
     String garageExecutable = findGarage();
     ExecutorService executor =
