@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import com.google.common.base.Ticker;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.EvaluationContext;
@@ -37,11 +38,13 @@ final class WarmUp {
   private static final long CACHE_BYTES = 16 << 20;
 
   private final WorkerContext worker;
+private final Ticker ticker;
   private final WarmUpPlans plans = new WarmUpPlans();
   private int taskCount;
 
   /** The column cache is a private one, so the synthetic files leave nothing in the worker's. */
-  WarmUp(WorkerContext shared) {
+  WarmUp(WorkerContext shared, Ticker ticker) {
+this.ticker = ticker;
     Connectors connectors =
         new Connectors(
             shared.blobStore(),
@@ -64,9 +67,9 @@ final class WarmUp {
 
   /** Runs rounds of tasks until {@code duration} has passed, and returns the number of tasks. */
   int runTasks(Path directory, Duration duration) throws IOException {
-    long deadlineNanos = System.nanoTime() + duration.toNanos();
+    long deadlineNanos = ticker.read() + duration.toNanos();
     try {
-      while (deadlineNanos - System.nanoTime() > 0) {
+      while (deadlineNanos - ticker.read() > 0) {
         runRound(directory, deadlineNanos);
       }
       return taskCount;
@@ -99,7 +102,7 @@ final class WarmUp {
           Stream.ofNullable(runTask(producer, files, List.of()).output()).toList();
       plans.createConsumers(producer).forEach(consumer -> runTask(consumer, List.of(), inputs));
       worker.segmentStore().deleteSegments(JOB_ID, "");
-      if (deadlineNanos - System.nanoTime() <= 0) {
+      if (deadlineNanos - ticker.read() <= 0) {
         return;
       }
     }

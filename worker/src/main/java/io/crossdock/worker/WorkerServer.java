@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import com.google.common.base.Ticker;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.exchange.channel.ChannelManager;
@@ -192,7 +193,7 @@ public final class WorkerServer implements AutoCloseable {
 
   private void warmUp(Duration duration) {
     try {
-      new WarmUp(context).runTasks(dataDirectory.getWarmUpDirectory(), duration);
+      new WarmUp(context, Ticker.systemTicker()).runTasks(dataDirectory.getWarmUpDirectory(), duration);
     } catch (IOException | RuntimeException e) {
       LOG.warn("The warm-up failed, so the first tasks will be slower", e);
     }

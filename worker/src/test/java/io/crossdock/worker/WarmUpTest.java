@@ -2,6 +2,7 @@ package io.crossdock.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.worker.context.WorkerConfig;
@@ -35,10 +36,15 @@ class WarmUpTest {
                     null,
                     true),
                 Duration.ZERO)) {
-      assertThat(
-              new WarmUp(server.getContext())
-                  .runTasks(directory.resolve("files"), Duration.ofSeconds(2)))
-          .isGreaterThanOrEqualTo(8);
+      // The clock is read at the start, before each round and after each of a round's 5 scans.
+Ticker ticker = new Ticker() {
+private long readCount;
+
+@Override public long read() { return Duration.ofSeconds(readCount++).toNanos(); }
+};
+assertThat(new WarmUp(server.getContext(), ticker)
+                  .runTasks(directory.resolve("files"), Duration.ofSeconds(7)))
+          .as("one write, and a producer and 7 consumers for each scan").isEqualTo(1 + 5 * 8);
       assertThat(directory.resolve("files")).doesNotExist();
       assertThat(server.getContext().segmentStore().listJobs()).isEmpty();
       assertThat(server.getContext().memoryPool().getUsedBytes(MemoryClass.INTERACTIVE)).isZero();
