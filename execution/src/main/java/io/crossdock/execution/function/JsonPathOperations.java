@@ -57,8 +57,8 @@ final class JsonPathOperations {
     }
   }
 
-  /** The subscripts {@code first to last}. */
-  record Range(Path first, Path last) {}
+  /** The subscripts {@code first to last}, or {@code first} alone if {@code last} is null. */
+  record Range(Path first, @Nullable Path last) {}
 
   private JsonPathOperations() {}
 
@@ -139,7 +139,7 @@ final class JsonPathOperations {
       for (Range range : ranges) {
         context.lastIndex = elements.size() - 1;
         int first = evaluateIndex(context, current, range.first());
-        int last = evaluateIndex(context, current, range.last());
+        int last = range.last() == null ? first : evaluateIndex(context, current, range.last());
         context.lastIndex = outerLastIndex;
         if (first < 0 || first > last || last >= elements.size()) {
           context.reportStructuralError(

@@ -197,7 +197,7 @@ final class JsonPathParser {
     subscriptDepth++;
     for (boolean hasRange = !acceptToken("*"); hasRange; hasRange = acceptToken(",")) {
       Path first = parseSum();
-      ranges.add(new Range(first, acceptToken("to") ? parseSum() : first));
+      ranges.add(new Range(first, acceptToken("to") ? parseSum() : null));
     }
     subscriptDepth--;
     expectToken("]");
