@@ -9,6 +9,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.JsonValue;
 import io.crossdock.vector.text.NumberText;
 import java.util.ArrayList;
@@ -151,7 +152,7 @@ final class JsonFunctions {
               row -> convertResult(readJson(row).findMember(row.getString(1)), asText))
           .addRowFunction(
               "anyjson, bigint" + result,
-              row -> convertResult(readJson(row).findElement(row.getLong(1)), asText));
+              row -> convertResult(extractElement(row), asText));
       table
           .define(asText ? "#>>" : "#>", "The value at a path" + suffix)
           .addRowFunction(
@@ -173,7 +174,15 @@ final class JsonFunctions {
     }
   }
 
-  /** Follows the path in the arguments after the first. */
+  /** For jsonb, a scalar is an array of one element. */
+private static @Nullable JsonValue extractElement(Arguments row) {
+JsonValue value = readJson(row);
+long index = row.getLong(1);
+boolean isJsonbScalar = row.getVector(0).getType().kind() == TypeKind.JSONB && !value.isArray() && !value.isObject();
+return isJsonbScalar && (index == 0 || index == -1) ? value : value.findElement(index);
+}
+
+/** Follows the path in the arguments after the first. */
   private static @Nullable String extractPath(JsonValue value, Arguments row, boolean asText) {
     List<String> path = IntStream.range(1, row.getCount()).mapToObj(row::getString).toList();
     return convertResult(followPath(value, path), asText);

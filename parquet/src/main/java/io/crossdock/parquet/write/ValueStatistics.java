@@ -17,7 +17,9 @@ record ValueStatistics(ScalarValue min, ScalarValue max, long nullCount, long na
   private static final int TRUNCATED_BOUND_BYTES = 48;
   private static final int MAX_BOUND_BYTES = 1024;
 
-  ValueStatistics merge(DataType type, ValueStatistics other) {
+  ValueStatistics merge(DataType columnType, ValueStatistics other) {
+// Parquet and Iceberg order JSON by its bytes.
+DataType type = columnType.isJson() ? DataType.TEXT : columnType;
     boolean hasOtherMin =
         min.isNull() || (!other.min.isNull() && ValueOrder.compareValues(type, other.min, min) < 0);
     boolean hasOtherMax =
