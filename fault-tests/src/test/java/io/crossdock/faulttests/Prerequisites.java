@@ -9,7 +9,10 @@ import io.crossdock.bench.cluster.CommandResult;
 public final class Prerequisites {
   private Prerequisites() {}
 
-  /** Requires that the shell command {@code probe} succeeds. For a {@code @TestFactory}, call it in {@code @BeforeAll}: Surefire does not report an aborted factory as skipped. */
+  /**
+   * Requires that the shell command {@code probe} succeeds. For a {@code @TestFactory}, call it in
+   * {@code @BeforeAll}: Surefire does not report an aborted factory as skipped.
+   */
   public static void requireProgram(String probe, String packageName) {
     boolean isInstalled =
         CommandResult.runCommand(new ProcessBuilder("sh", "-c", probe), "").exitCode() == 0;

@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * The order of PostgreSQL's jsonb, and a hash that agrees with it. Both read any valid JSON text,
@@ -45,7 +44,7 @@ final class JsonOrder {
     long hash = 0;
     switch (value.getTypeName()) {
       case "object" -> {
-        for (Map.Entry<String, JsonValue> member : sortMembers(value).entrySet()) {
+        for (Map.Entry<String, JsonValue> member : value.getUniqueMembers().entrySet()) {
           hash = VectorHasher.combineHash(hash, hashBytes(member.getKey().getBytes(UTF_8)));
           hash = VectorHasher.combineHash(hash, computeHash(member.getValue()));
         }
@@ -67,7 +66,7 @@ final class JsonOrder {
       return Integer.compare(getRank(left), getRank(right));
     }
     return switch (left.getTypeName()) {
-      case "object" -> compareObjects(sortMembers(left), sortMembers(right));
+      case "object" -> compareObjects(left.getUniqueMembers(), right.getUniqueMembers());
       case "array" -> compareArrays(left.getElements(), right.getElements());
       case "string" -> Arrays.compareUnsigned(readString(left), readString(right));
       case "number" -> readNumber(left).compareTo(readNumber(right));
@@ -103,12 +102,6 @@ final class JsonOrder {
 
   private static int getRank(JsonValue value) {
     return TYPE_ORDER.indexOf(value.getTypeName());
-  }
-
-  private static SortedMap<String, JsonValue> sortMembers(JsonValue object) {
-    SortedMap<String, JsonValue> members = new TreeMap<>(JsonValue.KEY_ORDER);
-    object.getMembers().forEach(member -> members.put(member.key(), member.value()));
-    return members;
   }
 
   private static BigDecimal readNumber(JsonValue number) {

@@ -38,13 +38,13 @@ final class WarmUp {
   private static final long CACHE_BYTES = 16 << 20;
 
   private final WorkerContext worker;
-private final Ticker ticker;
+  private final Ticker ticker;
   private final WarmUpPlans plans = new WarmUpPlans();
   private int taskCount;
 
   /** The column cache is a private one, so the synthetic files leave nothing in the worker's. */
   WarmUp(WorkerContext shared, Ticker ticker) {
-this.ticker = ticker;
+    this.ticker = ticker;
     Connectors connectors =
         new Connectors(
             shared.blobStore(),

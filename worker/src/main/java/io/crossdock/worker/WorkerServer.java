@@ -193,7 +193,8 @@ public final class WorkerServer implements AutoCloseable {
 
   private void warmUp(Duration duration) {
     try {
-      new WarmUp(context, Ticker.systemTicker()).runTasks(dataDirectory.getWarmUpDirectory(), duration);
+      new WarmUp(context, Ticker.systemTicker())
+          .runTasks(dataDirectory.getWarmUpDirectory(), duration);
     } catch (IOException | RuntimeException e) {
       LOG.warn("The warm-up failed, so the first tasks will be slower", e);
     }

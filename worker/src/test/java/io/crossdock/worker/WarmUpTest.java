@@ -37,14 +37,20 @@ class WarmUpTest {
                     true),
                 Duration.ZERO)) {
       // The clock is read at the start, before each round and after each of a round's 5 scans.
-Ticker ticker = new Ticker() {
-private long readCount;
+      Ticker ticker =
+          new Ticker() {
+            private long readCount;
 
-@Override public long read() { return Duration.ofSeconds(readCount++).toNanos(); }
-};
-assertThat(new WarmUp(server.getContext(), ticker)
+            @Override
+            public long read() {
+              return Duration.ofSeconds(readCount++).toNanos();
+            }
+          };
+      assertThat(
+              new WarmUp(server.getContext(), ticker)
                   .runTasks(directory.resolve("files"), Duration.ofSeconds(7)))
-          .as("one write, and a producer and 7 consumers for each scan").isEqualTo(1 + 5 * 8);
+          .as("one write, and a producer and 7 consumers for each scan")
+          .isEqualTo(1 + 5 * 8);
       assertThat(directory.resolve("files")).doesNotExist();
       assertThat(server.getContext().segmentStore().listJobs()).isEmpty();
       assertThat(server.getContext().memoryPool().getUsedBytes(MemoryClass.INTERACTIVE)).isZero();

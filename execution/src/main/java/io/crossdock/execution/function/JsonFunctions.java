@@ -151,8 +151,7 @@ final class JsonFunctions {
               "anyjson, text" + result,
               row -> convertResult(readJson(row).findMember(row.getString(1)), asText))
           .addRowFunction(
-              "anyjson, bigint" + result,
-              row -> convertResult(extractElement(row), asText));
+              "anyjson, bigint" + result, row -> convertResult(extractElement(row), asText));
       table
           .define(asText ? "#>>" : "#>", "The value at a path" + suffix)
           .addRowFunction(
@@ -175,14 +174,17 @@ final class JsonFunctions {
   }
 
   /** For jsonb, a scalar is an array of one element. */
-private static @Nullable JsonValue extractElement(Arguments row) {
-JsonValue value = readJson(row);
-long index = row.getLong(1);
-boolean isJsonbScalar = row.getVector(0).getType().kind() == TypeKind.JSONB && !value.isArray() && !value.isObject();
-return isJsonbScalar && (index == 0 || index == -1) ? value : value.findElement(index);
-}
+  private static @Nullable JsonValue extractElement(Arguments row) {
+    JsonValue value = readJson(row);
+    long index = row.getLong(1);
+    boolean isJsonbScalar =
+        row.getVector(0).getType().kind() == TypeKind.JSONB
+            && !value.isArray()
+            && !value.isObject();
+    return isJsonbScalar && (index == 0 || index == -1) ? value : value.findElement(index);
+  }
 
-/** Follows the path in the arguments after the first. */
+  /** Follows the path in the arguments after the first. */
   private static @Nullable String extractPath(JsonValue value, Arguments row, boolean asText) {
     List<String> path = IntStream.range(1, row.getCount()).mapToObj(row::getString).toList();
     return convertResult(followPath(value, path), asText);
@@ -349,12 +351,14 @@ return isJsonbScalar && (index == 0 || index == -1) ? value : value.findElement(
       return false;
     }
     return switch (inner.getTypeName()) {
-      case "object" ->
-          inner.getMembers().stream()
-              .allMatch(member -> {
-                JsonValue counterpart = outer.findMember(member.key());
-                return counterpart != null && containsValue(counterpart, member.value());
-              });
+      case "object" -> {
+        Map<String, JsonValue> outerMembers = outer.getUniqueMembers();
+        yield inner.getUniqueMembers().entrySet().stream()
+            .allMatch(member -> {
+              JsonValue counterpart = outerMembers.get(member.getKey());
+              return counterpart != null && containsValue(counterpart, member.getValue());
+            });
+      }
       case "array" -> {
         List<JsonValue> candidates = outer.getElements();
         yield inner.getElements().stream()

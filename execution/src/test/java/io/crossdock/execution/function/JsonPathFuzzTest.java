@@ -58,7 +58,8 @@ class JsonPathFuzzTest {
       ParsedPath parsed = JsonPathParser.parsePath(text);
       parsed
           .path()
-          .emitItems(new JsonPathContext(DOCUMENT, VARIABLES, parsed.isLax()), DOCUMENT, items::add);
+          .emitItems(
+              new JsonPathContext(DOCUMENT, VARIABLES, parsed.isLax()), DOCUMENT, items::add);
     } catch (QueryException e) {
       return e.getSqlState().getCode();
     }

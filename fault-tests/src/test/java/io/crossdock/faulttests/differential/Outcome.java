@@ -27,10 +27,10 @@ record Outcome(List<String> typeNames, List<List<String>> rows, String sqlState,
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       if (!statement.execute(sql)) {
- List<String> rowCount = List.of(Integer.toString(statement.getUpdateCount()));
- return new Outcome(List.of("row count"), List.of(rowCount), null, "");
-}
-ResultSet result = statement.getResultSet();
+        List<String> rowCount = List.of(Integer.toString(statement.getUpdateCount()));
+        return new Outcome(List.of("row count"), List.of(rowCount), null, "");
+      }
+      ResultSet result = statement.getResultSet();
       List<String> typeNames = new ArrayList<>();
       for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
         int oid = result.unwrap(PgResultSet.class).getColumnOID(column);

@@ -25,15 +25,16 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Compares seeded random queries and scripts with PostgreSQL. The system properties {@code differential.seed},
- * {@code .queries}, {@code .scripts}, {@code .threads} and {@code .options} (of {@code cluster start}) scale it up;
- * {@code differential.kills=true} also kills and restarts workers meanwhile.
+ * Compares seeded random queries and scripts with PostgreSQL. The system properties {@code
+ * differential.seed}, {@code .queries}, {@code .scripts}, {@code .threads} and {@code .options} (of
+ * {@code cluster start}) scale it up; {@code differential.kills=true} also kills and restarts
+ * workers meanwhile.
  */
 class RandomQueryDifferentialTest {
   private static final long FIRST_SEED = Long.getLong("differential.seed", 1);
   private static final int QUERY_COUNT = Integer.getInteger("differential.queries", 900);
   private static final int SCRIPT_COUNT = Integer.getInteger("differential.scripts", 160);
-private static final int THREAD_COUNT = Integer.getInteger("differential.threads", 2);
+  private static final int THREAD_COUNT = Integer.getInteger("differential.threads", 2);
   private static final List<Integer> SIZE_FACTORS = List.of(1, 3_000, 1_000_000);
   private static final List<Integer> REWRITE_SIZE_FACTORS = List.of(600, 3_000, 20_000);
 
@@ -61,8 +62,8 @@ private static final int THREAD_COUNT = Integer.getInteger("differential.threads
 
   private final AtomicLong nextSeed = new AtomicLong(FIRST_SEED);
   private final AtomicLong nextScriptSeed = new AtomicLong(FIRST_SEED);
-private final ScriptComparison scripts = new ScriptComparison();
-private final AtomicInteger comparedCount = new AtomicInteger();
+  private final ScriptComparison scripts = new ScriptComparison();
+  private final AtomicInteger comparedCount = new AtomicInteger();
   private final Multiset<Pattern> rewriteCounts = ConcurrentHashMultiset.create();
   private final Queue<String> differences = new ConcurrentLinkedQueue<>();
 
@@ -104,7 +105,7 @@ private final AtomicInteger comparedCount = new AtomicInteger();
         "Compared %d of %d random queries; %d differ; rewrites: %s%n",
         comparedCount.get(), QUERY_COUNT, differences.size(), rewriteCounts);
     System.out.println(scripts.formatCounts());
-assertThat(
+    assertThat(
             differences.stream()
                 .sorted(Comparator.comparingInt(String::length))
                 .limit(200)
@@ -112,65 +113,82 @@ assertThat(
         .isEmpty();
     assertThat(comparedCount.get()).isGreaterThan(QUERY_COUNT * 8 / 10);
     assertThat(rewriteCounts).containsAll(REWRITE_PATTERNS);
-scripts.assertCoverage();
+    scripts.assertCoverage();
   }
 
-  private Void runClient(DatabasePair pair) throws SQLException { try (pair) {
-pair.executeSql("SET statement_timeout = '60s'");
-compareScripts(pair);
-pair.executeSql("RESET TimeZone; RESET search_path");
-compareQueries(pair);
-} return null; }
+  private Void runClient(DatabasePair pair) throws SQLException {
+    try (pair) {
+      pair.executeSql("SET statement_timeout = '60s'");
+      compareScripts(pair);
+      pair.executeSql("RESET TimeZone; RESET search_path");
+      compareQueries(pair);
+    }
+    return null;
+  }
 
-private void compareScripts(DatabasePair pair) throws SQLException {
-for (long seed = nextScriptSeed.getAndIncrement(); seed < FIRST_SEED + SCRIPT_COUNT; seed = nextScriptSeed.getAndIncrement()) {
-SplittableRandom random = new SplittableRandom(~seed);
-String settings = applySettings(pair, SIZE_FACTORS.get(random.nextInt(SIZE_FACTORS.size())), MEMORY_LIMITS_KB.get(random.nextInt(MEMORY_LIMITS_KB.size())));
-String prefix = "script seed %d (%s) of ".formatted(seed, settings);
-scripts.compareScript(pair, seed).ifPresent(difference -> differences.add(prefix + difference));
-}}
+  private void compareScripts(DatabasePair pair) throws SQLException {
+    for (long seed = nextScriptSeed.getAndIncrement();
+        seed < FIRST_SEED + SCRIPT_COUNT;
+        seed = nextScriptSeed.getAndIncrement()) {
+      SplittableRandom random = new SplittableRandom(~seed);
+      String settings =
+          applySettings(
+              pair,
+              SIZE_FACTORS.get(random.nextInt(SIZE_FACTORS.size())),
+              MEMORY_LIMITS_KB.get(random.nextInt(MEMORY_LIMITS_KB.size())));
+      String prefix = "script seed %d (%s) of ".formatted(seed, settings);
+      scripts
+          .compareScript(pair, seed)
+          .ifPresent(difference -> differences.add(prefix + difference));
+    }
+  }
 
-/** Returns the statements that it ran on Crossdock. */
-private static String applySettings(DatabasePair pair, int sizeFactor, int memoryLimitKb) throws SQLException {
-String settings = "SET size_estimate_factor = %d; SET operator_memory_kb = %d".formatted(sizeFactor, memoryLimitKb);
-DatabasePair.executeSql(pair.crossdock(), settings);
-return settings;
-}
+  /** Returns the statements that it ran on Crossdock. */
+  private static String applySettings(DatabasePair pair, int sizeFactor, int memoryLimitKb)
+      throws SQLException {
+    String settings =
+        "SET size_estimate_factor = %d; SET operator_memory_kb = %d"
+            .formatted(sizeFactor, memoryLimitKb);
+    DatabasePair.executeSql(pair.crossdock(), settings);
+    return settings;
+  }
 
-private void compareQueries(DatabasePair pair) throws SQLException {
-      DatabasePair.executeSql(pair.postgres(), "SET statement_timeout = '1s'");
-      for (long seed = nextSeed.getAndIncrement();
-          seed < FIRST_SEED + QUERY_COUNT;
-          seed = nextSeed.getAndIncrement()) {
-        boolean targetsRewrites = seed / SIZE_FACTORS.size() % 3 == 2;
-        String sql =
-            (targetsRewrites
-                    ? new RewriteQueryGenerator(seed).createQuery()
-                    : new QueryGenerator(seed).createQuery())
-                + " LIMIT "
-                + MAX_RESULT_ROWS;
-        Outcome expected =
-            Outcome.runQuery(
-                pair.postgres(), TIES_OUTSIDE_FRAME.matcher(sql).replaceAll("$1 EXCLUDE GROUP"));
-        // PostgreSQL refuses some FULL JOIN conditions, and times out on a few queries.
-        if (!expected.isError()) {
-          comparedCount.incrementAndGet();
-          // Small tables get the partitioned plans and the task counts of larger ones.
-          int sizeFactor =
-              (targetsRewrites ? REWRITE_SIZE_FACTORS : SIZE_FACTORS)
-                  .get((int) (seed % SIZE_FACTORS.size()));
-          String settings =
-              applySettings(pair, sizeFactor, MEMORY_LIMITS_KB.get((int) (seed % MEMORY_LIMITS_KB.size())));
-          if (targetsRewrites) {
-            String plan = Outcome.runQuery(pair.crossdock(), "EXPLAIN " + sql).rows().toString();
-            REWRITE_PATTERNS.stream()
-                .filter(pattern -> pattern.matcher(plan).find())
-                .forEach(rewriteCounts::add);
-          }
-          String difference =
-              expected.findDifference(Outcome.runQuery(pair.crossdock(), sql), true);
-          if (difference != null) {
-            differences.add("seed %d: %s%n  %s; %s".formatted(seed, difference, settings, sql));
-          } } }
+  private void compareQueries(DatabasePair pair) throws SQLException {
+    DatabasePair.executeSql(pair.postgres(), "SET statement_timeout = '1s'");
+    for (long seed = nextSeed.getAndIncrement();
+        seed < FIRST_SEED + QUERY_COUNT;
+        seed = nextSeed.getAndIncrement()) {
+      boolean targetsRewrites = seed / SIZE_FACTORS.size() % 3 == 2;
+      String sql =
+          (targetsRewrites
+                  ? new RewriteQueryGenerator(seed).createQuery()
+                  : new QueryGenerator(seed).createQuery())
+              + " LIMIT "
+              + MAX_RESULT_ROWS;
+      Outcome expected =
+          Outcome.runQuery(
+              pair.postgres(), TIES_OUTSIDE_FRAME.matcher(sql).replaceAll("$1 EXCLUDE GROUP"));
+      // PostgreSQL refuses some FULL JOIN conditions, and times out on a few queries.
+      if (!expected.isError()) {
+        comparedCount.incrementAndGet();
+        // Small tables get the partitioned plans and the task counts of larger ones.
+        int sizeFactor =
+            (targetsRewrites ? REWRITE_SIZE_FACTORS : SIZE_FACTORS)
+                .get((int) (seed % SIZE_FACTORS.size()));
+        String settings =
+            applySettings(
+                pair, sizeFactor, MEMORY_LIMITS_KB.get((int) (seed % MEMORY_LIMITS_KB.size())));
+        if (targetsRewrites) {
+          String plan = Outcome.runQuery(pair.crossdock(), "EXPLAIN " + sql).rows().toString();
+          REWRITE_PATTERNS.stream()
+              .filter(pattern -> pattern.matcher(plan).find())
+              .forEach(rewriteCounts::add);
+        }
+        String difference = expected.findDifference(Outcome.runQuery(pair.crossdock(), sql), true);
+        if (difference != null) {
+          differences.add("seed %d: %s%n  %s; %s".formatted(seed, difference, settings, sql));
+        }
+      }
+    }
   }
 }

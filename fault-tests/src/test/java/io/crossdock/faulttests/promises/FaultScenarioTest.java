@@ -34,13 +34,15 @@ class FaultScenarioTest {
   private static final int TIMEOUT_MINUTES = 20;
   private static final long SEED = Long.getLong("faults.seed", 1);
 
-  @BeforeAll static void requireNamespaces() {
+  @BeforeAll
+  static void requireNamespaces() {
     Prerequisites.requireProgram(
         UNSHARE_COMMAND + " ip link add bridge0 type bridge",
         "iproute2 and util-linux, and permit user namespaces");
-}
+  }
 
-@TestFactory Stream<DynamicTest> keepsEveryPromise() throws IOException {
+  @TestFactory
+  Stream<DynamicTest> keepsEveryPromise() throws IOException {
     String build = CommandResult.readOutput(List.of(LocalCluster.getLauncher(), "build")).strip();
     String garageExecutable = findGarage();
     ExecutorService executor =

@@ -65,10 +65,11 @@ public record ColumnBounds(
    */
   public ColumnBounds convertFromStored(DataType type) {
     if (type.isJson()) {
-// The stored bounds are in the order of the text, and a truncated one is not valid JSON.
-return new ColumnBounds(ScalarValue.ofNull(), ScalarValue.ofNull(), mayHaveNulls, mayHaveValues);
-}
-return type.isUnconstrainedNumeric()
+      // The stored bounds are in the order of the text, and a truncated one is not valid JSON.
+      return new ColumnBounds(
+          ScalarValue.ofNull(), ScalarValue.ofNull(), mayHaveNulls, mayHaveValues);
+    }
+    return type.isUnconstrainedNumeric()
         ? new ColumnBounds(widenDecimal(min, -1), widenDecimal(max, 1), mayHaveNulls, mayHaveValues)
         : this;
   }

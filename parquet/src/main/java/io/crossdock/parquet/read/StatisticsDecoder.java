@@ -90,7 +90,8 @@ public final class StatisticsDecoder {
     boolean hasOrder =
         leaf.storageType() != Type.INT96
             && type.kind() != TypeKind.INTERVAL
-            && !type.isUnconstrainedNumeric() && !type.isJson()
+            && !type.isUnconstrainedNumeric()
+            && !type.isJson()
             && (hasColumnOrders || hasSignedOrder());
     if (minBytes == null || maxBytes == null || !hasOrder) {
       return new ColumnBounds(

@@ -12,7 +12,9 @@ class ValueStatisticsTest {
   void mergesJsonBoundsInByteOrder() {
     ScalarValue nine = ScalarValue.ofText("9");
     ScalarValue ten = ScalarValue.ofText("10");
-    assertThat(new ValueStatistics(nine, nine, 0, 0).merge(DataType.JSONB, new ValueStatistics(ten, ten, 0, 0)))
+    assertThat(
+            new ValueStatistics(nine, nine, 0, 0)
+                .merge(DataType.JSONB, new ValueStatistics(ten, ten, 0, 0)))
         .isEqualTo(new ValueStatistics(ten, nine, 0, 0));
   }
 }

@@ -15,6 +15,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +118,13 @@ public record JsonValue(byte[] data, int start, int end) {
       scanner.expectToken(':');
       members.add(new Member(key.toString(), readNext(scanner)));
     }
+    return members;
+  }
+
+  /** Returns the members as jsonb has them: the last value of each key, in {@link #KEY_ORDER}. */
+  public SortedMap<String, JsonValue> getUniqueMembers() {
+    SortedMap<String, JsonValue> members = new TreeMap<>(KEY_ORDER);
+    getMembers().forEach(member -> members.put(member.key(), member.value()));
     return members;
   }
 
