@@ -83,6 +83,16 @@ public final class VectorHasher {
     }
   }
 
+  /** Returns the hash that {@link #hashRows} computes for {@code row}. */
+  public static long hashRow(List<? extends ColumnVector> columns, int row) {
+    long hash = 0;
+    for (int i = 0; i < columns.size(); i++) {
+      ColumnVector column = columns.get(i);
+      hash = combineHash(hash, computeWord(column.getBase(), column.getBaseIndex(row)));
+    }
+    return hash;
+  }
+
   private void gatherWords(DictionaryVector vector, int rowCount, DictionaryWords cache) {
     FlatVector dictionary = vector.getBase();
     if (cache.dictionary != dictionary) {

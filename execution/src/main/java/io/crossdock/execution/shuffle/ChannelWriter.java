@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChannelWriter implements AutoCloseable {
   private final List<OutputChannel> channels;
   private final ShuffleBuffer buffer;
+  private final long bufferLimitBytes;
   private final MemoryReservation reservation;
 
   /** Takes ownership of {@code channels} and {@code reservation}. */
@@ -28,6 +29,7 @@ public final class ChannelWriter implements AutoCloseable {
       long bufferLimitBytes,
       MemoryReservation reservation) {
     this.channels = channels;
+    this.bufferLimitBytes = bufferLimitBytes;
     this.reservation = reservation;
     PartitionWriter writer =
         new PartitionWriter() {
@@ -57,8 +59,9 @@ public final class ChannelWriter implements AutoCloseable {
   /** Copies {@code batch}. Callers wait for {@link #getBlockingFuture} between batches. */
   public void addRows(RowBatch batch) {
     buffer.addRows(batch);
-    reservation.forceResize(buffer.estimateRetainedBytes());
     writeFullGroups();
+    // The estimate includes a whole batch, which has been sent by now.
+    reservation.forceResize(Math.min(buffer.estimateRetainedBytes(), 3 * bufferLimitBytes));
   }
 
   /** Returns a future while a channel has too many blocks that wait for credits, or null. */

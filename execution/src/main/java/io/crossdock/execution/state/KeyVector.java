@@ -7,6 +7,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /** A list of {@link StateKey}s as two columns. Not thread-safe. */
@@ -40,11 +41,16 @@ final class KeyVector {
 
   /** Returns the number of keys before {@code key}. {@code order} maps each rank to its index. */
   int countKeysBefore(StateKey key, IntUnaryOperator order) {
-    int low = 0;
-    int high = getSize();
+    return findPartitionPoint(0, getSize(), rank -> isBefore(order.applyAsInt(rank), key));
+  }
+
+  /** Returns the end of the prefix of the indexes from {@code start} to {@code end} that match. */
+  static int findPartitionPoint(int start, int end, IntPredicate isInPrefix) {
+    int low = start;
+    int high = end;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (isBefore(order.applyAsInt(middle), key)) {
+      if (isInPrefix.test(middle)) {
         low = middle + 1;
       } else {
         high = middle;

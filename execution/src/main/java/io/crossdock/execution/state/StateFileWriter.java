@@ -40,7 +40,10 @@ final class StateFileWriter implements AutoCloseable {
   private long minHash = Long.MAX_VALUE;
   private long maxHash;
   private int rowCount;
+
+  // Both follow the size of the latest rows.
   private int blockRowCount = 16;
+  private int batchRowCount = 64;
 
   /** {@code projector} is null if the store's groups have no rows in the view. */
   StateFileWriter(
@@ -82,9 +85,19 @@ final class StateFileWriter implements AutoCloseable {
    * @param rejectedGroups the ids of the groups that are known to have no row
    */
   Step createAppendStep(SortedGroups groups, BitSet rejectedGroups) {
-    return Step.ofChunks(
-        groups.getTable().getGroupCount(),
-        (offset, count) -> appendGroups(groups, groups.copyIds(offset, count), rejectedGroups),
+    int startRowCount = rowCount;
+    int groupCount = groups.getTable().getGroupCount();
+    return Step.ofLoop(
+        () -> {
+          int offset = rowCount - startRowCount;
+          if (offset < groupCount) {
+            appendGroups(
+                groups,
+                groups.copyIds(offset, Math.min(batchRowCount, groupCount - offset)),
+                rejectedGroups);
+          }
+          return offset == groupCount;
+        },
         () -> {
           CompletableFuture<?> future = segmentWriter.getBlockingFuture();
           return future != null ? future : rowWriter.getBlockingFuture();
@@ -166,5 +179,7 @@ final class StateFileWriter implements AutoCloseable {
     }
     lastKey = keys.getKey(ids[ids.length - 1]);
     rowCount += ids.length;
+    long rowBytes = Math.max(stored.getMaxRowBytes(), rowWriter.getMaxRowBytes());
+    batchRowCount = Math.clamp(RowBatch.MAX_BYTES / rowBytes, 1, RowBatch.MAX_ROW_COUNT);
   }
 }

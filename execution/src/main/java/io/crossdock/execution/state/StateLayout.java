@@ -6,6 +6,7 @@ import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.stream.StateKey;
+import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
@@ -13,6 +14,7 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * The columns of a {@link StateStore}. Its keys are a window number, the view's other group keys
@@ -77,18 +79,40 @@ final class StateLayout {
     hashes.reset(rowCount);
     long[] values = hashes.getValues();
     hasher.hashRows(rows.columns().subList(1, 1 + groupKeyCount), rowCount, values);
-    if (keyTypes.size() > 1 + groupKeyCount) {
-      // The upper half selects the key group, and the lower half spreads the values of a group.
+    if (hasValues()) {
       valueHashes.reset(rowCount);
       long[] lowerHalves = valueHashes.getValues();
       hasher.hashRows(rows.columns().subList(1, keyTypes.size()), rowCount, lowerHalves);
       for (int row = 0; row < rowCount; row++) {
-        values[row] = (values[row] & KEY_GROUP_HASH_MASK) | (lowerHalves[row] >>> Integer.SIZE);
+        values[row] = addValueHash(values[row], lowerHalves[row]);
       }
     }
     for (int row = 0; row < rowCount; row++) {
       values[row] >>>= StateKey.HASH_SHIFT;
     }
     output.appendBatch(RowBatch.of(rowCount, rows.getColumn(0), hashes));
+  }
+
+  /** Returns {@link #computeStateKeys} as a function of one row. */
+  IntFunction<StateKey> createKeyFunction(RowBatch rows) {
+    ColumnVector windows = rows.getColumn(0);
+    List<? extends ColumnVector> groupKeys = rows.columns().subList(1, 1 + groupKeyCount);
+    List<? extends ColumnVector> allKeys = rows.columns().subList(1, keyTypes.size());
+    return row -> {
+      long hash = VectorHasher.hashRow(groupKeys, row);
+      if (hasValues()) {
+        hash = addValueHash(hash, VectorHasher.hashRow(allKeys, row));
+      }
+      return new StateKey(windows.getLong(row), hash >>> StateKey.HASH_SHIFT);
+    };
+  }
+
+  private boolean hasValues() {
+    return keyTypes.size() > 1 + groupKeyCount;
+  }
+
+  /** The upper half selects the key group, and the lower half spreads the values of a group. */
+  private static long addValueHash(long groupHash, long valueHash) {
+    return (groupHash & KEY_GROUP_HASH_MASK) | (valueHash >>> Integer.SIZE);
   }
 }

@@ -3,25 +3,38 @@ package io.crossdock.execution.state;
 import io.crossdock.execution.aggregate.AggregationTable;
 import io.crossdock.execution.hash.IdSelection;
 import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.stream.StateKey;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowSelector;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the stored states of a table's groups into it, and marks them as superseded. A group's
  * newest stored row has its whole state, so the search for it ends there. Not thread-safe.
  */
 final class StateLookup {
+  /** The binary search for one key costs about as much as this many probes of the table. */
+  private static final int PROBES_PER_SEARCH = 16;
+
   private final SortedGroups groups;
+  private final StateLayout layout;
   private final KeyVector keys;
   private final StateFileReader reader;
   private final CheckpointBuilder checkpoint;
   private final StateStore.FlushListener listener;
+  private final RowSelector candidateSelector;
   private final RowSelector selector;
   private final BitSet foundGroups = new BitSet();
   private final int[] foundRows = new int[StateFileWriter.MAX_BLOCK_ROW_COUNT];
+
+  /** The first group that is not before the latest block. A file's blocks arrive in key order. */
+  private int blockRank;
+
+  private @Nullable StateFile latestFile;
 
   StateLookup(
       SortedGroups groups,
@@ -30,10 +43,12 @@ final class StateLookup {
       CheckpointBuilder checkpoint,
       StateStore.FlushListener listener) {
     this.groups = groups;
+    this.layout = layout;
     this.reader = reader;
     this.checkpoint = checkpoint;
     this.listener = listener;
     keys = groups.getKeys();
+    candidateSelector = new RowSelector(layout.getStoredTypes());
     selector = new RowSelector(layout.getStoredTypes());
   }
 
@@ -80,7 +95,55 @@ final class StateLookup {
     return blocks.stream().toArray();
   }
 
+  /**
+   * Probes the table with all rows of a block, or with few keys only with those of their hashes.
+   */
   private void mergeBlock(StateFile file, RowBatch stored) {
+    int rowCount = stored.rowCount();
+    IntFunction<StateKey> keyByRow = layout.createKeyFunction(stored);
+    advanceToBlock(file, keyByRow.apply(0));
+    StateKey end = keyByRow.apply(rowCount - 1).getSuccessor();
+    if (isRankBefore(blockRank + rowCount / PROBES_PER_SEARCH, end)) {
+      mergeRows(file, stored);
+      return;
+    }
+    int count = 0;
+    int row = 0;
+    for (int rank = blockRank; isRankBefore(rank, end); rank++) {
+      if (!foundGroups.get(groups.getId(rank))) {
+        StateKey key = keys.getKey(groups.getId(rank));
+        row =
+            KeyVector.findPartitionPoint(
+                row, rowCount, index -> keyByRow.apply(index).isBefore(key));
+        while (row < rowCount && keyByRow.apply(row).equals(key)) {
+          foundRows[count++] = row++;
+        }
+      }
+    }
+    if (count > 0) {
+      mergeRows(file, candidateSelector.selectRows(stored, foundRows, count));
+    }
+  }
+
+  private void advanceToBlock(StateFile file, StateKey firstKey) {
+    if (file != latestFile) {
+      latestFile = file;
+      blockRank = 0;
+    }
+    int distance = 1;
+    while (isRankBefore(blockRank + distance, firstKey)) {
+      distance *= 2;
+    }
+    blockRank =
+        KeyVector.findPartitionPoint(
+            blockRank, blockRank + distance, rank -> isRankBefore(rank, firstKey));
+  }
+
+  private boolean isRankBefore(int rank, StateKey key) {
+    return rank < keys.getSize() && keys.isBefore(groups.getId(rank), key);
+  }
+
+  private void mergeRows(StateFile file, RowBatch stored) {
     AggregationTable table = groups.getTable();
     int[] ids = table.findGroups(table.getKeys(stored));
     int[] locations = StateLayout.getLocations(stored);

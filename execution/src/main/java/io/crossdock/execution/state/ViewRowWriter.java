@@ -31,6 +31,8 @@ final class ViewRowWriter implements ResultProjector.Listener, AutoCloseable {
   /** The index in {@code groupIds} of the latest outcome. Outcomes arrive in that order. */
   private int groupIndex;
 
+  private long maxRowBytes;
+
   ViewRowWriter(ViewSink sink, CheckpointBuilder checkpoint, boolean isCompressed) {
     this.sink = sink;
     this.checkpoint = checkpoint;
@@ -41,6 +43,7 @@ final class ViewRowWriter implements ResultProjector.Listener, AutoCloseable {
   IntVector startBatch(int[] ids) {
     groupIds = ids;
     groupIndex = 0;
+    maxRowBytes = 0;
     locations.reset(ids.length);
     Arrays.fill(locations.getValues(), 0, ids.length, StateFile.NO_LOCATION);
     return locations;
@@ -53,6 +56,7 @@ final class ViewRowWriter implements ResultProjector.Listener, AutoCloseable {
     for (int row = 0; row < rows.rowCount(); row++) {
       setLocation(rowGroupIds.getInt(row), Table.DATA, position + row);
     }
+    maxRowBytes = Math.max(maxRowBytes, rows.getMaxRowBytes());
     writer.appendBatch(rows);
   }
 
@@ -63,6 +67,11 @@ final class ViewRowWriter implements ResultProjector.Listener, AutoCloseable {
     errorRow.clear();
     errorRow.appendValues(sink.buildErrorRow(keys, reason));
     writer.appendBatch(errorRow.getBatch());
+  }
+
+  /** Returns the size of the largest row of the latest batch. */
+  long getMaxRowBytes() {
+    return maxRowBytes;
   }
 
   @Nullable CompletableFuture<?> getBlockingFuture() {

@@ -54,8 +54,7 @@ record Deployment(
                 output.spec(),
                 offsets,
                 workerIndexes,
-                state.selectKeyGroups(
-                    workerIndexes.size(), keyGroup -> workerIndexes.get(keyGroup) == i)))
+                state.selectKeyGroups(output.spec(), keyGroup -> workerIndexes.get(keyGroup) == i)))
         .toList();
   }
 }

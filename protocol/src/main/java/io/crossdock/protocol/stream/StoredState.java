@@ -1,5 +1,8 @@
 package io.crossdock.protocol.stream;
 
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StateFileManifest;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -12,8 +15,9 @@ import java.util.stream.IntStream;
  * @param ranges empty unless that checkpoint has the first format version
  */
 public record StoredState(List<StateFileManifest> files, List<RangeManifest> ranges) {
-  /** Returns the part that can have keys of the selected ones of {@code count} key groups. */
-  public StoredState selectKeyGroups(int count, IntPredicate isSelected) {
+  /** Returns the part that can have keys of the selected ones of the key groups of {@code spec}. */
+  public StoredState selectKeyGroups(OutputSpec spec, IntPredicate isSelected) {
+    int count = spec.keyGroupCount();
     BiPredicate<Integer, Integer> hasSelected =
         (first, last) -> IntStream.rangeClosed(first, last).anyMatch(isSelected);
     return new StoredState(
@@ -24,7 +28,15 @@ public record StoredState(List<StateFileManifest> files, List<RangeManifest> ran
             .toList(),
         ranges.stream()
             .filter(range ->
-                hasSelected.test(range.getFirstKeyGroup(count), range.getLastKeyGroup(count)))
+                hasRehashedKeys(spec)
+                    || hasSelected.test(
+                        range.getFirstKeyGroup(count), range.getLastKeyGroup(count)))
             .toList());
+  }
+
+  /** The first format version hashed JSON by its text, so any range can have a key group's keys. */
+  private static boolean hasRehashedKeys(OutputSpec spec) {
+    return requireNonNull(spec.plan().aggregation()).groupKeys().stream()
+        .anyMatch(key -> key.type().isJson() || key.type().isNested());
   }
 }

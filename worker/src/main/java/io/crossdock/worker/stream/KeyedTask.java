@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class KeyedTask extends StreamTask {
   private static final long PROGRESS_REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** The unit of the reservation, so that most steps do not take the pool's lock. */
-  private static final long RESERVATION_UNIT_BYTES = 256 << 10;
+  /** Most steps handle one small block, which takes no longer than measuring the memory. */
+  private static final int STEPS_PER_RESERVATION = 16;
 
   private final DeployedJob job;
   private final StreamCommand.OutputState output;
@@ -48,6 +48,7 @@ final class KeyedTask extends StreamTask {
   private @Nullable OpenState state;
   private GateEvent.@Nullable AlignedBarrier barrier;
   private long lastReportNanos = System.nanoTime();
+  private int stepCount;
   private boolean hasUnspilledInput;
 
   private record OpenState(
@@ -69,8 +70,7 @@ final class KeyedTask extends StreamTask {
   void open() {
     WorkerContext worker = job.getWorker();
     OutputSpec spec = output.spec();
-    StoredState stored =
-        output.state().selectKeyGroups(spec.keyGroupCount(), candidate -> candidate == keyGroup);
+    StoredState stored = output.state().selectKeyGroups(spec, candidate -> candidate == keyGroup);
     StateContext stateContext =
         new StateContext(
             spec, keyGroup, worker.segmentStore(), viewWriter, steps, budget::getTaskBytes);
@@ -99,8 +99,9 @@ final class KeyedTask extends StreamTask {
   @Override
   boolean makeProgress(List<CompletableFuture<?>> blockers) {
     OpenState open = requireNonNull(state);
-    long unitCount = Math.ceilDiv(open.aggregation().getRetainedBytes(), RESERVATION_UNIT_BYTES);
-    open.memory().forceResize(unitCount * RESERVATION_UNIT_BYTES);
+    if (steps.isEmpty() || ++stepCount % STEPS_PER_RESERVATION == 0) {
+      open.memory().forceResize(open.aggregation().getRetainedBytes());
+    }
     if (!steps.isEmpty()) {
       return continueSteps(blockers);
     }
