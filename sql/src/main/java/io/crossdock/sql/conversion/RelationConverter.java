@@ -349,7 +349,7 @@ final class RelationConverter {
         offset == 0 && count == Long.MAX_VALUE
             ? node
             : new PlanNode.Limit(
-                ElementOrder.truncateSeries(node, LongMath.saturatedAdd(offset, count)),
+                ElementOrder.orderPrefix(node, LongMath.saturatedAdd(offset, count)),
                 offset,
                 count));
   }

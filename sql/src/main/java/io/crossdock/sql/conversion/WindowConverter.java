@@ -22,8 +22,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rel.logical.LogicalValues;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexSubQuery;
 
 /** Adds a window function to the plan over which it is evaluated. */
 final class WindowConverter {
@@ -83,7 +86,12 @@ final class WindowConverter {
     Column output = context.createColumn(function.name(), signature.resultType());
     List<SortKey> sortKeys = builder.computeSortKeys(sortValues, window.sortOrders());
     List<SortKey> inputOrder = builder.findWindowOrder();
-    if (sortKeys.isEmpty()
+    boolean areAllPeers =
+        sortKeys.isEmpty()
+            || ((window.frame() == null || frame.mode() == WindowCall.FrameMode.ROWS)
+                && windowCall.getOperands().subList(window.partitionKeyCount(), keyCount).stream()
+                    .allMatch(WindowConverter::isConstant));
+    if (areAllPeers
         && !inputOrder.isEmpty()
         && frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
         && !Repeatability.ignoresTies(
@@ -98,6 +106,18 @@ final class WindowConverter {
         new WindowCall(
             output, function.name(), arguments, filterColumn, function.ignoresNulls(), frame));
     return output;
+  }
+
+  /** Recognizes {@code ORDER BY 1} and {@code ORDER BY (SELECT NULL)}, which request no order. */
+  private static boolean isConstant(RexNode key) {
+    Construct construct = AlgebraNodes.findConstruct(key);
+    if (construct == Construct.Form.SCALAR_SUBQUERY) {
+      return ((RexSubQuery) ((RexCall) key).getOperands().getLast()).rel
+              instanceof LogicalProject select
+          && select.getInput() instanceof LogicalValues
+          && isConstant(select.getProjects().getFirst());
+    }
+    return construct instanceof Construct.Constant;
   }
 
   private static ResolvedFunction resolveFunction(String name, List<Expression> arguments) {

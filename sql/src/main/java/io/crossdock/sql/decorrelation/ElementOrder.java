@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
+import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SortKey;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
  * defines no such order, but PostgreSQL keeps it and queries rely on that.
  */
 public final class ElementOrder {
+  /** A sort reads all rows, so LIMIT takes any rows of a longer series that has a filter. */
+  private static final long MAX_SORTED_SERIES_ROW_COUNT = 10_000_000;
+
   private ElementOrder() {}
 
   /** Returns the order for a window without ORDER BY, which would otherwise sort by value. */
@@ -25,7 +29,7 @@ public final class ElementOrder {
     return order.isEmpty() ? findOrderWithinArrays(node) : order;
   }
 
-  /** Returns unique sort keys if {@code node} generates one sequence, and otherwise none. */
+  /** Returns sort keys if {@code node} generates one sequence, and otherwise none. */
   static List<SortKey> findSequenceOrder(PlanNode node) {
     return switch (node) {
       case PlanNode.TableScan scan when scan.source() instanceof ScanSource.Series series ->
@@ -38,6 +42,7 @@ public final class ElementOrder {
       }
       case PlanNode.Project _, PlanNode.Filter _, PlanNode.Barrier _ ->
           retainIfAvailable(node, findSequenceOrder(node.getInputs().getFirst()));
+      case PlanNode.Join join when followsLeftInput(join) -> findSequenceOrder(join.left());
       case PlanNode.Values _, PlanNode.UnionAll _ ->
           hasRowIndex(node)
               ? List.of(SortKey.ofAscending(node.getOutputColumns().getLast()))
@@ -63,12 +68,13 @@ public final class ElementOrder {
               .toList();
       case PlanNode.Project _, PlanNode.Filter _, PlanNode.Barrier _ ->
           retainIfAvailable(node, findOrderWithinArrays(node.getInputs().getFirst()));
+      case PlanNode.Join join when followsLeftInput(join) -> findOrderWithinArrays(join.left());
       default -> List.of();
     };
   }
 
-  /** Ends a series below projections after {@code rowCount} rows, because its scan is parallel. */
-  public static PlanNode truncateSeries(PlanNode node, long rowCount) {
+  /** Returns a plan whose first {@code rowCount} rows are in sequence order, for a LIMIT. */
+  public static PlanNode orderPrefix(PlanNode node, long rowCount) {
     if (node instanceof PlanNode.TableScan scan
         && scan.source() instanceof ScanSource.Series(long start, long step, long count)) {
       PlanNode prefix =
@@ -78,9 +84,27 @@ public final class ElementOrder {
               scan.columns());
       return new PlanNode.Sort(prefix, findSequenceOrder(prefix));
     }
+    List<SortKey> order =
+        node instanceof PlanNode.Filter || node instanceof PlanNode.Join
+            ? findSequenceOrder(node)
+            : List.of();
+    if (!order.isEmpty()
+        && node.findNodes(PlanNode.TableScan.class).stream()
+            .noneMatch(scan ->
+                scan.source() instanceof ScanSource.Series series
+                    && series.count() > MAX_SORTED_SERIES_ROW_COUNT)) {
+      return new PlanNode.Sort(node, order);
+    }
     return node instanceof PlanNode.Project
-        ? node.mapInputs(input -> truncateSeries(input, rowCount))
+        ? node.mapInputs(input -> orderPrefix(input, rowCount))
         : node;
+  }
+
+  /** Returns true for the kinds of join that subquery expressions become. */
+  private static boolean followsLeftInput(PlanNode.Join join) {
+    return join.type() == JoinType.INNER
+        ? LogicalNodes.hasOneRow(join.right())
+        : !join.type().tracksBuildMatches();
   }
 
   private static List<SortKey> retainIfAvailable(PlanNode node, List<SortKey> keys) {
