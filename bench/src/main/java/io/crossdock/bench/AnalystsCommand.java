@@ -50,6 +50,13 @@ final class AnalystsCommand extends BenchmarkCommand {
       description = "Also run the nightly join back to back, and then once alone.")
   private boolean runsBatchJob;
 
+  @Option(
+      names = "--max-heavy-queries",
+      paramLabel = "N",
+      description =
+          "Queue further heavy queries in the client, for an engine that needs it (default: no limit).")
+  private int maxHeavyCount = Integer.MAX_VALUE;
+
   @Override
   protected Report runBenchmark(Path outputDirectory)
       throws IOException, SQLException, InterruptedException {
@@ -60,8 +67,7 @@ final class AnalystsCommand extends BenchmarkCommand {
     try (TargetCluster cluster = TargetCluster.open(clusterOptions, outputDirectory, false);
         SqlClient client = cluster.createClient();
         OpenLoopDriver driver =
-            new OpenLoopDriver(
-                cluster::createClient, analysts.connectionCount, Integer.MAX_VALUE)) {
+            new OpenLoopDriver(cluster::createClient, analysts.connectionCount, maxHeavyCount)) {
       if (!analysts.reusesTables) {
         workload.loadTables(client);
       }

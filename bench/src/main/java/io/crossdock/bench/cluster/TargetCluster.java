@@ -159,6 +159,10 @@ public final class TargetCluster implements AutoCloseable {
   }
 
   private SqlClient createClient(String url) {
+    // Another engine rejects the connection properties of pgjdbc.
+    if (!url.startsWith("jdbc:postgresql:")) {
+      return new SqlClient(() -> DriverManager.getConnection(url));
+    }
     Properties properties = new Properties();
     properties.setProperty("ApplicationName", "crossdock bench");
     Optional.ofNullable(System.getenv("PGPASSWORD"))

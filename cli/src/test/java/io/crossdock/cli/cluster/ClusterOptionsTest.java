@@ -41,6 +41,27 @@ class ClusterOptionsTest {
   }
 
   @Test
+  void storesTheHostsOfADistributedCluster() {
+    ClusterSpec spec =
+        parseOptions("--base-port=5000")
+            .createDistributedSpec(
+                Map.of(
+                    NodeRole.MASTER,
+                    List.of("m1"),
+                    NodeRole.WORKER,
+                    List.of("w1", "w2"),
+                    NodeRole.BLOB_STORE,
+                    List.of("g1", "g2", "g3", "g4")));
+    ClusterSpec storedSpec =
+        ClusterDirectory.JSON.readValue(
+            ClusterDirectory.JSON.writeValueAsString(spec), ClusterSpec.class);
+
+    assertThat(storedSpec.joinAddresses(Endpoint.WORKER_RPC)).isEqualTo("w1:5070,w2:5070");
+    assertThat(storedSpec.joinAddresses(Endpoint.S3)).isEqualTo("g1:5060,g2:5060,g3:5060,g4:5060");
+    assertThat(storedSpec.listNodes(NodeRole.BROKER)).isEmpty();
+  }
+
+  @Test
   void namesTheInvalidOption() {
     Map.of(
             "--workers=0",
