@@ -2,29 +2,38 @@
 
 ## Problem
 
-A vector has one scale, and PostgreSQL has one per value. Quotients, averages, roots and logarithms were rounded to 16
-fraction digits, an average of sums to 6, and `x::numeric` of a double to 15. So `1e-20::float8::numeric` and
-`1e-10 / 1e15` were 0, and `1 / 3.0` had other digits than in PostgreSQL. The comparisons with PostgreSQL missed it, because
-they compare inexact numbers to 12 digits and within 1e-15.
+A vector had one scale, and PostgreSQL has one per value. At first, quotients, averages, roots and logarithms were rounded to 16
+fraction digits, so `1e-10 / 1e15` was 0. The comparisons with PostgreSQL missed it, because they compared `NUMERIC` to 12 digits
+and generated only rounded quotients. They now compare values exactly, and the `.slt` files compare the text.
 
-## Options
+## Options in memory
 
 | Option | Result |
 | --- | --- |
-| A NUMERIC type with a scale per value | Not built. Iceberg has only fixed scales, so `CREATE TABLE AS` and views would still round. Every numeric kernel and aggregate would need a second form, and a comparison with an average would lose its pushdown |
-| An error whenever PostgreSQL's result has more digits than the type | Not built. It refuses any rate below 0.0001 and any product of two quotients |
-| **PostgreSQL's rounding, padded to 20 fraction digits; an error if fewer than 10 significant digits remain** | Chosen |
+| PostgreSQL's rounding, padded to 20 fraction digits; an error if fewer than 10 significant digits remain | Built first (`6420d16`). Quotients below 0.0001 and long products were silently rounded, a small share of a large total and any quotient from 1e18 failed, and 1001 printed with 20 zeros |
+| An error whenever PostgreSQL's result has more digits than the type | Not built. It refuses any rate below 0.0001 |
+| A scale packed into 128 bits | Not built. It leaves 36 digits, and a product of two quotients has about 40 |
+| **A variable-width value with its own scale, only for `NUMERIC` without a precision** | Chosen |
 
-PostgreSQL selects a quotient's scale from the operands' first digits in base 10,000: 12 from 10,000, 16 from 1 and 20 from
-0.0001. With that rule and 20 fraction digits, the value is PostgreSQL's from about 0.0001 to 10^18. The same was done for
-`avg`, the variances, `sqrt`, `exp`, `ln`, `log` and `power`, and the differential test now compares all 20 digits. Literal
-operands get an exact type. A cast to `NUMERIC` without a precision never rounds: it keeps the value or fails.
+We had guessed that every kernel would need a second form. Most already had a `BigDecimal` path; only comparison, hashing, sums and
+variances needed new code. `NUMERIC(p, s)` keeps its kernels. For that reason `coalesce(amount, 0)` and `CASE ... ELSE 0` also keep
+the column's type and print `0.00`: such expressions are usually summed.
 
-## Costs
+Seconds for 10 million rows of two `NUMERIC(12, 2)` columns on 2 workers of 2 cores, as the range of three warm runs. The machine
+was loaded, and the versions ran one after another.
 
-- A result from 1e-11 to 0.0001 is rounded at the 20th fraction digit, where PostgreSQL has 24 or more. The average of a
-  `BIGINT` is rounded at the 19th, so that it cannot overflow.
-- These results have 18 integer digits instead of 22 or more. Five cases of the differential test, such as the average of a
-  24-digit value, became error 22003 and were scaled down. Choosing the scale from the declared precision would have kept
-  them, but it rounds the small values that wide columns usually hold.
-- `10 / x` prints as `3.33333333333333330000`.
+| Expression | Padded | Scale per value, `BigDecimal` sums | Also 128-bit subtotals, and comparison by estimate first |
+| --- | --- | --- | --- |
+| `sum(a * (1 - b))` | 0.04-0.06 | 0.04-0.05 | 0.04-0.06 |
+| `sum(a / b)` | 0.14-0.17 | 0.36-0.43 | 0.20-0.21 |
+| `sum(round(a / b, 2))` | 0.58-0.82 | 0.25-0.26 | 0.23-0.24 |
+| `max(a / b)` | 0.18-0.20 | 0.28-0.31 | 0.24 |
+| `count(*) FILTER (WHERE a > (SELECT avg(a) ...))` | 0.07 | 0.20-0.21 | 0.14-0.16 |
+
+## Options in tables
+
+| Option | Result |
+| --- | --- |
+| `decimal(38, 20)` alone | Rounds small values, and cannot tell 1.5 from 1.50 |
+| A string | Exact, but other engines see every stored average as text, and statistics prune nothing |
+| **`decimal(38, 20)`, and the exact text in a Parquet field that the Iceberg schema omits** | Chosen. It costs a second column, and a value must stay below 1e18. If another engine rewrites a file, its values keep 20 fraction digits |

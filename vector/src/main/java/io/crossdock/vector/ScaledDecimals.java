@@ -36,6 +36,16 @@ public final class ScaledDecimals {
     return vector.lengths[row] == LONG_VALUE_BYTES;
   }
 
+  public static boolean fitsInt128(BytesVector vector, int row) {
+    return vector.lengths[row] <= INT128_VALUE_BYTES;
+  }
+
+  /** Returns the high word of an unscaled value that fits 128 bits. */
+  public static long getHigh(BytesVector vector, int row) {
+    long firstWord = (long) LONGS.get(vector.getData(), vector.starts[row] + Short.BYTES);
+    return fitsLong(vector, row) ? firstWord >> 63 : firstWord;
+  }
+
   /** Returns the low word of the unscaled value. */
   public static long getLow(BytesVector vector, int row) {
     return (long)
@@ -82,23 +92,22 @@ public final class ScaledDecimals {
   static int compareRows(BytesVector left, int i, BytesVector right, int j) {
     double first = estimateValue(left, i);
     double second = estimateValue(right, j);
-    return Math.abs(first - second) > MAX_ESTIMATE_ERROR * Math.abs(first)
-        ? Double.compare(first, second)
+    if (Math.abs(first - second) > MAX_ESTIMATE_ERROR * Math.abs(first)) {
+      return Double.compare(first, second);
+    }
+    return ValueOrder.compareBytes(left, i, right, j) == 0
+        ? 0
         : Decimals.toBigDecimal(left, i).compareTo(Decimals.toBigDecimal(right, j));
   }
 
   /** Returns NaN for a value with many digits. */
   private static double estimateValue(BytesVector vector, int row) {
     int scale = getScale(vector, row);
-    if (vector.lengths[row] > INT128_VALUE_BYTES || scale >= INVERSE_POWERS.length) {
+    if (!fitsInt128(vector, row) || scale >= INVERSE_POWERS.length) {
       return Double.NaN;
     }
     long low = getLow(vector, row);
-    double unscaled = (double) low;
-    if (!fitsLong(vector, row)) {
-      long high = (long) LONGS.get(vector.getData(), vector.starts[row] + Short.BYTES);
-      unscaled += ((double) high + (low < 0 ? 1 : 0)) * 0x1p64;
-    }
+    double unscaled = ((double) getHigh(vector, row) + (low < 0 ? 1 : 0)) * 0x1p64 + (double) low;
     return unscaled * INVERSE_POWERS[scale];
   }
 

@@ -83,10 +83,10 @@ public final class ValueOrder {
   }
 
   private static int compareEncoded(BytesVector left, int i, BytesVector right, int j) {
-    int byteOrder = compareBytes(left, i, right, j);
-    if (byteOrder != 0 && left.getType().kind() == TypeKind.NUMERIC) {
+    if (left.getType().kind() == TypeKind.NUMERIC) {
       return ScaledDecimals.compareRows(left, i, right, j);
     }
+    int byteOrder = compareBytes(left, i, right, j);
     return byteOrder != 0 && left.getType().isJson()
         ? JsonOrder.compareDocuments(JsonValue.readRow(left, i), JsonValue.readRow(right, j))
         : byteOrder;

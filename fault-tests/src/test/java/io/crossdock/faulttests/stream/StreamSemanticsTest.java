@@ -549,4 +549,26 @@ class StreamSemanticsTest {
     }
     fixture.executeSql("DROP SINK guard", "DROP TABLE targets.t");
   }
+
+  @Test
+  void groupsEqualKeysOfDifferentSpelling() throws Exception {
+    fixture.createSource("spellings", 1, "document JSONB, original JSON, amount NUMERIC");
+    String event =
+        "{\"ts\": \"2026-03-15 10:00:00\", \"document\": %1$s, \"original\": %1$s, \"amount\": %2$s}";
+    fixture.sendEvents(
+        "spellings",
+        0,
+        event.formatted("{\"b\":2,\"a\":1}", "1.50"),
+        event.formatted("{\"a\": 0, \"a\": 1, \"b\": 2}", "1.5"),
+        event.formatted("[]", "1e19"));
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW spelling_totals WITH (parallelism = 4) AS"
+            + " SELECT document, amount, count(DISTINCT original) AS n, sum(amount) / 1e25 AS share FROM spellings GROUP BY 1, 2");
+    fixture.waitUntilCommitted("spelling_totals");
+    fixture.assertRows(
+        "SELECT concat_ws(' ', document, amount, n, share) FROM spelling_totals",
+        "{\"a\": 1, \"b\": 2} 1.5 1 0.00000000000000000000000030000000000000000000");
+    // 1e19 does not fit a table column.
+    fixture.assertRows("SELECT count(*) FROM spelling_totals_errors", "1");
+  }
 }

@@ -16,7 +16,6 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
-import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -152,11 +151,8 @@ final class GroupingConverter {
         aggregate.isWithinGroup()
             ? arguments.subList(aggregate.argumentCount(), sortEnd)
             : sortValues.stream().map(value -> builder.computeArgument(value, filter)).toList();
-    DataType resultType = signature.resultType();
-    if (aggregate.resultScale() != null && resultType.kind() == TypeKind.NUMERIC) {
-      resultType = DataType.ofNumeric(DataType.MAX_PRECISION, aggregate.resultScale());
-    }
-    Column output = context.createColumn(aggregate.name(), resultType);
+
+    Column output = context.createColumn(aggregate.name(), signature.resultType());
     AggregateCall call =
         new AggregateCall(
             output,

@@ -268,8 +268,7 @@ final class FunctionParser {
               isDistinct,
               getSortOrders(sortItems),
               isWithinGroup,
-              filter != null,
-              null),
+              filter != null),
           operands);
     }
     if (name.matches("jsonb?_each(_text)?")) {

@@ -100,26 +100,15 @@ public sealed interface Construct {
   /** The direction of a sort key. */
   record SortOrder(boolean isAscending, boolean nullsFirst) {}
 
-  /**
-   * Operands: the arguments, the sort keys, then the filter.
-   *
-   * @param resultScale for {@code avg} in a cast to NUMERIC(p, s), that scale. The mean is rounded
-   *     once, and its fraction digits do not displace integer digits that the cast has room for
-   */
+  /** Operands: the arguments, the sort keys, then the filter. */
   record Aggregate(
       String name,
       int argumentCount,
       boolean isDistinct,
       List<SortOrder> sortOrders,
       boolean isWithinGroup,
-      boolean hasFilter,
-      @Nullable Integer resultScale)
-      implements Construct {
-    Aggregate withResultScale(int scale) {
-      return new Aggregate(
-          name, argumentCount, isDistinct, sortOrders, isWithinGroup, hasFilter, scale);
-    }
-  }
+      boolean hasFilter)
+      implements Construct {}
 
   /** Operands: the arguments, the filter, then a {@link WindowSpecification}. */
   record WindowFunction(String name, int argumentCount, boolean hasFilter, boolean ignoresNulls)

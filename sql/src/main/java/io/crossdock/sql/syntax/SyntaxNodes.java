@@ -4,7 +4,6 @@ import io.crossdock.sql.syntax.Construct.Constant;
 import io.crossdock.sql.syntax.Construct.ConstantKind;
 import io.crossdock.sql.syntax.Construct.Form;
 import io.crossdock.sql.syntax.Construct.SortOrder;
-import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -42,15 +41,7 @@ public final class SyntaxNodes {
   }
 
   public static SqlNode createCast(SqlNode operand, TypeName type) {
-    if (operand instanceof ConstructCall call
-        && call.getConstruct() instanceof Construct.Aggregate aggregate
-        && aggregate.name().equals("avg")
-        && type.type().kind() == TypeKind.NUMERIC
-        && type.hasModifier()) {
-      return createCall(
-          new Construct.Cast(type),
-          createCall(aggregate.withResultScale(type.type().scale()), call.getOperandList()));
-    }
+
     return findConstruct(operand)
                 instanceof Constant(ConstantKind kind, String text, TypeName operandType)
             && kind == ConstantKind.STRING
