@@ -27,7 +27,7 @@ public enum Defence {
   /** A running statement delays the deletion of only the table versions that it reads. */
   NARROW_PINS,
 
-  /** A stream job leaves a worker that is far slower than the others. */
+  /** Jobs leave a worker that is far slower than the others. */
   SLOW_WORKER_AVOIDANCE,
 
   /** In a large cluster, queries and batch jobs avoid the few workers that run streams. */

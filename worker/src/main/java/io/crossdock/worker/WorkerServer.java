@@ -278,6 +278,7 @@ public final class WorkerServer implements AutoCloseable {
             context.config().diskLimitBytes(),
             new ClassUsage(
                 cpuNanos,
+                context.cpuScheduler().getQuantumNanos(),
                 memoryBytes,
                 context.segmentStore().getDiskUsedBytesByClass(),
                 context.segmentStore().getWrittenBytes(),

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -54,6 +55,7 @@ public final class CpuScheduler implements AutoCloseable {
   private final Map<Object, RunQueue.Job> jobs = new HashMap<>();
   private final Set<TaskHandle> liveTasks = new HashSet<>();
   private final List<Thread> threads = new ArrayList<>();
+  private final LongAdder quantumNanos = new LongAdder();
   private boolean isClosed;
 
   public CpuScheduler(int threadCount) {
@@ -101,6 +103,13 @@ public final class CpuScheduler implements AutoCloseable {
 
   public long getClassCpuNanos(WorkloadClass workloadClass) {
     return callLocked(() -> runQueue.getCpuNanos(workloadClass));
+  }
+
+  /**
+   * Returns the elapsed time of all quanta. It exceeds their CPU time if the cores are contended.
+   */
+  public long getQuantumNanos() {
+    return quantumNanos.sum();
   }
 
   /** Cancels all tasks and waits until they are closed. */
@@ -208,13 +217,14 @@ public final class CpuScheduler implements AutoCloseable {
   }
 
   private void runQuantum(TaskHandle handle) {
+    long startNanos = System.nanoTime();
     long startCpuNanos = THREAD_CLOCK.getCurrentThreadCpuTime();
     Throwable failure = handle.failure;
     CompletableFuture<?> blockingFuture = null;
     boolean isDone = true;
     if (failure == null) {
       try {
-        blockingFuture = handle.task.runQuantum(System.nanoTime() + QUANTUM_NANOS);
+        blockingFuture = handle.task.runQuantum(startNanos + QUANTUM_NANOS);
         isDone = handle.task.isFinished();
       } catch (Throwable e) {
         failure = e;
@@ -230,6 +240,7 @@ public final class CpuScheduler implements AutoCloseable {
           .uncaughtException(Thread.currentThread(), error);
     }
     long cpuNanos = THREAD_CLOCK.getCurrentThreadCpuTime() - startCpuNanos;
+    quantumNanos.add(System.nanoTime() - startNanos);
     handle.cpuNanos.addAndGet(cpuNanos);
     endQuantum(handle, cpuNanos, isDone, blockingFuture != null);
 

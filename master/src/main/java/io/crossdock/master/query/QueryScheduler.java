@@ -115,6 +115,7 @@ public final class QueryScheduler implements Membership.Listener {
   /** Advances the time for which tasks have waited for their preferred workers. */
   public synchronized void handleTick() {
     reserveStreamWorkers();
+    avoidSlowWorkers();
     List.copyOf(jobs.values()).forEach(job -> handleJobEvent(job, null, job::handleTick));
   }
 
@@ -132,6 +133,17 @@ public final class QueryScheduler implements Membership.Listener {
       if (worker.setReservedForStreams(reserves && worker.getStreamLoad().isBusy())) {
         fillWorker(worker);
       }
+    }
+  }
+
+  private void avoidSlowWorkers() {
+    List<WorkerSlots> active = workers.values().stream().filter(WorkerSlots::isActive).toList();
+    if (2 * active.stream().filter(WorkerSlots::isInService).count() < active.size()) {
+      // So many others have left that the slow workers are needed.
+      active.forEach(worker -> worker.getCpuSlowdown().endAvoidance());
+      active.forEach(this::fillWorker);
+    } else if (Defence.SLOW_WORKER_AVOIDANCE.isEnabled()) {
+      CpuSlowdown.avoidSlowestWorker(active.stream().map(WorkerSlots::getCpuSlowdown).toList());
     }
   }
 
@@ -214,6 +226,7 @@ public final class QueryScheduler implements Membership.Listener {
   private void handleHeartbeat(Heartbeat heartbeat, WorkerSlots worker) {
     worker.getStreamLoad().recordHeartbeat(heartbeat);
     boolean acceptsMoreTasks = worker.recordHeartbeat(heartbeat.stalledAttempts());
+    acceptsMoreTasks |= worker.getCpuSlowdown().recordHeartbeat(heartbeat.usage());
     for (StalledAttempt stalled : heartbeat.stalledAttempts()) {
       handleAttemptEvent(stalled.attempt(), null, job -> job.handleAttemptStalled(stalled, worker));
     }

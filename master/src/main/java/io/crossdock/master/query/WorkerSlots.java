@@ -25,6 +25,7 @@ final class WorkerSlots {
 
   private final LiveWorker worker;
   private final StreamLoad streamLoad;
+  private final CpuSlowdown cpuSlowdown;
   private final int[] countsByClass = new int[WorkloadClass.values().length];
   private final Map<String, Integer> countsByJob = new HashMap<>();
   private final List<TaskAssignment> unsentTasks = new ArrayList<>();
@@ -38,6 +39,11 @@ final class WorkerSlots {
   WorkerSlots(LiveWorker worker) {
     this.worker = worker;
     streamLoad = new StreamLoad(worker.coreCount());
+    cpuSlowdown = new CpuSlowdown(worker.coreCount());
+  }
+
+  CpuSlowdown getCpuSlowdown() {
+    return cpuSlowdown;
   }
 
   StreamLoad getStreamLoad() {
@@ -69,7 +75,7 @@ final class WorkerSlots {
 
   /** Returns whether layouts count on the worker, which may still be excluded for a period. */
   boolean isInService() {
-    return isActive() && !isReservedForStreams;
+    return isActive() && !isReservedForStreams && !cpuSlowdown.isAvoided();
   }
 
   /** Returns whether the worker gets new tasks. */

@@ -31,7 +31,12 @@ class StreamLoadTest {
               0,
               0,
               new ClassUsage(
-                  Map.of(WorkloadClass.STREAM, cpuNanos), Map.of(), Map.of(), Map.of(), Map.of()),
+                  Map.of(WorkloadClass.STREAM, cpuNanos),
+                  cpuNanos,
+                  Map.of(),
+                  Map.of(),
+                  Map.of(),
+                  Map.of()),
               0,
               false,
               List.of()));
