@@ -6,6 +6,7 @@ import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 
 /** Compares locations, of which a local file can have several. */
 public final class FileLocations {
@@ -37,20 +38,22 @@ public final class FileLocations {
     return Path.of(location.replaceFirst("^file:", "")).toAbsolutePath();
   }
 
-  /** Resolves one name at a time, because the last names of {@code path} need not exist. */
+  /** The last names of {@code path} need not exist. */
   private static Path resolveLinks(Path path) {
-    Path resolved = path.getRoot();
-    for (Path name : path) {
-      resolved = resolved.resolve(name).normalize();
-      try {
-        resolved = Files.exists(resolved) ? resolved.toRealPath() : resolved;
-      } catch (IOException failure) {
-        throw new QueryException(
-            SqlState.IO_ERROR,
-            "could not resolve the path '%s': %s".formatted(path, failure),
-            failure);
+    try {
+      if (Files.exists(path)) {
+        return path.toRealPath();
       }
+      Path resolved =
+          resolveLinks(Objects.requireNonNull(path.getParent()))
+              .resolve(path.getFileName())
+              .normalize();
+      return Files.exists(resolved) ? resolved.toRealPath() : resolved;
+    } catch (IOException failure) {
+      throw new QueryException(
+          SqlState.IO_ERROR,
+          "could not resolve the path '%s': %s".formatted(path, failure),
+          failure);
     }
-    return resolved;
   }
 }

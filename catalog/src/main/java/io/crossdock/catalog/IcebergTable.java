@@ -1,6 +1,9 @@
 package io.crossdock.catalog;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.plan.Column;
@@ -18,28 +21,36 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
-/** One version of a table. Immutable and thread-safe. Its manifests are read on first use. */
+/** One version of a table. Immutable and thread-safe. It holds nothing per data file. */
 public final class IcebergTable {
   private final TableMetadata metadata;
   private final List<TableColumn> columns;
-  private final Supplier<List<ManifestContents>> manifests;
+  private final Supplier<List<Manifest>> manifests;
+  private final Supplier<List<Manifest>> dataManifests =
+      Suppliers.memoize(() -> selectManifests(true));
   private final Supplier<List<FileProjection.FieldMapping>> nameMapping;
   private final Supplier<Map<String, DeleteFile>> deletionVectors =
       Suppliers.memoize(this::indexDeletionVectors);
   private final Supplier<TableStatistics> statistics = Suppliers.memoize(this::computeStatistics);
 
-  IcebergTable(TableMetadata metadata, Supplier<List<ManifestContents>> manifestLoader) {
+  IcebergTable(TableMetadata metadata, StagedFileIo fileIo) {
     this.metadata = metadata;
     this.columns = IcebergTypes.toColumns(metadata.schema().columns(), metadata.properties());
-    this.manifests = Suppliers.memoize(manifestLoader::get);
+    this.manifests =
+        Suppliers.memoize(
+            () -> Manifest.listManifests(metadata, metadata.currentSnapshot(), fileIo));
     this.nameMapping = Suppliers.memoize(() -> NameMappings.createScanMapping(metadata));
   }
 
@@ -66,7 +77,7 @@ public final class IcebergTable {
 
   /** See {@link io.crossdock.plan.ScanPlanner#listKeyBounds}. */
   public List<KeyBounds> listKeyBounds(PlanNode.TableScan scan, Column key) {
-    return new SplitPlanner(this, scan).listKeyBounds(key);
+    return new FileSelector(this, scan).listKeyBounds(key);
   }
 
   /** Returns a target whose files go to the directory {@code data/<writeId>} of the table. */
@@ -87,29 +98,97 @@ public final class IcebergTable {
     return TableOptions.formatOptions(metadata);
   }
 
-  /** Returns the data files, roughly from the oldest to the newest. */
+  public long countDataFiles() {
+    return getDataManifests().stream().mapToLong(Manifest::countFiles).sum();
+  }
+
+  /** Returns the data files, roughly from the oldest to the newest. Reads every manifest. */
   public List<DataFileInfo> listDataFiles() {
-    List<DataFileInfo> files = new ArrayList<>();
-    for (ManifestContents manifest : getManifests()) {
-      for (DataFile file : manifest.getDataFiles()) {
-        List<ScalarValue> partitionValues = new ArrayList<>();
-        for (NestedField field : metadata.spec(file.specId()).partitionType().fields()) {
-          partitionValues.add(
-              IcebergTypes.toSqlValue(
-                  field.type(), file.partition().get(partitionValues.size(), Object.class)));
-        }
-        files.add(
-            new DataFileInfo(
-                file.location(),
-                file.fileSizeInBytes(),
-                file.recordCount(),
-                partitionValues,
-                findDeletionVectorLocation(file),
-                file.firstRowId(),
-                file.dataSequenceNumber()));
+    return listNewestFiles(Integer.MAX_VALUE, _ -> true);
+  }
+
+  /** Returns the files with an accepted path among about the {@code fileCount} newest ones. */
+  public List<DataFileInfo> listNewestFiles(int fileCount, Predicate<String> pathFilter) {
+    List<Manifest> all = getDataManifests();
+    int firstIndex = all.size();
+    for (long count = 0; firstIndex > 0 && count < fileCount; ) {
+      count += all.get(--firstIndex).countFiles();
+    }
+    return streamDataFiles(all.subList(firstIndex, all.size()))
+        .filter(file -> pathFilter.test(file.location()))
+        .map(this::describeFile)
+        .toList();
+  }
+
+  /** Returns those of the data files at {@code paths} that this version has. */
+  public List<DataFileInfo> describeFiles(Set<String> paths) {
+    return findDataFiles(paths).stream().map(this::describeFile).toList();
+  }
+
+  /** Returns the location of every file that a scan of this version can read. */
+  public Stream<String> streamReadFiles() {
+    return Streams.concat(
+        Stream.of(getMetadataLocation()),
+        Stream.ofNullable(metadata.currentSnapshot()).map(Snapshot::manifestListLocation),
+        manifests.get().stream().map(manifest -> manifest.getFile().path()),
+        streamDataFiles().map(DataFile::location),
+        streamDeleteFiles().map(DeleteFile::location));
+  }
+
+  private DataFileInfo describeFile(DataFile file) {
+    List<ScalarValue> partitionValues = new ArrayList<>();
+    for (NestedField field : metadata.spec(file.specId()).partitionType().fields()) {
+      partitionValues.add(
+          IcebergTypes.toSqlValue(
+              field.type(), file.partition().get(partitionValues.size(), Object.class)));
+    }
+    return new DataFileInfo(
+        file.location(),
+        file.fileSizeInBytes(),
+        file.recordCount(),
+        partitionValues,
+        findDeletionVectorLocation(file),
+        file.firstRowId(),
+        file.dataSequenceNumber());
+  }
+
+  /**
+   * A commit removes files that its planning has loaded or that were added recently, so this
+   * searches the cached manifests and then the others, the newest first, until it has all paths.
+   */
+  List<DataFile> findDataFiles(Set<String> paths) {
+    List<Manifest> cached = new ArrayList<>();
+    List<Manifest> uncached = new ArrayList<>();
+    for (Manifest manifest : getDataManifests().reversed()) {
+      (manifest.findCachedEntries(List.of()) == null ? uncached : cached).add(manifest);
+    }
+    List<DataFile> files = new ArrayList<>();
+    for (List<Manifest> group :
+        Iterables.concat(
+            Lists.partition(cached, 1),
+            Lists.partition(uncached, ConcurrentCalls.MAX_CONCURRENCY))) {
+      if (files.size() >= paths.size()) {
+        break;
       }
+      streamDataFiles(group)
+          .filter(file -> paths.contains(file.location()))
+          .forEachOrdered(files::add);
     }
     return files;
+  }
+
+  Stream<DataFile> streamDataFiles() {
+    return streamDataFiles(getDataManifests());
+  }
+
+  static Stream<DataFile> streamDataFiles(List<Manifest> selected) {
+    return Manifest.streamEntries(selected, List.of())
+        .flatMap(entries -> entries.dataFiles().stream());
+  }
+
+  Stream<DeleteFile> streamDeleteFiles() {
+    return Manifest.streamEntries(selectManifests(false), List.of())
+        .flatMap(entries -> entries.deleteFiles().stream());
   }
 
   /**
@@ -153,8 +232,24 @@ public final class IcebergTable {
     return metadata;
   }
 
-  List<ManifestContents> getManifests() {
-    return manifests.get();
+  /** Returns those with live files, roughly from the oldest to the newest. */
+  List<Manifest> getDataManifests() {
+    return dataManifests.get();
+  }
+
+  private List<Manifest> selectManifests(boolean isData) {
+    return manifests.get().stream()
+        .filter(manifest -> manifest.hasLiveFiles() && manifest.isDataManifest() == isData)
+        .toList();
+  }
+
+  /** Includes the rows that deletion vectors mark. */
+  long countStoredRows() {
+    return getDataManifests().stream().mapToLong(Manifest::countRows).sum();
+  }
+
+  long countRows() {
+    return countStoredRows() - selectManifests(false).stream().mapToLong(Manifest::countRows).sum();
   }
 
   @Nullable DeleteFile findDeletionVector(DataFile file) {
@@ -174,31 +269,18 @@ public final class IcebergTable {
 
   private Map<String, DeleteFile> indexDeletionVectors() {
     Map<String, DeleteFile> vectors = new HashMap<>();
-    for (ManifestContents manifest : getManifests()) {
-      for (DeleteFile file : manifest.getDeleteFiles()) {
-
-        vectors.put(file.referencedDataFile(), file);
-      }
-    }
+    streamDeleteFiles().forEachOrdered(file -> vectors.put(file.referencedDataFile(), file));
     return vectors;
   }
 
   private TableStatistics computeStatistics() {
-    long storedRowCount = getManifests().stream().mapToLong(ManifestContents::getRowCount).sum();
-    long rowCount =
-        storedRowCount
-            - deletionVectors.get().values().stream().mapToLong(DeleteFile::recordCount).sum();
+    long rowCount = countRows();
+    ColumnTotals totals = ColumnTotals.loadTotals(this);
     Map<String, ColumnStatistics> columnStatistics = new HashMap<>();
     for (TableColumn column : columns) {
       if (!column.type().isNested()) {
-        ColumnBounds bounds = ColumnBounds.ONLY_NULLS;
-        long nullCount = 0;
-        for (ManifestContents manifest : getManifests()) {
-          ManifestContents.ColumnSummary summary =
-              manifest.getSummary(metadata.schema().findField(column.fieldId()));
-          bounds = bounds.merge(column.type(), summary.bounds().convertFromStored(column.type()));
-          nullCount += summary.nullCount();
-        }
+        NestedField field = metadata.schema().findField(column.fieldId());
+        ColumnBounds bounds = totals.getBounds(field).convertFromStored(column.type());
         long distinctCount =
             Math.min(
                 rowCount,
@@ -207,7 +289,7 @@ public final class IcebergTable {
             column.name(),
             new ColumnStatistics(
                 bounds.limitDistinctCount(distinctCount),
-                Math.min(nullCount, rowCount),
+                Math.round(totals.getNullFraction(field) * rowCount),
                 bounds.min(),
                 bounds.max()));
       }

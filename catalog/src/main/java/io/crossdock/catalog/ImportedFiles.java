@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.apache.iceberg.DataFile;
 
 /**
  * Tracks the files outside a table's directory whose rows the table has. When a rewrite replaces
@@ -20,11 +21,11 @@ final class ImportedFiles {
 
   ImportedFiles(IcebergTable table) {
     replacedFingerprints = readFingerprints(table);
-    for (DataFileInfo file : table.listDataFiles()) {
-      if (!file.path().startsWith(table.getRootDirectory())) {
-        currentLocations.add(FileLocations.canonicalizeLocation(file.path()));
-      }
-    }
+    table
+        .streamDataFiles()
+        .map(DataFile::location)
+        .filter(location -> !location.startsWith(table.getRootDirectory()))
+        .forEach(location -> currentLocations.add(FileLocations.canonicalizeLocation(location)));
   }
 
   /** Records an import, and returns false if the table already has the file's rows. */
@@ -44,8 +45,7 @@ final class ImportedFiles {
       return Map.of();
     }
     Set<String> fingerprints = readFingerprints(base);
-    base.listDataFiles().stream()
-        .filter(file -> removedPaths.contains(file.path()))
+    base.describeFiles(removedPaths)
         .forEach(file -> fingerprints.add(computeFingerprint(file.path(), file.sizeBytes())));
     return Map.of(REPLACED_PROPERTY, String.join(",", fingerprints));
   }

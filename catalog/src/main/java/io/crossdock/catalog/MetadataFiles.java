@@ -19,8 +19,15 @@ final class MetadataFiles {
           .<String, byte[]>weigher((_, bytes) -> bytes.length)
           .build();
 
-  MetadataFiles(BlobStore blobStore) {
+  private final ManifestCache manifestCache;
+
+  MetadataFiles(BlobStore blobStore, ManifestCache manifestCache) {
     this.blobStore = blobStore;
+    this.manifestCache = manifestCache;
+  }
+
+  ManifestCache getManifestCache() {
+    return manifestCache;
   }
 
   byte[] readFile(String location) {

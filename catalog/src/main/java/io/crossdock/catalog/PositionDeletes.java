@@ -50,24 +50,19 @@ final class PositionDeletes {
    */
   static void convertFiles(IcebergTable foreign, StagedTable staged, BlobStore blobStore) {
     Map<String, DataFile> filesWithoutVector = new HashMap<>();
-    foreign
-        .getManifests()
-        .forEach(manifest ->
-            manifest.getDataFiles().forEach(file -> filesWithoutVector.put(file.location(), file)));
+    foreign.streamDataFiles().forEach(file -> filesWithoutVector.put(file.location(), file));
     List<DeleteFile> deleteFiles = new ArrayList<>();
-    for (ManifestContents manifest : foreign.getManifests()) {
-      for (DeleteFile file : manifest.getDeleteFiles()) {
-        if (file.content() == FileContent.EQUALITY_DELETES) {
-          throw QueryException.createUnsupported("Iceberg equality deletes");
-        }
-        switch (file.format()) {
-          // A deletion vector includes all earlier deletes of its data file.
-          case PUFFIN -> filesWithoutVector.remove(file.referencedDataFile());
-          case PARQUET -> deleteFiles.add(file);
-          default ->
-              throw QueryException.createUnsupported(
-                  "Iceberg delete files in the format " + file.format());
-        }
+    for (DeleteFile file : foreign.streamDeleteFiles().toList()) {
+      if (file.content() == FileContent.EQUALITY_DELETES) {
+        throw QueryException.createUnsupported("Iceberg equality deletes");
+      }
+      switch (file.format()) {
+        // A deletion vector includes all earlier deletes of its data file.
+        case PUFFIN -> filesWithoutVector.remove(file.referencedDataFile());
+        case PARQUET -> deleteFiles.add(file);
+        default ->
+            throw QueryException.createUnsupported(
+                "Iceberg delete files in the format " + file.format());
       }
     }
     if (deleteFiles.isEmpty()) {

@@ -2,11 +2,9 @@ package io.crossdock.catalog;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.crossdock.plan.table.WrittenDeletionVector;
-import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,15 +17,16 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
-import org.apache.iceberg.Metrics;
+import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.RowDelta;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.types.Type;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types.NestedField;
 
 /** Applies a {@link TableChange} as one Iceberg snapshot. */
@@ -45,13 +44,26 @@ final class SnapshotWriter {
     return MoreExecutors.newDirectExecutorService();
   }
 
-  void applyChange(Table table, TableChange change) {
-    SnapshotUpdate<?> update =
-        change.isAppend()
-                || (metadata.currentSnapshot() == null && change.deletionVectors().isEmpty())
-            ? createAppend(table, change)
-            : createRowDelta(table, change);
-    commitUpdate(update);
+  void applyChange(StagedTable staged, TableChange change) {
+    List<DataFile> changedFiles = findChangedFiles(change);
+    List<DataFile> addedFiles = convertFiles(change);
+    if (change.replacesAllFiles()) {
+      // Without a parent, the snapshot does not copy every old manifest to mark its files deleted.
+      staged.commit(
+          staged.current(),
+          TableMetadata.buildFrom(staged.current()).removeRef(SnapshotRef.MAIN_BRANCH).build());
+      OverwriteFiles overwrite =
+          staged.getTable().newOverwrite().overwriteByRowFilter(Expressions.alwaysTrue());
+      addedFiles.forEach(overwrite::addFile);
+      commitUpdate(overwrite);
+    } else if (change.isAppend()) {
+      AppendFiles append = staged.getTable().newAppend();
+      addedFiles.forEach(append::appendFile);
+      commitUpdate(append);
+    } else {
+      commitUpdate(createRowDelta(staged.getTable(), change, addedFiles, changedFiles));
+    }
+    ColumnTotals.updateTotals(staged, addedFiles, change.replacesAllFiles());
   }
 
   /** Adds a snapshot with the operation {@code replace}, which incremental readers skip. */
@@ -59,7 +71,7 @@ final class SnapshotWriter {
     RewriteFiles rewrite =
         table.newRewrite().validateFromSnapshot(table.currentSnapshot().snapshotId());
     findChangedFiles(compaction).forEach(rewrite::deleteFile);
-    compaction.addedFiles().forEach(file -> rewrite.addFile(toDataFile(file)));
+    convertFiles(compaction).forEach(rewrite::addFile);
     commitUpdate(rewrite);
   }
 
@@ -69,14 +81,8 @@ final class SnapshotWriter {
     update.commit();
   }
 
-  private AppendFiles createAppend(Table table, TableChange change) {
-    var _ = findChangedFiles(change);
-    AppendFiles append = table.newAppend();
-    change.addedFiles().forEach(file -> append.appendFile(toDataFile(file)));
-    return append;
-  }
-
-  private RowDelta createRowDelta(Table table, TableChange change) {
+  private RowDelta createRowDelta(
+      Table table, TableChange change, List<DataFile> addedFiles, List<DataFile> changedFiles) {
     // The master's compare-and-swap detects conflicts, so no history is validated.
     RowDelta delta = table.newRowDelta();
     if (metadata.currentSnapshot() != null) {
@@ -90,21 +96,20 @@ final class SnapshotWriter {
       }
     }
     change.removedFilePaths().forEach(newVectors::remove);
-    for (WrittenFile written : change.addedFiles()) {
-      DataFile file = toDataFile(written);
+    for (DataFile file : addedFiles) {
       delta.addRows(file);
       WrittenDeletionVector vector = newVectors.get(file.location());
       if (vector != null) {
         delta.addDeletes(toDeleteFile(file, vector));
       }
     }
-    for (DataFile file : findChangedFiles(change)) {
+    for (DataFile file : changedFiles) {
       DeleteFile oldVector = base.findDeletionVector(file);
       if (oldVector != null) {
         delta.removeDeletes(oldVector);
       }
       WrittenDeletionVector newVector = newVectors.get(file.location());
-      if (newVector == null || change.replacesAllFiles()) {
+      if (newVector == null) {
         delta.removeRows(file);
       } else {
         delta.addDeletes(toDeleteFile(file, newVector));
@@ -115,18 +120,15 @@ final class SnapshotWriter {
 
   /** Returns the files of the base snapshot that are removed or get a new deletion vector. */
   private List<DataFile> findChangedFiles(TableChange change) {
-    if (change.isAppend()) {
+    if (change.isAppend() || change.replacesAllFiles()) {
       return List.of();
     }
     Set<String> missingPaths = new HashSet<>();
     change.deletionVectors().forEach(vector -> missingPaths.add(vector.dataFilePath()));
     change.addedFiles().forEach(file -> missingPaths.remove(file.path()));
     missingPaths.addAll(change.removedFilePaths());
-    List<DataFile> files =
-        base.getManifests().stream()
-            .flatMap(manifest -> manifest.getDataFiles().stream())
-            .filter(file -> missingPaths.remove(file.location()) || change.replacesAllFiles())
-            .toList();
+    List<DataFile> files = base.findDataFiles(missingPaths);
+    files.forEach(file -> missingPaths.remove(file.location()));
     if (!missingPaths.isEmpty()) {
       throw new QueryException(
           SqlState.SERIALIZATION_FAILURE,
@@ -136,13 +138,19 @@ final class SnapshotWriter {
     return files;
   }
 
-  private DataFile toDataFile(WrittenFile file) {
-    return createFileBuilder(metadata.spec(), file.partitionValues())
-        .withPath(file.path())
-        .withFileSizeInBytes(file.sizeBytes())
-        .withMetrics(toMetrics(file))
-        .withSplitOffsets(file.splitOffsets())
-        .build();
+  private List<DataFile> convertFiles(TableChange change) {
+    FileMetrics metrics = new FileMetrics(metadata.schema());
+    return ManifestClustering.sortFiles(
+        metadata,
+        change.addedFiles().stream()
+            .map(file ->
+                createFileBuilder(metadata.spec(), file.partitionValues())
+                    .withPath(file.path())
+                    .withFileSizeInBytes(file.sizeBytes())
+                    .withMetrics(metrics.convertMetrics(file))
+                    .withSplitOffsets(file.splitOffsets())
+                    .build())
+            .toList());
   }
 
   static DataFiles.Builder createFileBuilder(
@@ -157,36 +165,6 @@ final class SnapshotWriter {
       builder.withPartition(partition);
     }
     return builder;
-  }
-
-  private Metrics toMetrics(WrittenFile file) {
-    Map<Integer, Long> sizes = new HashMap<>();
-    Map<Integer, Long> valueCounts = new HashMap<>();
-    Map<Integer, Long> nullCounts = new HashMap<>();
-    Map<Integer, Long> nanCounts = new HashMap<>();
-    Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
-    Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
-    for (WrittenFile.ColumnMetrics column : file.columns()) {
-      int id = column.fieldId();
-      Type type = metadata.schema().findType(id);
-      if (type == null) {
-        continue; // A row lineage column.
-      }
-      sizes.put(id, column.sizeBytes());
-      valueCounts.put(id, file.rowCount());
-      nullCounts.put(id, column.nullCount());
-      if (type.typeId() == Type.TypeID.FLOAT || type.typeId() == Type.TypeID.DOUBLE) {
-        nanCounts.put(id, column.nanCount());
-      }
-      if (IcebergTypes.hasPortableBounds(type) && !column.lowerBound().isNull()) {
-        lowerBounds.put(id, IcebergTypes.encodeBound(type, column.lowerBound()));
-      }
-      if (IcebergTypes.hasPortableBounds(type) && !column.upperBound().isNull()) {
-        upperBounds.put(id, IcebergTypes.encodeBound(type, column.upperBound()));
-      }
-    }
-    return new Metrics(
-        file.rowCount(), sizes, valueCounts, nullCounts, nanCounts, lowerBounds, upperBounds);
   }
 
   private DeleteFile toDeleteFile(DataFile dataFile, WrittenDeletionVector vector) {

@@ -1,6 +1,8 @@
 package io.crossdock.catalog;
 
+import io.crossdock.vector.memory.HeapGuard;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
@@ -59,9 +61,16 @@ final class StagedFileIo implements FileIO {
     stagedFiles.remove(location);
   }
 
-  void flushFiles() {
+  ManifestCache getManifestCache() {
+    return metadataFiles.getManifestCache();
+  }
+
+  /** Returns the locations of the written files. */
+  List<String> flushFiles() {
+    List<String> locations = List.copyOf(stagedFiles.keySet());
     metadataFiles.writeFiles(stagedFiles);
     stagedFiles.clear();
+    return locations;
   }
 
   private final class StagedOutput extends PositionOutputStream {
@@ -89,6 +98,7 @@ final class StagedFileIo implements FileIO {
 
     @Override
     public void close() {
+      HeapGuard.checkAllocation(bytes.size());
       stagedFiles.put(location, bytes.toByteArray());
     }
   }

@@ -1,5 +1,7 @@
 package io.crossdock.catalog;
 
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
@@ -7,12 +9,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
+import org.jspecify.annotations.Nullable;
 
 /** A private copy of a table to which Iceberg's operations commit, until {@link #writeMetadata}. */
 final class StagedTable implements TableOperations {
@@ -49,14 +53,28 @@ final class StagedTable implements TableOperations {
     metadata = TableMetadata.buildFrom(metadata).setProperties(properties).build();
   }
 
-  /** Makes the staged files and the new metadata durable, and returns the metadata's location. */
+  /** Returns the current state, whose new manifests are readable before they are written. */
+  IcebergTable toVersion() {
+    return new IcebergTable(metadata, fileIo);
+  }
+
+  List<Manifest> listManifests(@Nullable Snapshot snapshot) {
+    return Manifest.listManifests(metadata, snapshot, fileIo);
+  }
+
+  /** Like {@link #writeVersion}, for the first version of a table. Returns its location. */
   String writeMetadata() {
+    return writeVersion(List.of()).metadataLocation();
+  }
+
+  /** Makes the staged files and the new metadata durable. */
+  TableStore.PreparedVersion writeVersion(Collection<String> unreferencedFiles) {
     String location =
         metadataFileLocation(
             String.format(Locale.ROOT, "%05d-%s.metadata.json", version, UUID.randomUUID()));
     TableMetadataParser.write(metadata, fileIo.newOutputFile(location));
-    fileIo.flushFiles();
-    return location;
+    return new TableStore.PreparedVersion(
+        location, fileIo.flushFiles(), List.copyOf(unreferencedFiles));
   }
 
   @Override

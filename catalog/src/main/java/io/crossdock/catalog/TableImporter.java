@@ -43,14 +43,14 @@ final class TableImporter {
       BlobStore blobStore) {
     TableMetadata metadata = foreign.getMetadata();
 
-    for (ManifestContents manifest : foreign.getManifests()) {
-      for (DataFile file : manifest.getDataFiles()) {
-        if (file.format() != FileFormat.PARQUET) {
-          throw QueryException.createUnsupported(
-              "Iceberg data files in the format " + file.format());
-        }
-      }
-    }
+    foreign
+        .streamDataFiles()
+        .forEach(file -> {
+          if (file.format() != FileFormat.PARQUET) {
+            throw QueryException.createUnsupported(
+                "Iceberg data files in the format " + file.format());
+          }
+        });
     checkFieldIds(foreign, blobStore);
     Snapshot current = metadata.currentSnapshot();
     StagedTable staged =
@@ -73,6 +73,7 @@ final class TableImporter {
                 .discardChanges()
                 .build());
     PositionDeletes.convertFiles(foreign, staged, blobStore);
+    ColumnTotals.recomputeTotals(staged);
     return staged;
   }
 
@@ -88,9 +89,7 @@ final class TableImporter {
             && hasChangedNames(metadata);
     var _ =
         ConcurrentCalls.mapAll(
-            table.getManifests().stream()
-                .flatMap(manifest -> manifest.getDataFiles().stream())
-                .toList(),
+            table.streamDataFiles().toList(),
             file -> {
               Set<Integer> nestedSourceIds =
                   new HashSet<>(metadata.spec(file.specId()).identitySourceIds());
@@ -213,8 +212,9 @@ final class TableImporter {
                     .distinct()
                     .toList())));
     AppendFiles append = staged.getTable().newAppend();
-    dataFiles.forEach(append::appendFile);
+    ManifestClustering.sortFiles(staged.current(), dataFiles).forEach(append::appendFile);
     SnapshotWriter.commitUpdate(append);
+    ColumnTotals.updateTotals(staged, dataFiles, false);
     return staged;
   }
 

@@ -15,21 +15,15 @@ import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
-import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.util.SnapshotUtil;
 
 /**
  * Iceberg tables and Parquet files on the blob store. Thread-safe; every method can block.
@@ -41,19 +35,22 @@ public final class TableStore implements ScanPlanner {
   private static final int MAX_CACHED_TABLE_COUNT = 1024;
   private static final Duration CACHE_IDLE_TIMEOUT = Duration.ofMinutes(30);
 
-  /** Longer than a stream takes to expire a snapshot, for which it reads the old manifests. */
-  private static final Duration RECENT_MANIFEST_TIMEOUT = Duration.ofMinutes(1);
-
-  /** Cached manifests take about a tenth of the heap, at 4 KB for each file. */
-  private static final long MAX_CACHED_FILE_COUNT = Runtime.getRuntime().maxMemory() / 10 / 4096;
+  /** Decoded manifests take at most this fraction of the heap. */
+  private static final int MANIFEST_CACHE_HEAP_DIVISOR = 8;
 
   /**
-   * The result of expiring snapshots.
+   * A durable version that the log does not reference yet.
    *
+   * @param writtenFiles to delete if {@code metadataLocation} is never committed
    * @param unreferencedFiles safe to delete once {@code metadataLocation} is committed and no query
    *     reads an expired snapshot
    */
-  public record Expiry(String metadataLocation, List<String> unreferencedFiles) {}
+  public record PreparedVersion(
+      String metadataLocation, List<String> writtenFiles, List<String> unreferencedFiles) {
+    static PreparedVersion ofUnchanged(String metadataLocation) {
+      return new PreparedVersion(metadataLocation, List.of(), List.of());
+    }
+  }
 
   private final BlobStore blobStore;
   private final MetadataFiles metadataFiles;
@@ -66,26 +63,13 @@ public final class TableStore implements ScanPlanner {
           .softValues()
           .build();
 
-  /** By path. A view replaces its manifests every few seconds, so they do not stay long. */
-  private final Cache<String, ManifestContents> recentManifests =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_CACHED_FILE_COUNT)
-          .<String, ManifestContents>weigher((_, contents) -> countEntries(contents))
-          .expireAfterWrite(RECENT_MANIFEST_TIMEOUT)
-          .build();
-
-  /** The manifests of the version that was loaded last, by table directory and path. */
-  private final Cache<String, Map<String, ManifestContents>> latestManifests =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_CACHED_FILE_COUNT)
-          .<String, Map<String, ManifestContents>>weigher(
-              (_, byPath) -> 1 + byPath.values().stream().mapToInt(TableStore::countEntries).sum())
-          .expireAfterAccess(CACHE_IDLE_TIMEOUT)
-          .build();
-
   public TableStore(BlobStore blobStore) {
+    this(blobStore, Runtime.getRuntime().maxMemory() / MANIFEST_CACHE_HEAP_DIVISOR);
+  }
+
+  TableStore(BlobStore blobStore, long manifestCacheBytes) {
     this.blobStore = blobStore;
-    this.metadataFiles = new MetadataFiles(blobStore);
+    this.metadataFiles = new MetadataFiles(blobStore, new ManifestCache(manifestCacheBytes));
     this.readOnlyIo = new StagedFileIo(metadataFiles);
     this.parquetFileFinder = new ParquetFileFinder(blobStore);
   }
@@ -103,22 +87,19 @@ public final class TableStore implements ScanPlanner {
         .writeMetadata();
   }
 
-  /**
-   * Writes a version with one more column, which is NULL in existing rows, and returns its
-   * location.
-   */
-  public String addColumn(String baseLocation, TableColumn column) {
+  /** Writes a version with one more column, which is NULL in existing rows. */
+  public PreparedVersion addColumn(String baseLocation, TableColumn column) {
     IcebergTable base = loadTable(baseLocation);
     StagedTable staged = new StagedTable(metadataFiles, base.getMetadata());
     staged.setProperties(IcebergTypes.addColumn(staged.getTable(), column));
-    return staged.writeMetadata();
+    return writeOnlyNewSnapshot(base, staged);
   }
 
   public IcebergTable loadTable(String metadataLocation) {
     IcebergTable table = tables.getIfPresent(metadataLocation);
     if (table == null) {
       TableMetadata metadata = parseMetadata(metadataLocation);
-      table = new IcebergTable(metadata, () -> loadCurrentManifests(metadata));
+      table = new IcebergTable(metadata, readOnlyIo);
       tables.put(metadataLocation, table);
       // A view has a new version every few seconds, and the earlier ones are rarely read again.
       long version = StagedTable.parseVersion(metadataLocation);
@@ -145,49 +126,6 @@ public final class TableStore implements ScanPlanner {
     }
   }
 
-  private List<ManifestContents> loadCurrentManifests(TableMetadata metadata) {
-    Snapshot snapshot = metadata.currentSnapshot();
-    if (snapshot == null) {
-      return List.of();
-    }
-    Map<String, ManifestContents> contents =
-        loadManifests(metadata, readOnlyIo, snapshot.allManifests(readOnlyIo).reversed());
-    latestManifests.put(metadata.location(), contents);
-    return List.copyOf(contents.values());
-  }
-
-  /** Returns the contents of those of {@code files} that have live entries, in order, by path. */
-  private Map<String, ManifestContents> loadManifests(
-      TableMetadata metadata, FileIO fileIo, Collection<ManifestFile> files) {
-    Map<String, ManifestContents> latest =
-        Objects.requireNonNullElse(latestManifests.getIfPresent(metadata.location()), Map.of());
-    Map<String, ManifestContents> contents = new LinkedHashMap<>();
-    List<ManifestFile> missing = new ArrayList<>();
-    for (ManifestFile file : files) {
-      if (file.hasAddedFiles() || file.hasExistingFiles()) {
-        ManifestContents cached =
-            latest.getOrDefault(file.path(), recentManifests.getIfPresent(file.path()));
-        // A null value reserves the manifest's position until it is loaded.
-        contents.put(file.path(), cached);
-        if (cached == null) {
-          missing.add(file);
-        }
-      }
-    }
-    List<ManifestContents> loaded =
-        ConcurrentCalls.mapAll(
-            missing, manifest -> new ManifestContents(manifest, fileIo, metadata.specsById()));
-    for (int i = 0; i < missing.size(); i++) {
-      contents.put(missing.get(i).path(), loaded.get(i));
-    }
-    recentManifests.putAll(contents);
-    return contents;
-  }
-
-  private static int countEntries(ManifestContents contents) {
-    return 1 + contents.getDataFiles().size() + contents.getDeleteFiles().size();
-  }
-
   /**
    * Writes the version that follows {@code baseLocation} and returns its location, or returns
    * {@code baseLocation} for an empty append. Fails with 40001 if the change names a data file that
@@ -203,58 +141,40 @@ public final class TableStore implements ScanPlanner {
    * Like {@link #prepareCommit}, but the new version has only the new snapshot. It takes one round
    * of writes and no listing, which keeps the interval short in which a commit can conflict.
    */
-  public Expiry prepareCommitAndExpire(String baseLocation, TableChange change) {
+  public PreparedVersion prepareCommitAndExpire(String baseLocation, TableChange change) {
     if (change.isEmpty()) {
-      return new Expiry(baseLocation, List.of());
+      return PreparedVersion.ofUnchanged(baseLocation);
     }
     IcebergTable base = loadTable(baseLocation);
     return writeOnlyNewSnapshot(base, stageChange(base, change));
   }
 
-  private Expiry writeOnlyNewSnapshot(IcebergTable base, StagedTable staged) {
+  private PreparedVersion writeOnlyNewSnapshot(IcebergTable base, StagedTable staged) {
     List<String> unreferencedFiles = new ArrayList<>(stageExpiry(staged, 1));
     // The metadata log of the new version holds only the base.
     base.getMetadata().previousFiles().stream()
         .map(TableMetadata.MetadataLogEntry::file)
         .filter(staged::ownsFile)
         .forEach(unreferencedFiles::add);
-    return new Expiry(staged.writeMetadata(), unreferencedFiles);
+    return staged.writeVersion(unreferencedFiles);
   }
 
-  private Set<String> stageExpiry(StagedTable staged, int retainedSnapshotCount) {
+  private static Set<String> stageExpiry(StagedTable staged, int retainedSnapshotCount) {
+    ManifestClustering.clusterManifests(staged);
     return SnapshotExpiry.expireSnapshots(
-            staged,
-            retainedSnapshotCount,
-            files -> List.copyOf(loadManifests(staged.current(), staged.io(), files).values()))
-        .stream()
-        .filter(staged::ownsFile)
-        .collect(Collectors.toSet());
+        staged,
+        SnapshotUtil.currentAncestorIds(staged.getTable()).stream()
+            .limit(retainedSnapshotCount)
+            .collect(Collectors.toSet()));
   }
 
   private StagedTable stageChange(IcebergTable base, TableChange change) {
     StagedTable staged = new StagedTable(metadataFiles, base.getMetadata());
-    new SnapshotWriter(base).applyChange(staged.getTable(), change);
+    new SnapshotWriter(base).applyChange(staged, change);
     staged.setProperties(
         DistinctCounts.mergeSketches(base.getMetadata().properties(), base.getColumns(), change));
     staged.setProperties(ImportedFiles.recordReplacements(base, change));
     return staged;
-  }
-
-  /**
-   * Returns the metadata files that {@code preparedLocation} adds, to delete if it is never
-   * committed.
-   */
-  public List<String> listCommitFiles(String baseLocation, String preparedLocation) {
-    Set<String> files = listCurrentMetadataFiles(preparedLocation);
-    files.removeAll(listCurrentMetadataFiles(baseLocation));
-    return List.copyOf(files);
-  }
-
-  /** Returns every file that a scan of the version at {@code metadataLocation} can read. */
-  public Set<String> listReadFiles(String metadataLocation) {
-    Set<String> files = listCurrentMetadataFiles(metadataLocation);
-    SnapshotExpiry.visitFiles(loadTable(metadataLocation).getManifests(), files::add);
-    return files;
   }
 
   /** Returns the directory of the table for which this store wrote {@code metadataLocation}. */
@@ -262,24 +182,14 @@ public final class TableStore implements ScanPlanner {
     return metadataLocation.substring(0, metadataLocation.lastIndexOf("/metadata/"));
   }
 
-  private Set<String> listCurrentMetadataFiles(String metadataLocation) {
-    Set<String> files = new HashSet<>(Set.of(metadataLocation));
-    Snapshot snapshot = parseMetadata(metadataLocation).currentSnapshot();
-    if (snapshot != null) {
-      files.add(snapshot.manifestListLocation());
-      snapshot.allManifests(readOnlyIo).forEach(manifest -> files.add(manifest.path()));
-    }
-    return files;
-  }
-
   /**
    * Writes a version that has only the newest snapshots, and deletes nothing. Returns {@code
    * baseLocation} and no files if there are no more than {@code retainedSnapshotCount}.
    */
-  public Expiry expireSnapshots(String baseLocation, int retainedSnapshotCount) {
+  public PreparedVersion expireSnapshots(String baseLocation, int retainedSnapshotCount) {
     IcebergTable base = loadTable(baseLocation);
     if (base.getSnapshotCount() <= retainedSnapshotCount) {
-      return new Expiry(baseLocation, List.of());
+      return PreparedVersion.ofUnchanged(baseLocation);
     }
     return writeExpiry(
         baseLocation, new StagedTable(metadataFiles, base.getMetadata()), retainedSnapshotCount);
@@ -289,7 +199,7 @@ public final class TableStore implements ScanPlanner {
    * Has the effect of {@link #prepareCommit} and then {@link #expireSnapshots}, with one round of
    * blob store requests instead of three.
    */
-  public Expiry prepareCommitAndExpire(
+  public PreparedVersion prepareCommitAndExpire(
       String baseLocation, TableChange change, int retainedSnapshotCount) {
     return change.isEmpty()
         ? expireSnapshots(baseLocation, retainedSnapshotCount)
@@ -301,23 +211,25 @@ public final class TableStore implements ScanPlanner {
    * Like {@link #prepareCommitAndExpire}, with a separate snapshot for {@code compaction}, which
    * must change no row.
    */
-  public Expiry prepareCompaction(
+  public PreparedVersion prepareCompaction(
       String baseLocation, TableChange change, TableChange compaction, int retainedSnapshotCount) {
     IcebergTable base = loadTable(baseLocation);
     StagedTable staged =
         change.isEmpty()
             ? new StagedTable(metadataFiles, base.getMetadata())
             : stageChange(base, change);
-    new SnapshotWriter(base).applyCompaction(staged.getTable(), compaction);
+    // The append can have merged the manifests of the compacted files.
+    new SnapshotWriter(staged.toVersion()).applyCompaction(staged.getTable(), compaction);
     return writeExpiry(baseLocation, staged, retainedSnapshotCount);
   }
 
-  private Expiry writeExpiry(String baseLocation, StagedTable staged, int retainedSnapshotCount) {
+  private PreparedVersion writeExpiry(
+      String baseLocation, StagedTable staged, int retainedSnapshotCount) {
     String directory = staged.current().location() + "/metadata";
     CompletableFuture<List<BlobInfo>> listing =
         CompletableFuture.supplyAsync(() -> listDirectory(directory), Thread::startVirtualThread);
     Set<String> unreferencedFiles = new TreeSet<>(stageExpiry(staged, retainedSnapshotCount));
-    String location = staged.writeMetadata();
+    PreparedVersion written = staged.writeVersion(List.of());
     // Each retained snapshot had a version of its own, and perhaps one more from an expiry.
     long oldestRetainedVersion =
         StagedTable.parseVersion(baseLocation) - 2L * retainedSnapshotCount;
@@ -327,7 +239,8 @@ public final class TableStore implements ScanPlanner {
         unreferencedFiles.add(file.location());
       }
     }
-    return new Expiry(location, new ArrayList<>(unreferencedFiles));
+    return new PreparedVersion(
+        written.metadataLocation(), written.writtenFiles(), new ArrayList<>(unreferencedFiles));
   }
 
   private List<BlobInfo> listDirectory(String directory) {
@@ -377,7 +290,7 @@ public final class TableStore implements ScanPlanner {
   /**
    * Like {@link #prepareCommitAndExpire}, for an append of Parquet files that stay where they are.
    */
-  public Expiry prepareAddFiles(String baseLocation, ParquetFileSet files) {
+  public PreparedVersion prepareAddFiles(String baseLocation, ParquetFileSet files) {
     IcebergTable base = loadTable(baseLocation);
     return writeOnlyNewSnapshot(base, TableImporter.stageAddFiles(base, files, metadataFiles));
   }

@@ -221,15 +221,15 @@ class TableStoreTest {
     String first =
         store.prepareCommit(
             createTable(Map.of()), TableChange.ofAppend(List.of(createFile("a", 0))));
-    String second = store.prepareCommit(first, TableChange.ofAppend(List.of(createFile("b", 0))));
+    TableStore.PreparedVersion prepared =
+        store.prepareCommitAndExpire(first, TableChange.ofAppend(List.of(createFile("b", 0))));
+    String second = prepared.metadataLocation();
     assertThat(planPaths(reader, first, ComparisonOperator.EQUAL, 1)).hasSize(2);
     requests.clear();
     assertThat(planPaths(reader, first, ComparisonOperator.EQUAL, 2)).hasSize(2);
     assertThat(requests).isEmpty();
     assertThat(planPaths(reader, second, ComparisonOperator.EQUAL, 2)).hasSize(4);
-    assertThat(requests)
-        .hasSize(3)
-        .containsExactlyInAnyOrderElementsOf(store.listCommitFiles(first, second));
+    assertThat(requests).hasSize(3).containsExactlyInAnyOrderElementsOf(prepared.writtenFiles());
   }
 
   @Test
@@ -243,7 +243,7 @@ class TableStoreTest {
               List.of(),
               List.of(),
               commit == 39);
-      TableStore.Expiry expiry = store.prepareCommitAndExpire(location, change);
+      TableStore.PreparedVersion expiry = store.prepareCommitAndExpire(location, change);
       location = expiry.metadataLocation();
       for (String path : expiry.unreferencedFiles()) {
         if (path.startsWith(directory + "/data-")) {
@@ -307,7 +307,7 @@ class TableStoreTest {
       if (commit % 10 != 9) {
         location = store.prepareCommit(location, change);
       } else {
-        TableStore.Expiry expiry =
+        TableStore.PreparedVersion expiry =
             commit % 20 == 9
                 ? store.prepareCommitAndExpire(location, change, 3)
                 : store.expireSnapshots(

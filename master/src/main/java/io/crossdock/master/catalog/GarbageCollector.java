@@ -2,28 +2,31 @@ package io.crossdock.master.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.catalog.ConcurrentCalls;
+import com.google.common.collect.Maps;
 import io.crossdock.catalog.TableStore;
+import io.crossdock.master.catalog.PinnedVersions.Version;
 import io.crossdock.master.catalog.SnapshotPins.PinnedFiles;
 import io.crossdock.master.cluster.MasterRegistration;
 import io.crossdock.master.cluster.PeriodicTask;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataSnapshot;
-import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
-import io.crossdock.vector.QueryException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,12 +41,39 @@ public final class GarbageCollector implements AutoCloseable {
   /** A cancelled task may still finish a file, so directories are deleted again this much later. */
   static final int SECOND_DELETION_ROUNDS = 60;
 
+  /** An attempt at a stored entry reads its blob, so a pinned one is not tried in every round. */
+  static final int STORED_ENTRY_RETRY_ROUNDS = 10;
+
+  private static final int THREADS_PER_KIND = 8;
+
+  /** Each has its own threads, so that a long deletion delays no other kind. */
+  private enum Kind {
+    FILES,
+    DIRECTORIES,
+    STORED
+  }
+
+  /** The progress of one entry that no later statement can reach. */
+  private static final class Deletion {
+    /** Only the versions that were pinned when the deletion started can contain its files. */
+    List<Version> pinnedVersions;
+
+    @Nullable CompletableFuture<Optional<Garbage>> remainder;
+    long nextRound;
+    boolean hasDeletedOnce;
+
+    Deletion(List<Version> pinnedVersions) {
+      this.pinnedVersions = pinnedVersions;
+    }
+  }
+
   private final MetadataLog log;
   private final BlobStore blobStore;
   private final Function<String, PinnedFiles> pinsByMaster;
   private final PinnedVersions pinnedVersions;
   private final PeriodicTask task = new PeriodicTask();
-  private final Map<String, Long> firstDeletionRounds = new HashMap<>();
+  private final Map<Kind, ExecutorService> executors;
+  private final Map<String, Deletion> deletions = new HashMap<>();
   private long round;
 
   public GarbageCollector(
@@ -51,10 +81,27 @@ public final class GarbageCollector implements AutoCloseable {
       BlobStore blobStore,
       TableStore tableStore,
       Function<String, PinnedFiles> pinsByMaster) {
+    this(
+        log,
+        blobStore,
+        tableStore,
+        pinsByMaster,
+        () ->
+            Executors.newFixedThreadPool(
+                THREADS_PER_KIND, Thread.ofPlatform().daemon().name("garbage-deleter").factory()));
+  }
+
+  GarbageCollector(
+      MetadataLog log,
+      BlobStore blobStore,
+      TableStore tableStore,
+      Function<String, PinnedFiles> pinsByMaster,
+      Supplier<ExecutorService> executorFactory) {
     this.log = log;
     this.blobStore = blobStore;
     this.pinsByMaster = pinsByMaster;
     pinnedVersions = new PinnedVersions(tableStore);
+    executors = Maps.toMap(EnumSet.allOf(Kind.class), _ -> executorFactory.get());
   }
 
   public void start() {
@@ -83,52 +130,39 @@ public final class GarbageCollector implements AutoCloseable {
 
   private void deleteGarbage() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
-    long oldestIndex = readPins(snapshot);
-    SortedMap<String, Garbage> entries = snapshot.list(Garbage.KEYSPACE);
-    firstDeletionRounds.keySet().retainAll(entries.keySet());
-    List<String> finishedKeys = new ArrayList<>();
-    Map<String, Garbage> remainders = new HashMap<>();
-    entries.forEach((key, garbage) -> {
-      Long firstRound = firstDeletionRounds.get(key);
-      if (snapshot.getVersion(Garbage.KEYSPACE.name(), key) > oldestIndex
-          || (firstRound != null && round - firstRound < SECOND_DELETION_ROUNDS)
-          || garbage.directories().stream().anyMatch(pinnedVersions::containsDirectory)) {
-        return;
-      }
-      try {
-        List<String> pinnedFiles = deleteUnpinnedFiles(garbage.files());
-        if (!pinnedFiles.isEmpty()) {
-          if (pinnedFiles.size() < garbage.files().size()) {
-            remainders.put(
-                key, new Garbage(pinnedFiles, garbage.directories(), garbage.retainedFiles()));
-          }
-          return;
-        }
-        deleteDirectories(garbage);
-        if (firstRound != null || garbage.directories().isEmpty()) {
-          finishedKeys.add(key);
-        } else {
-          firstDeletionRounds.put(key, round);
-        }
-      } catch (IOException | UncheckedIOException | QueryException e) {
-        LOGGER.warn("Deletion of garbage {} failed and will be repeated", key, e);
-      }
-    });
-    if (!finishedKeys.isEmpty() || !remainders.isEmpty()) {
-      log.update(transaction -> {
-        finishedKeys.forEach(key -> transaction.remove(Garbage.KEYSPACE, key));
-        remainders.forEach((key, garbage) -> transaction.put(Garbage.KEYSPACE, key, garbage));
-      });
-    }
-  }
-
-  /** Updates the pinned table versions, and returns the oldest pinned log index. */
-  private long readPins(MetadataSnapshot snapshot) {
     List<PinnedFiles> localPins =
         MasterRegistration.listLive(snapshot).stream()
             .map(MasterRegistration::name)
             .map(pinsByMaster)
             .toList();
+    long oldestIndex = localPins.stream().mapToLong(PinnedFiles::oldestIndex).min().orElse(0);
+    if (oldestIndex == PinnedFiles.ALL.oldestIndex()) {
+      // The versions of a master whose status is unknown must not count as released.
+      return;
+    }
+    List<Version> versions = pinnedVersions.startRound(listPinnedLocations(localPins));
+    SortedMap<String, Garbage> entries = snapshot.list(Garbage.KEYSPACE);
+    deletions.keySet().retainAll(entries.keySet());
+    Map<String, Optional<Garbage>> updates = new HashMap<>();
+    entries.forEach((key, garbage) -> {
+      if (snapshot.getVersion(Garbage.KEYSPACE.name(), key) <= oldestIndex) {
+        Optional<Garbage> remainder =
+            advanceDeletion(deletions.computeIfAbsent(key, _ -> new Deletion(versions)), garbage);
+        if (!remainder.equals(Optional.of(garbage))) {
+          updates.put(key, remainder);
+        }
+      }
+    });
+    if (!updates.isEmpty()) {
+      log.update(transaction ->
+          updates.forEach((key, remainder) ->
+              remainder.ifPresentOrElse(
+                  garbage -> transaction.put(Garbage.KEYSPACE, key, garbage),
+                  () -> transaction.remove(Garbage.KEYSPACE, key))));
+    }
+  }
+
+  private Set<String> listPinnedLocations(List<PinnedFiles> localPins) {
     Set<String> locations = new HashSet<>();
     localPins.forEach(pins -> locations.addAll(pins.metadataLocations()));
     // A pin is made durable before its master releases it, so the log is read second.
@@ -136,46 +170,52 @@ public final class GarbageCollector implements AutoCloseable {
         .list(SnapshotPins.DURABLE_PINS)
         .values()
         .forEach(pin -> locations.addAll(pin.metadataLocations()));
-    pinnedVersions.setVersions(locations);
-    return localPins.stream().mapToLong(PinnedFiles::oldestIndex).min().orElse(0);
+    return locations;
   }
 
-  /** Returns the files that remain. */
-  private List<String> deleteUnpinnedFiles(List<String> files) {
-    Map<Boolean, List<String>> filesByPinned =
-        files.stream().collect(Collectors.partitioningBy(pinnedVersions::containsFile));
-    ConcurrentCalls.mapAll(
-        requireNonNull(filesByPinned.get(false)),
-        file -> {
-          try {
-            blobStore.delete(file);
-            return file;
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
-    return requireNonNull(filesByPinned.get(true));
-  }
-
-  private void deleteDirectories(Garbage garbage) throws IOException {
-    // Names are compared, because one file has several spellings of its location.
-    Set<String> retainedNames =
-        garbage.retainedFiles().stream().map(PinnedVersions::getName).collect(Collectors.toSet());
-    for (String directory : garbage.directories()) {
-      if (retainedNames.isEmpty()) {
-        blobStore.deleteDirectory(directory);
-        continue;
-      }
-      for (BlobInfo blob : blobStore.list(directory)) {
-        if (!retainedNames.contains(PinnedVersions.getName(blob.location()))) {
-          blobStore.delete(blob.location());
-        }
-      }
+  /** Starts an attempt if one is due, and returns what is known to remain of {@code garbage}. */
+  private Optional<Garbage> advanceDeletion(Deletion deletion, Garbage garbage) {
+    boolean isLastPass = deletion.hasDeletedOnce || garbage.directories().isEmpty();
+    if (deletion.remainder == null && round >= deletion.nextRound) {
+      deletion.pinnedVersions = deletion.pinnedVersions.stream().filter(Version::isPinned).toList();
+      deletion.remainder =
+          startAttempt(new GarbageDeleter(blobStore, deletion.pinnedVersions), garbage, isLastPass);
     }
+    if (deletion.remainder == null || !deletion.remainder.isDone()) {
+      return Optional.of(garbage);
+    }
+    Optional<Garbage> remainder = deletion.remainder.join();
+    deletion.remainder = null;
+    if (remainder.isEmpty() && !isLastPass) {
+      deletion.hasDeletedOnce = true;
+      deletion.nextRound = round + SECOND_DELETION_ROUNDS;
+      return Optional.of(garbage);
+    }
+    deletion.nextRound = round + (garbage.storedLocation() == null ? 0 : STORED_ENTRY_RETRY_ROUNDS);
+    return remainder;
+  }
+
+  private CompletableFuture<Optional<Garbage>> startAttempt(
+      GarbageDeleter deleter, Garbage garbage, boolean isLastPass) {
+    Kind kind =
+        garbage.storedLocation() != null
+            ? Kind.STORED
+            : garbage.directories().isEmpty() ? Kind.FILES : Kind.DIRECTORIES;
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return deleter.deleteGarbage(garbage, isLastPass);
+          } catch (IOException | RuntimeException e) {
+            LOGGER.warn("A deletion of garbage failed and will be repeated", e);
+            return Optional.of(garbage);
+          }
+        },
+        requireNonNull(executors.get(kind)));
   }
 
   @Override
   public void close() {
     task.close();
+    executors.values().forEach(ExecutorService::shutdownNow);
   }
 }

@@ -148,11 +148,7 @@ final class CatalogStatements {
         TableColumn.of(add.column().name(), add.column().type())
             .withModifier(add.column().modifier());
     TableCommit commit =
-        new TableCommit(
-            transaction,
-            store,
-            baseLocation ->
-                new TableStore.Expiry(store.addColumn(baseLocation, column), List.of()));
+        new TableCommit(transaction, baseLocation -> store.addColumn(baseLocation, column));
     transaction.stageChange(
         view -> commit.applyTo(view, scope.withTransaction(view).getWritableTable(add.name())));
   }

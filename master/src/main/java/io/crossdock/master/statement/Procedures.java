@@ -61,7 +61,7 @@ final class Procedures {
     files.listLocations().forEach(location -> checkOutsideWarehouse(location, scope));
     TableCommit commit =
         new TableCommit(
-            transaction, store, baseLocation -> store.prepareAddFiles(baseLocation, files));
+            transaction, baseLocation -> store.prepareAddFiles(baseLocation, files));
     transaction.stageChange(
         view -> commit.applyTo(view, scope.withTransaction(view).getWritableTable(name)));
   }

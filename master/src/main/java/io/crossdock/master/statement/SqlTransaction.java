@@ -16,6 +16,7 @@ import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.metadata.MetadataTransaction.Binding;
 import io.crossdock.sql.Statement;
+import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
@@ -68,6 +69,7 @@ public final class SqlTransaction {
 
   private final MetadataLog log;
   private final SnapshotPins pins;
+  private final BlobStore blobStore;
   private final CommitQueue commitQueue;
   private final Instant startTime;
   private final @Nullable Role user;
@@ -94,6 +96,7 @@ public final class SqlTransaction {
     this.user = user;
     log = context.log();
     pins = context.pins();
+    blobStore = context.blobStore();
     commitQueue =
         new CommitQueue(
             log, context.config().name(), COMMIT_TICKET_TIMEOUT, Thread::startVirtualThread);
@@ -227,6 +230,13 @@ public final class SqlTransaction {
   /** Registers metadata files that a rollback deletes. */
   void addPreparedFiles(List<String> files) {
     preparedFiles.addAll(files);
+  }
+
+  /** Returns {@code garbage} of {@code table} as entries of bounded size, for a change to add. */
+  List<Garbage> prepareGarbage(Garbage garbage, Relation table) {
+    List<Garbage> entries = garbage.storeLongLists(blobStore, table.directory() + "/metadata");
+    addPreparedFiles(Garbage.listStoredLocations(entries));
+    return entries;
   }
 
   /** Logs a write's intent now, and aborts the write unless this transaction commits. */

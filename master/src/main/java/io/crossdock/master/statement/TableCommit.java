@@ -20,29 +20,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableCommit {
   private record Prepared(
-      String baseLocation,
-      String location,
-      List<String> addedFiles,
-      List<String> unreferencedFiles) {}
+      String baseLocation, String location, List<String> addedFiles, List<Garbage> garbage) {}
 
   private final SqlTransaction owner;
-  private final TableStore tableStore;
-  private final Function<String, TableStore.Expiry> preparation;
+  
+  private final Function<String, TableStore.PreparedVersion> preparation;
   private final List<String> filesOfLostAttempts = new ArrayList<>();
   private @Nullable Prepared prepared;
 
   TableCommit(SqlTransaction owner, TableStore tableStore, TableChange change) {
     this(
-        owner, tableStore, baseLocation -> tableStore.prepareCommitAndExpire(baseLocation, change));
+        owner, baseLocation -> tableStore.prepareCommitAndExpire(baseLocation, change));
   }
 
   /** {@code preparation} writes the version that follows a base location. */
   TableCommit(
       SqlTransaction owner,
-      TableStore tableStore,
-      Function<String, TableStore.Expiry> preparation) {
+      Function<String, TableStore.PreparedVersion> preparation) {
     this.owner = owner;
-    this.tableStore = tableStore;
+    
     this.preparation = preparation;
   }
 
@@ -52,21 +48,23 @@ final class TableCommit {
     if (prepared == null || !prepared.baseLocation().equals(baseLocation)) {
       if (prepared != null) {
         filesOfLostAttempts.addAll(prepared.addedFiles());
+        filesOfLostAttempts.addAll(Garbage.listStoredLocations(prepared.garbage()));
       }
-      TableStore.Expiry expiry = preparation.apply(baseLocation);
-      String location = expiry.metadataLocation();
+      TableStore.PreparedVersion version = preparation.apply(baseLocation);
+      owner.addPreparedFiles(version.writtenFiles());
+      List<String> files =
+          Stream.concat(version.unreferencedFiles().stream(), filesOfLostAttempts.stream())
+              .toList();
       prepared =
           new Prepared(
               baseLocation,
-              location,
-              tableStore.listCommitFiles(baseLocation, location),
-              expiry.unreferencedFiles());
-      owner.addPreparedFiles(prepared.addedFiles());
+              version.metadataLocation(),
+              version.writtenFiles(),
+              files.isEmpty()
+                  ? List.of()
+                  : owner.prepareGarbage(new Garbage(files, List.of(), List.of()), table));
     }
     Relations.putRelation(transaction, table.withMetadataLocation(prepared.location()));
-    Garbage.addFiles(
-        transaction,
-        Stream.concat(prepared.unreferencedFiles().stream(), filesOfLostAttempts.stream())
-            .toList());
+    prepared.garbage().forEach(garbage -> garbage.addTo(transaction));
   }
 }

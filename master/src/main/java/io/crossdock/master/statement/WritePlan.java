@@ -2,7 +2,6 @@ package io.crossdock.master.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableStore;
@@ -31,7 +30,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -264,6 +262,15 @@ public record WritePlan(
             owner,
             tableStore,
             new TableChange(files, removedFiles, List.of(), mode == Mode.OVERWRITE));
+    List<Garbage> strayFiles =
+        mayHaveStrayFiles
+            ? owner.prepareGarbage(
+                new Garbage(
+                    List.of(),
+                    List.of(fileDirectory),
+                    files.stream().map(WrittenFile::path).toList()),
+                table)
+            : List.of();
     return transaction -> {
       if (transaction.get(WriteIntent.KEYSPACE, writeId).isEmpty()) {
         throw createConflict("its master lost contact with the others, which aborted the write");
@@ -294,11 +301,7 @@ public record WritePlan(
       }
       commit.applyTo(transaction, target);
       transaction.remove(WriteIntent.KEYSPACE, writeId);
-      if (mayHaveStrayFiles) {
-        new Garbage(
-                List.of(), List.of(fileDirectory), files.stream().map(WrittenFile::path).toList())
-            .addTo(transaction);
-      }
+      strayFiles.forEach(garbage -> garbage.addTo(transaction));
     };
   }
 
@@ -322,12 +325,11 @@ public record WritePlan(
    */
   private void recordRewrite(
       MetadataTransaction transaction, List<String> removedFiles, IcebergTable current) {
-    Set<String> currentFiles =
-        current.listDataFiles().stream().map(DataFileInfo::path).collect(Collectors.toSet());
+    Set<String> removedPaths = Set.copyOf(removedFiles);
     if (!transaction
             .get(Relations.LAST_REWRITES, table.id())
             .equals(Optional.ofNullable(lastRewrite))
-        || !currentFiles.containsAll(removedFiles)) {
+        || current.describeFiles(removedPaths).size() < removedPaths.size()) {
       throw new RewriteConflictException(table.name());
     }
     transaction.put(Relations.LAST_REWRITES, table.id(), new Relations.Rewrite(writeId));

@@ -260,11 +260,8 @@ final class HistoryGuard {
   }
 
   private boolean isEmpty(Relation table) {
-    return master
-        .tableStore()
-        .loadTable(requireNonNull(table.metadataLocation()))
-        .listDataFiles()
-        .isEmpty();
+    return master.tableStore().loadTable(requireNonNull(table.metadataLocation())).countDataFiles()
+        == 0;
   }
 
   /** Prefers the snapshot, because a read in the transaction conflicts with every checkpoint. */

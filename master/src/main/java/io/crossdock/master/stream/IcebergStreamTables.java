@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class IcebergStreamTables implements StreamTables {
   /** Running queries do not depend on this: their files are deleted only after they end. */
   private static final int RETAINED_SNAPSHOT_COUNT = 5;
+
+  /** Compaction considers only this many of a table's newest files. */
+  private static final int EXAMINED_FILE_COUNT = 1 << 15;
 
   private static final long MAX_INPUT_FILE_BYTES = 32L << 20;
   private static final long MAX_OUTPUT_FILE_BYTES = 128L << 20;
@@ -59,7 +63,7 @@ final class IcebergStreamTables implements StreamTables {
     if (!expiresSnapshots) {
       return new PreparedCommit(store.prepareCommit(baseLocation, change), List.of());
     }
-    TableStore.Expiry expiry =
+    TableStore.PreparedVersion expiry =
         store.prepareCommitAndExpire(baseLocation, change, RETAINED_SNAPSHOT_COUNT);
     return new PreparedCommit(expiry.metadataLocation(), expiry.unreferencedFiles());
   }
@@ -67,7 +71,7 @@ final class IcebergStreamTables implements StreamTables {
   @Override
   public PreparedCommit prepareCompaction(
       String baseLocation, FileChanges changes, FileChanges compacted) {
-    TableStore.Expiry expiry =
+    TableStore.PreparedVersion expiry =
         store.prepareCompaction(
             baseLocation,
             toTableChange(changes),
@@ -85,9 +89,10 @@ final class IcebergStreamTables implements StreamTables {
   public List<List<FileSplit>> findSmallFiles(String metadataLocation, String outputId) {
     // Files of other writers can have columns that were added after the output was created.
     return groupSmallFiles(
-        store.loadTable(metadataLocation).listDataFiles().stream()
-            .filter(file -> OutputSpec.isAppendedFile(outputId, file.path()))
-            .toList());
+        store
+            .loadTable(metadataLocation)
+            .listNewestFiles(
+                EXAMINED_FILE_COUNT, path -> OutputSpec.isAppendedFile(outputId, path)));
   }
 
   static List<List<FileSplit>> groupSmallFiles(List<DataFileInfo> files) {
@@ -116,7 +121,7 @@ final class IcebergStreamTables implements StreamTables {
 
   @Override
   public boolean containsWholeFiles(String metadataLocation, List<String> paths) {
-    return store.loadTable(metadataLocation).listDataFiles().stream()
+    return store.loadTable(metadataLocation).describeFiles(Set.copyOf(paths)).stream()
         .filter(file -> file.deletionVector() == null)
         .map(DataFileInfo::path)
         .collect(Collectors.toSet())

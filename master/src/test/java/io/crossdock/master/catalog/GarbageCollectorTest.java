@@ -3,6 +3,7 @@ package io.crossdock.master.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.master.cluster.MasterRegistration;
@@ -10,19 +11,23 @@ import io.crossdock.master.metadata.InMemoryMetadataLog;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.rpc.RecordCodec;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.vector.DataType;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class GarbageCollectorTest {
@@ -32,7 +37,12 @@ class GarbageCollectorTest {
   private final BlobStore blobStore = BlobStores.create(null);
   private final TableStore tables = new TableStore(blobStore);
   private final GarbageCollector collector =
-      new GarbageCollector(log, blobStore, tables, _ -> pins.getPinnedFiles());
+      new GarbageCollector(
+          log,
+          blobStore,
+          tables,
+          _ -> pins.getPinnedFiles(),
+          MoreExecutors::newDirectExecutorService);
 
   @BeforeEach
   void registerMaster() {
@@ -157,5 +167,90 @@ class GarbageCollectorTest {
     leases.releaseExpiredLeases();
     collector.runRound();
     assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void keepsLongListsOutOfTheLog() throws IOException {
+    Path stray = createFile("write/stray");
+    Path committed = createFile("write/0");
+    Path replaced = createFile("table/99999");
+    Garbage garbage =
+        new Garbage(
+            IntStream.range(0, 100_000).mapToObj(index -> directory + "/table/" + index).toList(),
+            List.of(directory + "/write"),
+            IntStream.range(0, 100_000).mapToObj(index -> directory + "/write/" + index).toList());
+    List<Garbage> entries = garbage.storeLongLists(blobStore, directory + "/lists");
+    assertThat(entries.stream().mapToInt(entry -> RecordCodec.encode(entry).length).sum())
+        .isLessThan(10_000);
+    log.update(transaction -> entries.forEach(entry -> entry.addTo(transaction)));
+    collector.runRound();
+    assertThat(committed).exists();
+    assertThat(List.of(stray, replaced)).noneMatch(Files::exists);
+
+    Path late = createFile("write/late");
+    IntStream.range(0, GarbageCollector.SECOND_DELETION_ROUNDS).forEach(_ -> collector.runRound());
+    assertThat(List.of(late, directory.resolve("lists"))).noneMatch(Files::exists);
+    assertThat(log.readSnapshot().list(Garbage.KEYSPACE)).isEmpty();
+  }
+
+  @Test
+  @Timeout(60)
+  void deletesFilesWhileTheDeletionOfADirectoryIsBlocked()
+      throws IOException, InterruptedException {
+    CountDownLatch blocked = new CountDownLatch(1);
+    BlobStore slowStore =
+        (BlobStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {BlobStore.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("deleteDirectory")) {
+                    blocked.countDown();
+                    new CountDownLatch(1).await();
+                  }
+                  return method.invoke(blobStore, arguments);
+                });
+    try (GarbageCollector concurrent =
+        new GarbageCollector(log, slowStore, tables, _ -> pins.getPinnedFiles())) {
+      log.update(transaction -> Garbage.addDirectory(transaction, directory + "/dropped"));
+      concurrent.runRound();
+      blocked.await();
+      Path file = createFile("table/a");
+      log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
+      while (log.readSnapshot().list(Garbage.KEYSPACE).size() > 1) {
+        concurrent.runRound();
+        Thread.sleep(1);
+      }
+      assertThat(file).doesNotExist();
+    }
+  }
+
+  @Test
+  void deletesGarbageOfALargeTableThatShortQueriesPinInTurn() throws IOException {
+    Path root = directory.resolve("table");
+    String first =
+        tables.prepareCommit(
+            tables.createTable(
+                root.toString(), List.of(TableColumn.of("k", DataType.BIGINT)), Map.of()),
+            createAppend(root + "/old-", 3 * PinnedVersions.LISTED_FILES_PER_ROUND));
+    String second = tables.prepareCommit(first, createAppend(root + "/new-", 1));
+    Path file = createFile("table/replaced");
+    log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
+    for (String version : List.of(first, second)) {
+      assertThat(file).exists();
+      try (SnapshotPins.Pin pin = pins.acquirePin()) {
+        pin.narrowTo(List.of(version));
+        collector.runRound();
+      }
+    }
+    assertThat(file).doesNotExist();
+  }
+
+  private static TableChange createAppend(String pathPrefix, int fileCount) {
+    return TableChange.ofAppend(
+        IntStream.range(0, fileCount)
+            .mapToObj(
+                index -> new WrittenFile(pathPrefix + index, 1, 1, List.of(), List.of(), List.of()))
+            .toList());
   }
 }

@@ -13,11 +13,12 @@ import io.crossdock.vector.ScalarValue.Int128Value;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Bounds in the manifests of other writers that must not be used for pruning. */
-class ManifestContentsTest {
+class ColumnSummaryTest {
   @TempDir Path directory;
   private final TableStore store = new TableStore(BlobStores.create(null));
 
@@ -30,11 +31,12 @@ class ManifestContentsTest {
     var file = new WrittenFile("a.parquet", 100, 10, List.of(), List.of(4L), List.of(metrics));
     IcebergTable table =
         store.loadTable(store.prepareCommit(location, TableChange.ofAppend(List.of(file))));
+    NestedField field = table.getMetadata().schema().findField(1);
     return table
-        .getManifests()
+        .getDataManifests()
         .getFirst()
-        .getSummary(table.getMetadata().schema().findField(1))
-        .bounds()
+        .loadEntries(List.of(field))
+        .getBounds(field, 0)
         .min();
   }
 

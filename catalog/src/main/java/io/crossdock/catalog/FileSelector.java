@@ -1,0 +1,180 @@
+package io.crossdock.catalog;
+
+import io.crossdock.parquet.pruning.ColumnBounds;
+import io.crossdock.parquet.pruning.StatisticsFilter;
+import io.crossdock.parquet.pruning.StatisticsFilter.EqualityConstraint;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.KeyBounds;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.ScalarValue.LongValue;
+import io.crossdock.vector.TypeKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.transforms.Transform;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the data files in which the filter of a scan can match a row. Partition ranges and cached
+ * column summaries exclude manifests unread; column bounds and {@code bucket} partitions then
+ * exclude files. Not thread-safe.
+ */
+final class FileSelector {
+  private record BucketFilter(int partitionIndex, Set<Object> buckets) {}
+
+  private final IcebergTable table;
+  private final @Nullable Expression filter;
+  private final Map<Column, NestedField> fields = new HashMap<>();
+  private final Map<Integer, List<BucketFilter>> bucketFiltersBySpec = new HashMap<>();
+
+  FileSelector(IcebergTable table, PlanNode.TableScan scan) {
+    this.table = table;
+    this.filter = scan.filter();
+    for (PlanNode.ScanColumn column : scan.columns()) {
+      NestedField field = table.getMetadata().schema().findField(column.source().fieldId());
+      if (field != null && field.type().isPrimitiveType()) {
+        fields.put(column.column(), field);
+      }
+    }
+  }
+
+  List<DataFile> selectFiles() {
+    List<DataFile> selected = new ArrayList<>();
+    visitFiles(List.of(), (entries, index) -> selected.add(entries.dataFiles().get(index)));
+    return selected;
+  }
+
+  /** See {@link io.crossdock.plan.ScanPlanner#listKeyBounds}. */
+  List<KeyBounds> listKeyBounds(Column key) {
+    NestedField field = fields.get(key);
+    TypeKind kind = key.type().kind();
+    if (field == null
+        || !(key.type().isInteger()
+            || kind == TypeKind.DATE
+            || kind == TypeKind.TIMESTAMP
+            || kind == TypeKind.TIMESTAMPTZ)) {
+      return List.of();
+    }
+    List<KeyBounds> result = new ArrayList<>();
+    List<DataFile> unboundedFiles = new ArrayList<>();
+    visitFiles(
+        List.of(field),
+        (entries, index) -> {
+          DataFile file = entries.dataFiles().get(index);
+          if (file.recordCount() == 0) {
+            return;
+          }
+          ColumnBounds bounds = entries.getBounds(field, index);
+          if (!(bounds.mayHaveNulls() && field.isOptional())
+              && bounds.min() instanceof LongValue(long minimum)
+              && bounds.max() instanceof LongValue(long maximum)) {
+            result.add(new KeyBounds(file.location(), file.recordCount(), minimum, maximum));
+          } else {
+            unboundedFiles.add(file);
+          }
+        });
+    return unboundedFiles.isEmpty() ? result : List.of();
+  }
+
+  /**
+   * Passes the index of each selected file, in entries that have the bounds of {@code extraFields}.
+   */
+  private void visitFiles(List<NestedField> extraFields, ObjIntConsumer<ManifestEntries> visitor) {
+    Set<NestedField> loadedFields = new HashSet<>(extraFields);
+    Expressions.findColumns(filter).stream()
+        .map(fields::get)
+        .filter(Objects::nonNull)
+        .forEach(loadedFields::add);
+    List<Manifest> candidates =
+        table.getDataManifests().stream()
+            .filter(manifest ->
+                evaluateFilter(manifest::getPartitionBounds) != StatisticsFilter.Match.NONE
+                    && evaluateFilter(manifest::getKnownBounds) != StatisticsFilter.Match.NONE)
+            .toList();
+    Iterator<Manifest> manifests = candidates.iterator();
+    Manifest.streamEntries(candidates, loadedFields)
+        .forEachOrdered(entries -> {
+          boolean matchesAll =
+              evaluateFilter(manifests.next()::getKnownBounds) == StatisticsFilter.Match.ALL;
+          for (int i = 0; i < entries.dataFiles().size(); i++) {
+            if (matchesAll || matchesFile(entries, i)) {
+              visitor.accept(entries, i);
+            }
+          }
+        });
+  }
+
+  private boolean matchesFile(ManifestEntries entries, int fileIndex) {
+    return evaluateFilter(field -> entries.getBounds(field, fileIndex))
+            != StatisticsFilter.Match.NONE
+        && matchesBuckets(entries.dataFiles().get(fileIndex));
+  }
+
+  private StatisticsFilter.Match evaluateFilter(Function<NestedField, ColumnBounds> fieldBounds) {
+    return filter == null
+        ? StatisticsFilter.Match.ALL
+        : StatisticsFilter.evaluatePredicate(
+            filter,
+            column -> {
+              NestedField field = fields.get(column);
+              return field == null
+                  ? ColumnBounds.UNKNOWN
+                  : fieldBounds.apply(field).convertFromStored(column.type());
+            });
+  }
+
+  private boolean matchesBuckets(DataFile file) {
+    for (BucketFilter bucketFilter :
+        bucketFiltersBySpec.computeIfAbsent(file.specId(), this::createBucketFilters)) {
+      if (!bucketFilter
+          .buckets()
+          .contains(file.partition().get(bucketFilter.partitionIndex(), Object.class))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<BucketFilter> createBucketFilters(int specId) {
+    List<PartitionField> partitionFields = table.getMetadata().spec(specId).fields();
+    List<BucketFilter> bucketFilters = new ArrayList<>();
+    for (Expression conjunct : Expressions.splitConjuncts(filter)) {
+      EqualityConstraint constraint = StatisticsFilter.findEqualityConstraint(conjunct);
+      NestedField field = constraint == null ? null : fields.get(constraint.column());
+      for (int i = 0; constraint != null && field != null && i < partitionFields.size(); i++) {
+        PartitionField partitionField = partitionFields.get(i);
+        if (partitionField.sourceId() == field.fieldId()
+            && partitionField.transform().toString().startsWith("bucket")) {
+          bucketFilters.add(
+              new BucketFilter(
+                  i, computeBuckets(partitionField.transform(), field.type(), constraint)));
+        }
+      }
+    }
+    return bucketFilters;
+  }
+
+  @SuppressWarnings("unchecked") // The values are converted to the transform's source type.
+  private static Set<Object> computeBuckets(
+      Transform<?, ?> transform, Type type, EqualityConstraint constraint) {
+    Function<Object, ?> function = ((Transform<Object, ?>) transform).bind(type);
+    Set<Object> buckets = new HashSet<>();
+    constraint
+        .values()
+        .forEach(value -> buckets.add(function.apply(IcebergTypes.toIcebergValue(type, value))));
+    return buckets;
+  }
+}
