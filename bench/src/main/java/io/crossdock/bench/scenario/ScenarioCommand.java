@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       AlwaysOnScenario.class,
       CheckpointCostScenario.class,
-      LargeStateScenario.class,
+      LargeStateScenario.class, ManyFilesScenario.class,
       SlowConsumerScenario.class,
       StreamHotKeyScenario.class,
       StreamRescaleScenario.class,
