@@ -62,12 +62,9 @@ final class ManifestClustering {
     List<DataFile> files =
         sortFiles(staged.current(), IcebergTable.streamDataFiles(manifests).toList());
     long sizeBytes = manifests.stream().mapToLong(manifest -> manifest.getFile().length()).sum();
-    long targetBytes = staged.current().propertyAsLong(TableProperties.MANIFEST_TARGET_SIZE_BYTES, sizeBytes);
-long outputCount =
-        Math.min(
-            2L * manifests.size(),
-            Math.ceilDiv(
-                sizeBytes, targetBytes));
+    long targetBytes =
+        staged.current().propertyAsLong(TableProperties.MANIFEST_TARGET_SIZE_BYTES, sizeBytes);
+    long outputCount = Math.min(2L * manifests.size(), Math.ceilDiv(sizeBytes, targetBytes));
     Map<String, Long> outputIndexes = new HashMap<>();
     for (int i = 0; i < files.size(); i++) {
       outputIndexes.put(files.get(i).location(), i * outputCount / files.size());
@@ -75,8 +72,8 @@ long outputCount =
     Set<String> paths =
         manifests.stream().map(manifest -> manifest.getFile().path()).collect(Collectors.toSet());
     // At the target size, Iceberg would cut an output into parts that each span its whole range.
-setTargetSize(staged, Long.MAX_VALUE);
-SnapshotWriter.commitUpdate(
+    setTargetSize(staged, Long.MAX_VALUE);
+    SnapshotWriter.commitUpdate(
         staged
             .getTable()
             .rewriteManifests()
@@ -86,7 +83,8 @@ SnapshotWriter.commitUpdate(
   }
 
   private static void setTargetSize(StagedTable staged, long sizeBytes) {
-    staged.setProperties(Map.of(TableProperties.MANIFEST_TARGET_SIZE_BYTES, Long.toString(sizeBytes)));
+    staged.setProperties(
+        Map.of(TableProperties.MANIFEST_TARGET_SIZE_BYTES, Long.toString(sizeBytes)));
   }
 
   private static List<Manifest> findOverlappingManifests(IcebergTable table) {

@@ -1,6 +1,5 @@
 package io.crossdock.catalog;
 
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.Column;
@@ -19,6 +18,7 @@ import io.crossdock.vector.Intervals;
 import io.crossdock.vector.ScalarValue.LongValue;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -171,21 +171,25 @@ class LargeTableTest {
   void clustersManifestsThatEachSpanAllPartitions() {
     String location = createTable();
     Map<String, Long> firstRowIds = new HashMap<>();
-int commitCount = 3 * ManifestClustering.MAX_OVERLAP_COUNT;
+    int commitCount = 3 * ManifestClustering.MAX_OVERLAP_COUNT;
     for (int commit = 0; commit < commitCount; commit++) {
       TableStore.PreparedVersion version =
           store.prepareCommitAndExpire(
               location, TableChange.ofAppend(createFiles(commit * DAY_COUNT, DAY_COUNT)), 2);
       assertThat(version.unreferencedFiles()).noneMatch(path -> path.contains("/data/"));
       location = version.metadataLocation();
-assertThat(store.loadTable(location).listDataFiles()).allMatch(file -> firstRowIds.computeIfAbsent(file.path(), _ -> file.firstRowId()).equals(file.firstRowId()));
+      assertThat(store.loadTable(location).listDataFiles())
+          .allMatch(file ->
+              firstRowIds
+                  .computeIfAbsent(file.path(), _ -> file.firstRowId())
+                  .equals(file.firstRowId()));
     }
     TableStore reader = openColdStore(1 << 30);
     assertThat(countMatchingFiles(reader, location, 0, 77 * Intervals.MICROS_PER_DAY))
         .isEqualTo(commitCount);
     assertThat(manifestReadCount).hasValueLessThan(commitCount / 2);
     assertThat(firstRowIds).hasSize(commitCount * DAY_COUNT);
-}
+  }
 
   @Test
   void narrowsBoundsOnceManyRowsAreRemoved() {

@@ -59,14 +59,18 @@ final class ManyFilesScenario extends BenchmarkCommand {
   @Option(names = "--clients", paramLabel = "N", description = "Concurrent clients.")
   private int clientCount;
 
-  @Option(names = "--measured-seconds", paramLabel = "S", description = "Duration of the warm-up and of each table's queries.")
+  @Option(
+      names = "--measured-seconds",
+      paramLabel = "S",
+      description = "Duration of the warm-up and of each table's queries.")
   private double measuredSeconds;
 
   private final ScenarioReport report = new ScenarioReport();
   private final List<String> wrongResults = new CopyOnWriteArrayList<>();
 
   @Override
-  protected Report runBenchmark(Path outputDirectory) throws IOException, SQLException, InterruptedException {
+  protected Report runBenchmark(Path outputDirectory)
+      throws IOException, SQLException, InterruptedException {
     Path fileDirectory = Files.createDirectories(outputDirectory.resolve("files")).toAbsolutePath();
     try (TargetCluster cluster = TargetCluster.open(clusterOptions, outputDirectory, true);
         ShipmentScans scans = new ShipmentScans(cluster, seed, "2 seconds");
@@ -77,11 +81,14 @@ final class ManyFilesScenario extends BenchmarkCommand {
       double smallSeconds = measureTable(cluster, scans, "few_files", SMALL_FILE_COUNT);
       createTable(client, "many_files", fileCount, fileDirectory);
       double largeSeconds = measureTable(cluster, scans, "many_files", fileCount);
-      report.checkAtMost("Median latency, many files / few files", largeSeconds / smallSeconds, MAX_LATENCY_RATIO);
+      report.checkAtMost(
+          "Median latency, many files / few files", largeSeconds / smallSeconds, MAX_LATENCY_RATIO);
       RunClock clock = new RunClock();
       client.executeSql("TRUNCATE many_files");
       report.addFigure("TRUNCATE many_files (s)", clock.getSeconds());
-      report.checks().add(Check.of("Every result is exact", "compared with the generated rows", wrongResults));
+      report
+          .checks()
+          .add(Check.of("Every result is exact", "compared with the generated rows", wrongResults));
     } finally {
       LocalCluster.deleteDirectory(fileDirectory);
     }
@@ -92,14 +99,17 @@ final class ManyFilesScenario extends BenchmarkCommand {
       throws IOException, SQLException {
     Progress.printStep("Importing %,d files", tableFileCount);
     client.executeSql(
-        "CREATE TABLE %s (ts TIMESTAMP, %s) WITH (partitioning = 'day(ts)')".formatted(name, listColumns("c# BIGINT")));
+        "CREATE TABLE %s (ts TIMESTAMP, %s) WITH (partitioning = 'day(ts)')"
+            .formatted(name, listColumns("c# BIGINT")));
     int dayCount = tableFileCount / FILES_PER_DAY;
     double importSeconds = 0;
     for (int firstDay = 0; firstDay < dayCount; firstDay += DAYS_PER_IMPORT) {
       Path directory = Files.createDirectories(fileDirectory.resolve(name + "-" + firstDay));
       writeFiles(directory, firstDay, Math.min(dayCount, firstDay + DAYS_PER_IMPORT));
       RunClock clock = new RunClock();
-      client.executeSql("CALL system.add_files('%s', '%s')".formatted(name, directory.toString().replace("'", "''")));
+      client.executeSql(
+          "CALL system.add_files('%s', '%s')"
+              .formatted(name, directory.toString().replace("'", "''")));
       importSeconds += clock.getSeconds();
     }
     report.addFigure("add_files of %s (s)".formatted(name), importSeconds);
@@ -108,14 +118,19 @@ final class ManyFilesScenario extends BenchmarkCommand {
             .formatted(name, listColumns("weight AS c#"), ShipmentScans.SOURCE));
   }
 
-  private void writeFiles(Path directory, int firstDay, int endDay) throws IOException, SQLException {
+  private void writeFiles(Path directory, int firstDay, int endDay)
+      throws IOException, SQLException {
     try (Connection database = DuckDb.openDatabase(new Properties());
         Statement statement = database.createStatement()) {
       for (int day = firstDay; day < endDay; day++) {
         Path file = directory.resolve(day + "-0.parquet");
         String query =
             "SELECT TIMESTAMP '%s' AS ts, %s FROM range(%d, %d)"
-                .formatted(FIRST_DAY.plusDays(day), listColumns("range * # AS c#"), day, day + ROWS_PER_FILE);
+                .formatted(
+                    FIRST_DAY.plusDays(day),
+                    listColumns("range * # AS c#"),
+                    day,
+                    day + ROWS_PER_FILE);
         statement.execute(DuckDb.formatCopy(query, file));
         for (int index = 1; index < FILES_PER_DAY; index++) {
           Files.createLink(directory.resolve(day + "-" + index + ".parquet"), file);
@@ -132,14 +147,20 @@ final class ManyFilesScenario extends BenchmarkCommand {
   }
 
   /** Returns the median latency in seconds. */
-  private double measureTable(TargetCluster cluster, ShipmentScans scans, String name, int tableFileCount)
+  private double measureTable(
+      TargetCluster cluster, ShipmentScans scans, String name, int tableFileCount)
       throws SQLException, InterruptedException {
-    Future<Distribution> queries = Tasks.startTask("queries", () -> measureQueries(cluster, name, tableFileCount));
+    Future<Distribution> queries =
+        Tasks.startTask("queries", () -> measureQueries(cluster, name, tableFileCount));
     Distribution freshness =
-        scans.updateShipments(new RunClock(), (long) (measuredSeconds * EVENTS_PER_SECOND), EVENTS_PER_SECOND);
+        scans.updateShipments(
+            new RunClock(), (long) (measuredSeconds * EVENTS_PER_SECOND), EVENTS_PER_SECOND);
     Distribution latencies = Tasks.awaitTask(queries);
     report.addDistribution("query of " + name, latencies);
-    report.checkAtMost("Append to visible in %s, maximum (s)".formatted(name), freshness.max(), MAX_FRESHNESS_SECONDS);
+    report.checkAtMost(
+        "Append to visible in %s, maximum (s)".formatted(name),
+        freshness.max(),
+        MAX_FRESHNESS_SECONDS);
     return latencies.p50();
   }
 
@@ -154,7 +175,8 @@ final class ManyFilesScenario extends BenchmarkCommand {
     return Distribution.of(Tasks.runInParallel(clients).stream().flatMapToDouble(times -> times));
   }
 
-  private DoubleStream runClient(TargetCluster cluster, String name, int dayCount, SplittableRandom random)
+  private DoubleStream runClient(
+      TargetCluster cluster, String name, int dayCount, SplittableRandom random)
       throws SQLException, InterruptedException {
     DoubleStream.Builder latencies = DoubleStream.builder();
     try (SqlClient client = cluster.createClient()) {
@@ -168,7 +190,9 @@ final class ManyFilesScenario extends BenchmarkCommand {
                 "SELECT count(*), min(c1) FROM %s WHERE ts >= '%s' AND ts < '%s'"
                     .formatted(name, FIRST_DAY.plusDays(day), FIRST_DAY.plusDays(day + 1L)));
         latencies.add(clock.getSeconds() - startSeconds);
-        result.findDifference(QueryResult.of(List.of(List.of(FILES_PER_DAY * ROWS_PER_FILE, day)))).ifPresent(wrongResults::add);
+        result
+            .findDifference(QueryResult.of(List.of(List.of(FILES_PER_DAY * ROWS_PER_FILE, day))))
+            .ifPresent(wrongResults::add);
       }
     }
     return latencies.build();

@@ -12,7 +12,8 @@ import picocli.CommandLine.Command;
     subcommands = {
       AlwaysOnScenario.class,
       CheckpointCostScenario.class,
-      LargeStateScenario.class, ManyFilesScenario.class,
+      LargeStateScenario.class,
+      ManyFilesScenario.class,
       SlowConsumerScenario.class,
       StreamHotKeyScenario.class,
       StreamRescaleScenario.class,

@@ -71,9 +71,14 @@ class ImportedFileTest {
   @Test
   void refusesNewColumnThatWouldReadColumnOfAddedFile() throws SQLException {
     String location = addFiles(createTable("id"), writeFile("a.parquet", "SELECT 1 AS id"));
-    assertThatThrownBy(() -> store.addColumn(location, TableColumn.of("ID", DataType.INTEGER)).metadataLocation())
+    assertThatThrownBy(() ->
+            store.addColumn(location, TableColumn.of("ID", DataType.INTEGER)).metadataLocation())
         .hasMessageContaining("letter case");
-    assertThat(readTable(store.addColumn(location, TableColumn.of("other", DataType.INTEGER)).metadataLocation()))
+    assertThat(
+            readTable(
+                store
+                    .addColumn(location, TableColumn.of("other", DataType.INTEGER))
+                    .metadataLocation()))
         .containsExactly(List.of(new LongValue(1), ScalarValue.ofNull()));
   }
 
@@ -85,7 +90,9 @@ class ImportedFileTest {
         .hasMessageContaining(file.toString())
         .hasMessageContaining("letter case");
     String location =
-        store.addColumn(createTable("code"), TableColumn.of("CODE", DataType.INTEGER)).metadataLocation();
+        store
+            .addColumn(createTable("code"), TableColumn.of("CODE", DataType.INTEGER))
+            .metadataLocation();
     assertThatThrownBy(() -> addFiles(location, file)).hasMessageContaining("letter case");
   }
 

@@ -169,7 +169,7 @@ class ExistingDataTest {
                   connection, "SELECT metadata_location FROM system.tables WHERE name = 'history'")
               .getFirst();
       assertSqlState(
-          connection, call.formatted(metadata.replaceFirst("metadata/.*", "data")), "22023");
+          connection, call.formatted(metadata.replaceFirst("metadata/[^/]*$", "data")), "22023");
       assertThat(executeSql(connection, "UPDATE history SET id = -id WHERE hub = 'hub3'"))
           .isEqualTo(1);
       assertThat(queryRows(connection, "SELECT count(*), sum(id) FROM history"))

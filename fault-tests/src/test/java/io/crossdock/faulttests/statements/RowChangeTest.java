@@ -193,7 +193,7 @@ class RowChangeTest {
       String directory =
           queryRows(
                   connection,
-                  "SELECT split_part(metadata_location, '/metadata/', 1) FROM system.tables WHERE name = 'tracked'")
+                  "SELECT regexp_replace(metadata_location, '/metadata/[^/]*$', '') FROM system.tables WHERE name = 'tracked'")
               .getFirst();
       assertThat(
               queryRows(

@@ -60,8 +60,7 @@ final class Procedures {
     ParquetFileSet files = store.openParquetFiles(pattern);
     files.listLocations().forEach(location -> checkOutsideWarehouse(location, scope));
     TableCommit commit =
-        new TableCommit(
-            transaction, baseLocation -> store.prepareAddFiles(baseLocation, files));
+        new TableCommit(transaction, baseLocation -> store.prepareAddFiles(baseLocation, files));
     transaction.stageChange(
         view -> commit.applyTo(view, scope.withTransaction(view).getWritableTable(name)));
   }

@@ -23,22 +23,19 @@ final class TableCommit {
       String baseLocation, String location, List<String> addedFiles, List<Garbage> garbage) {}
 
   private final SqlTransaction owner;
-  
+
   private final Function<String, TableStore.PreparedVersion> preparation;
   private final List<String> filesOfLostAttempts = new ArrayList<>();
   private @Nullable Prepared prepared;
 
   TableCommit(SqlTransaction owner, TableStore tableStore, TableChange change) {
-    this(
-        owner, baseLocation -> tableStore.prepareCommitAndExpire(baseLocation, change));
+    this(owner, baseLocation -> tableStore.prepareCommitAndExpire(baseLocation, change));
   }
 
   /** {@code preparation} writes the version that follows a base location. */
-  TableCommit(
-      SqlTransaction owner,
-      Function<String, TableStore.PreparedVersion> preparation) {
+  TableCommit(SqlTransaction owner, Function<String, TableStore.PreparedVersion> preparation) {
     this.owner = owner;
-    
+
     this.preparation = preparation;
   }
 
