@@ -75,7 +75,7 @@ public sealed interface Statement {
     MERGE
   }
 
-  record Truncate(QualifiedName table) implements Statement {}
+  record Truncate(List<QualifiedName> tables) implements Statement {}
 
   record CreateView(QualifiedName name, boolean orReplace, ParsedQuery query)
       implements Statement {}
@@ -107,7 +107,7 @@ public sealed interface Statement {
 
   record Rename(ObjectKind kind, QualifiedName name, String newName) implements Statement {}
 
-  record AddColumn(ObjectKind kind, QualifiedName name, ColumnDefinition column)
+  record AddColumn(ObjectKind kind, QualifiedName name, List<ColumnDefinition> columns)
       implements Statement {}
 
   record SetOptions(ObjectKind kind, QualifiedName name, Map<String, String> options)

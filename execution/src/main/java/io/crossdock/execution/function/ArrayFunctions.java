@@ -130,7 +130,7 @@ final class ArrayFunctions {
         .addRowFunction("bigint, bigint, bigint? -> bigint[]", ArrayFunctions::generateNumbers)
         .add(
             "numeric, numeric, numeric? -> numeric[]",
-            (types, _) -> DataType.ofArray(TypeCoercion.getCommonType(types)),
+            (types, _) -> DataType.ofArray(TypeCoercion.getScalePreservingType(types)),
             mapRows(ArrayFunctions::generateNumbers))
         .addRowFunction(
             "timestamptz, timestamptz, interval -> timestamptz[]",

@@ -44,12 +44,6 @@ public final class DateTimeArithmetic {
             .add(
                 "bigint, date -> date",
                 mapToInteger(row -> addDays(row.getLong(1), row.getLong(0), 1)))
-            .add(
-                "date, time -> timestamp",
-                mapToInteger(row -> Dates.toTimestamp(row.getLong(0), row.getLong(1))))
-            .add(
-                "time, date -> timestamp",
-                mapToInteger(row -> Dates.toTimestamp(row.getLong(1), row.getLong(0))))
             .addRowFunction(
                 "interval, interval -> interval",
                 row -> row.getInterval(0).add(row.getInterval(1)));
@@ -86,6 +80,14 @@ public final class DateTimeArithmetic {
       subtraction.add(
           type + ", interval" + result, site -> createShiftKernel(site, 0, true), traits);
     }
+    // These come last, so that an untyped literal beside a time is an interval.
+    addition
+        .add(
+            "date, time -> timestamp",
+            mapToInteger(row -> Dates.toTimestamp(row.getLong(0), row.getLong(1))))
+        .add(
+            "time, date -> timestamp",
+            mapToInteger(row -> Dates.toTimestamp(row.getLong(1), row.getLong(0))));
     table
         .define("*", "Multiplies an interval.")
         .addRowFunction(

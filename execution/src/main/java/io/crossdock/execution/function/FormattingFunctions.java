@@ -59,16 +59,7 @@ final class FormattingFunctions {
         .define("to_number", "Parses a number with the patterns of `to_char`.")
         .add(
             "text, text -> numeric",
-            (_, arguments) -> {
-              String template = CallSite.findConstantText(arguments.get(1));
-              return template == null
-                  ? DataType.NUMERIC
-                  : DataType.ofNumeric(
-                      DataType.MAX_PRECISION,
-                      Math.min(
-                          new NumberTemplate(template).getFractionDigits(),
-                          DataType.MAX_PRECISION));
-            },
+            (_, _) -> DataType.NUMERIC,
             mapTemplate(
                 NumberTemplate::new, (row, template) -> template.parseNumber(row.getString(0))));
   }

@@ -5,6 +5,7 @@ import static io.crossdock.execution.function.Kernels.mapToInteger;
 import static io.crossdock.execution.function.Trait.ACCEPTS_NULL;
 
 import com.google.common.primitives.Ints;
+import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
@@ -224,12 +225,16 @@ final class JsonFunctions {
         "json_agg",
         "The aggregate `json_agg(value)`: an array of the values.",
         "anyarray -> json",
-        row ->
-            IntStream.range(row.getStart(0), row.getEnd(0))
-                .mapToObj(i -> JsonEncoder.encodeValue(row.getElementVector(0), i, row.getZone()))
-                .collect(
-                    Collectors.joining(
-                        row.getElementVector(0).getType().isNested() ? ", \n " : ", ", "[", "]")));
+        row -> {
+          FlatVector values = row.getElementVector(0);
+          return IntStream.range(row.getStart(0), row.getEnd(0))
+              .mapToObj(i ->
+                  (i > row.getStart(0) && values.getType().isNested() && !values.isNull(i)
+                          ? "\n "
+                          : "")
+                      + JsonEncoder.encodeValue(values, i, row.getZone()))
+              .collect(Collectors.joining(", ", "[", "]"));
+        });
     defineVariants(
         table,
         "json_object_agg",

@@ -16,9 +16,12 @@ import java.util.regex.Pattern;
 final class NumberTemplate {
   private static final int MAX_LENGTH = 1_000;
   private static final Pattern TOKEN =
-      Pattern.compile("(?i)FM|MI|PL|SG|PR|TH|RN|EEEE|\"[^\"]*\"?|.", Pattern.DOTALL);
+      Pattern.compile(
+          "(?i)FM|MI|PL|SG|SP|PR|TH|RN|EEEE|\"(?:\\\\.|[^\"])*+\"?|\\\\\"|.", Pattern.DOTALL);
   private static final Set<String> KEYWORDS =
       Set.of("9", "0", ".", ",", "S", "L", "MI", "PL", "SG", "PR", "TH");
+
+  private static final Set<String> SIGN_KEYWORDS = Set.of("S", "MI", "PL", "SG", "PR");
 
   // Keywords in upper case, except th; literal text starts with a double quote.
   private final List<String> tokens = new ArrayList<>();
@@ -39,13 +42,22 @@ final class NumberTemplate {
       keyword = keyword.equals("D") ? "." : keyword.equals("G") ? "," : keyword;
       switch (keyword) {
         case "FM" -> isFillMode = true;
+        // PostgreSQL recognizes these patterns and prints nothing for them.
+        case "B", "C", "SP" -> {}
         case "RN", "EEEE", "V" ->
             throw QueryException.createUnsupported("the number pattern " + keyword);
         case "9", "0" -> addDigit(keyword);
         case "TH" -> tokens.add(matcher.group().equals("th") ? "th" : "TH");
         default ->
-            tokens.add(
-                KEYWORDS.contains(keyword) ? keyword : '"' + matcher.group().replace("\"", ""));
+            tokens.add(KEYWORDS.contains(keyword) ? keyword : '"' + unquoteText(matcher.group()));
+      }
+    }
+    validateTokens();
+    // A trailing sign directly follows the digits, before any literal text.
+    for (String sign : List.of("S", "PR")) {
+      if (tokens.indexOf(sign) > findLastDigitToken()) {
+        tokens.remove(sign);
+        tokens.add(findLastDigitToken() + 1, sign);
       }
     }
   }
@@ -130,13 +142,35 @@ final class NumberTemplate {
         }
       }
     }
-    BigDecimal magnitude =
-        NumberText.parseNumeric(number.toString()).setScale(fractionDigits, RoundingMode.DOWN);
+    BigDecimal magnitude = NumberText.parseNumeric(number.toString());
+    if (magnitude.signum() != 0 && magnitude.precision() - magnitude.scale() > integerDigits) {
+      throw new QueryException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "numeric field overflow: the number template has %d integer digits"
+              .formatted(integerDigits));
+    }
+    magnitude = magnitude.setScale(Math.min(magnitude.scale(), fractionDigits), RoundingMode.DOWN);
     return text.strip().matches("[^\\d]*[-<].*|.*-") ? magnitude.negate() : magnitude;
   }
 
-  int getFractionDigits() {
-    return fractionDigits;
+  private void validateTokens() {
+    if (tokens.indexOf(".") != tokens.lastIndexOf(".")) {
+      throw new QueryException(
+          SqlState.SYNTAX_ERROR, "the number template has multiple decimal points");
+    } else if (tokens.contains("S")
+        && tokens.stream().filter(SIGN_KEYWORDS::contains).count() > 1) {
+      throw new QueryException(
+          SqlState.SYNTAX_ERROR, "the number template has both S and another sign pattern");
+    }
+  }
+
+  private int findLastDigitToken() {
+    return Math.max(tokens.lastIndexOf("9"), tokens.lastIndexOf("0"));
+  }
+
+  /** Removes the quotes and escapes of literal text. */
+  private static String unquoteText(String token) {
+    return token.replaceAll("(?s)\\\\(.)|\"", "$1");
   }
 
   private void addDigit(String token) {
@@ -156,8 +190,7 @@ final class NumberTemplate {
     boolean isNegative = value.signum() < 0;
     String blank = isFillMode ? "" : " ";
     String sign = isNegative ? "-" : "+";
-    int lastDigitToken = Math.max(tokens.lastIndexOf("9"), tokens.lastIndexOf("0"));
-    boolean hasTrailingSign = tokens.indexOf("S") > lastDigitToken;
+    boolean hasTrailingSign = tokens.indexOf("S") > findLastDigitToken();
     // This sign floats: it directly precedes the first printed digit.
     String leadingSign =
         hasTrailingSign || tokens.contains("MI") || tokens.contains("SG")
@@ -186,7 +219,7 @@ final class NumberTemplate {
             case "PR" -> isNegative ? ">" : blank;
             case "L" -> " ";
             case "TH", "th" ->
-                isNegative || tokens.contains(".")
+                isNegative || tokens.contains(".") || digits.startsWith("#")
                     ? ""
                     : DateTimeTemplate.getOrdinalSuffix(
                         value.remainder(BigDecimal.valueOf(100)).longValue(), token);

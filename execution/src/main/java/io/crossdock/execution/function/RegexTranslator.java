@@ -6,6 +6,7 @@ import static java.util.regex.Pattern.UNIX_LINES;
 
 import com.google.common.base.CaseFormat;
 import com.google.common.base.CharMatcher;
+import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.crossdock.vector.QueryException;
@@ -24,6 +25,7 @@ final class RegexTranslator {
   private static final int MAX_EXPANDED_SIZE = 20_000;
   private static final int MAX_GROUP_DEPTH = 100;
   private static final Pattern QUANTIFIED_GROUP = Pattern.compile("\\)[*+?{]");
+  private static final Pattern EMBEDDED_OPTIONS = Pattern.compile("\\(\\?([bceimnpqstwx]+)\\)");
   private static final String WORD_CLASS = "\\p{L}\\p{Nd}_";
   private static final String SPACE_CLASS =
       "\\t-\\r \\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200A}\\x{2028}\\x{2029}\\x{205F}\\x{3000}";
@@ -70,6 +72,14 @@ final class RegexTranslator {
 
   /** Compiles {@code pattern} with PostgreSQL's option letters. The letter g is ignored. */
   static Function<String, RegexMatcher> compilePattern(String pattern, String options) {
+    if (pattern.startsWith("***")) {
+      throw QueryException.createUnsupported("the regular expression prefix ***");
+    }
+    Matcher embeddedOptions = EMBEDDED_OPTIONS.matcher(pattern);
+    if (embeddedOptions.lookingAt()) {
+      options += embeddedOptions.group(1);
+      pattern = pattern.substring(embeddedOptions.end());
+    }
     int flags = Pattern.DOTALL;
     for (int i = 0; i < options.length(); i++) {
       char option = options.charAt(i);

@@ -132,12 +132,19 @@ final class Signature {
     for (int i = 0; i < arguments.size() && common != null; i++) {
       DataType type = arguments.get(i).type();
       if (getParameter(i).equals("anyelement")) {
-        common = TypeCoercion.findCommonType(common, type);
+        common = mergeElementTypes(common, type);
       } else if (getParameter(i).equals("anyarray") && type.kind() == TypeKind.ARRAY) {
-        common = TypeCoercion.findCommonType(common, type.getElementType());
+        common = mergeElementTypes(common, type.getElementType());
       }
     }
     return DataType.UNKNOWN.equals(common) ? DataType.TEXT : common;
+  }
+
+  /** The scale of an element matters only if the result contains the element. */
+  private @Nullable DataType mergeElementTypes(DataType left, DataType right) {
+    return result.equals("anyarray")
+        ? TypeCoercion.findScalePreservingType(left, right)
+        : TypeCoercion.findCommonType(left, right);
   }
 
   private static @Nullable DataType findTargetType(

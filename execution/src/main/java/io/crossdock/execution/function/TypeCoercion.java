@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,7 @@ public final class TypeCoercion {
       List<DataType.Field> fields = new ArrayList<>();
       for (int i = 0; i < left.fields().size(); i++) {
         DataType.Field field = left.fields().get(i);
-        DataType type = findCommonType(field.type(), right.fields().get(i).type());
+        DataType type = findScalePreservingType(field.type(), right.fields().get(i).type());
         fields.add(new DataType.Field(field.name(), requireNonNull(type)));
       }
       return new DataType(left.kind(), 0, 0, List.copyOf(fields));
@@ -90,6 +91,18 @@ public final class TypeCoercion {
     return createNumericType(
         Math.max(getIntegerDigits(left), getIntegerDigits(right)),
         Math.max(left.scale(), right.scale()));
+  }
+
+  /** Like {@link #findCommonType}, but numbers of different scales each keep theirs. */
+  static @Nullable DataType findScalePreservingType(DataType left, DataType right) {
+    DataType common = findCommonType(left, right);
+    return common != null
+            && common.kind() == TypeKind.NUMERIC
+            && left.isNumber()
+            && right.isNumber()
+            && left.scale() != right.scale()
+        ? DataType.NUMERIC
+        : common;
   }
 
   /**
@@ -113,9 +126,19 @@ public final class TypeCoercion {
 
   /** Returns the common type, which is TEXT if all are UNKNOWN, or fails with 42804. */
   public static DataType getCommonType(List<DataType> types) {
+    return mergeTypes(types, TypeCoercion::findCommonType);
+  }
+
+  /** Like {@link #getCommonType}, by the rule of {@link #findScalePreservingType}. */
+  public static DataType getScalePreservingType(List<DataType> types) {
+    return mergeTypes(types, TypeCoercion::findScalePreservingType);
+  }
+
+  private static DataType mergeTypes(
+      List<DataType> types, BiFunction<DataType, DataType, @Nullable DataType> rule) {
     DataType common = DataType.UNKNOWN;
     for (DataType type : types) {
-      DataType next = findCommonType(common, type);
+      DataType next = rule.apply(common, type);
       if (next == null) {
         throw new QueryException(
             SqlState.DATATYPE_MISMATCH,

@@ -74,7 +74,8 @@ public final class WindowFunctions {
       return null;
     }
     DataType type =
-        TypeCoercion.getCommonType(List.of(types.getFirst(), types.get(count == 3 ? 2 : 0)));
+        TypeCoercion.getScalePreservingType(
+            List.of(types.getFirst(), types.get(count == 3 ? 2 : 0)));
     return new ResolvedFunction(List.of(type, DataType.BIGINT, type).subList(0, count), type);
   }
 }

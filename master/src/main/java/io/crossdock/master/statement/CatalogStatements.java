@@ -139,18 +139,21 @@ final class CatalogStatements {
         view -> commit.applyTo(view, scope.withTransaction(view).getWritableTable(name)));
   }
 
-  static void addColumn(Statement.AddColumn add, StatementScope scope, SqlTransaction transaction) {
-    if (add.column().isNotNull()) {
+  static void addColumn(
+      QualifiedName name,
+      Statement.ColumnDefinition definition,
+      StatementScope scope,
+      SqlTransaction transaction) {
+    if (definition.isNotNull()) {
       throw QueryException.createUnsupported("ADD COLUMN with NOT NULL");
     }
     TableStore store = scope.services().context().tableStore();
     TableColumn column =
-        TableColumn.of(add.column().name(), add.column().type())
-            .withModifier(add.column().modifier());
+        TableColumn.of(definition.name(), definition.type()).withModifier(definition.modifier());
     TableCommit commit =
         new TableCommit(transaction, baseLocation -> store.addColumn(baseLocation, column));
     transaction.stageChange(
-        view -> commit.applyTo(view, scope.withTransaction(view).getWritableTable(add.name())));
+        view -> commit.applyTo(view, scope.withTransaction(view).getWritableTable(name)));
   }
 
   static void createView(Statement.CreateView create, StatementScope scope) {

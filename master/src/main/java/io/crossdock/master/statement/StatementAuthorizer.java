@@ -63,7 +63,8 @@ final class StatementAuthorizer {
           access.checkSuperuser("COPY to a file; psql's \\copy writes the client's files");
         }
       }
-      case Statement.Truncate truncate -> checkRelation(truncate.table(), Privilege.TRUNCATE);
+      case Statement.Truncate truncate ->
+          truncate.tables().forEach(table -> checkRelation(table, Privilege.TRUNCATE));
       case Statement.CreateSchema _ -> access.checkSuperuser("create a schema");
       case Statement.CreateSource _ -> access.checkSuperuser("create a source");
       case Statement.CreateSecret _ -> access.checkSuperuser("create a secret");

@@ -350,7 +350,9 @@ public final class StatementExecutor {
         yield "CREATE TABLE";
       }
       case Statement.Truncate truncate -> {
-        CatalogStatements.truncateTable(truncate.table(), scope, transaction);
+        truncate
+            .tables()
+            .forEach(table -> CatalogStatements.truncateTable(table, scope, transaction));
         yield "TRUNCATE TABLE";
       }
       case Statement.CreateView create ->
@@ -373,7 +375,8 @@ public final class StatementExecutor {
           when rename.kind() == ObjectKind.SCHEMA || rename.kind() == ObjectKind.JOB ->
           throw QueryException.createUnsupported("ALTER " + rename.kind() + " ... RENAME");
       case Statement.AddColumn add when add.kind() == ObjectKind.TABLE -> {
-        CatalogStatements.addColumn(add, scope, transaction);
+        add.columns()
+            .forEach(column -> CatalogStatements.addColumn(add.name(), column, scope, transaction));
         yield "ALTER TABLE";
       }
       case Statement.AddColumn add when add.kind() != ObjectKind.SOURCE ->

@@ -28,7 +28,7 @@ final class TableReplacement {
       case Statement.CreateTableAs create -> findReplacedTable(create, scope).stream().toList();
       case Statement.Insert insert when insert.isOverwrite() ->
           findRelations(List.of(insert.table()), scope);
-      case Statement.Truncate truncate -> findRelations(List.of(truncate.table()), scope);
+      case Statement.Truncate truncate -> findRelations(truncate.tables(), scope);
       case Statement.Drop drop when drop.kind() == ObjectKind.TABLE ->
           findRelations(drop.names(), scope);
       case Statement.Drop drop when drop.kind() == ObjectKind.SCHEMA ->

@@ -84,7 +84,10 @@ final class StreamStatements {
         yield "ALTER MATERIALIZED VIEW";
       }
       case Statement.AddColumn add when add.kind() == ObjectKind.SOURCE -> {
-        addSourceColumn(resolveName(add.name()), add.column());
+        if (add.columns().size() > 1) {
+          throw QueryException.createUnsupported("several columns in one ALTER SOURCE");
+        }
+        addSourceColumn(resolveName(add.name()), add.columns().getFirst());
         yield "ALTER SOURCE";
       }
       case Statement.SetOptions set -> {

@@ -184,7 +184,9 @@ final class ExpressionConverter {
       case COALESCE ->
           new Expression.Coalesce(
               coercions.convertPreservingScales(withoutMultiplier().convertExpressions(operands)));
-      case NULLIF -> coercions.createCall("nullif", convertExpressions(operands));
+      case NULLIF ->
+          convertNullIf(
+              convertExpression(operands.getFirst()), convertExpression(operands.getLast()));
       case ARRAY -> {
         if (operands.isEmpty()) {
           throw new QueryException(
@@ -210,6 +212,34 @@ final class ExpressionConverter {
       case QUERY, EXISTS, SCALAR_SUBQUERY, ARRAY_SUBQUERY, OPERAND ->
           throw new IllegalStateException("unexpected construct in an expression: " + form);
     };
+  }
+
+  /** The comparison can widen a date, a REAL or a scale, but the result is {@code value} itself. */
+  private Expression convertNullIf(Expression value, Expression other) {
+    Expression call = coercions.createCall("nullif", List.of(value, other));
+    if (Coercions.isUntyped(value)) {
+      return call;
+    } else if (call.type().kind() == TypeKind.NUMERIC) {
+      DataType valueType = TypeCoercion.toNumericType(value.type());
+      return valueType.scale() == call.type().scale()
+          ? call
+          : coercions.convertType(call, valueType);
+    }
+    DataType comparisonType =
+        Objects.requireNonNull(TypeCoercion.findComparisonType(value.type(), other.type()));
+    DataType type =
+        switch (value.type().kind()) {
+          case DATE, TIMESTAMP, REAL -> value.type();
+          default -> comparisonType;
+        };
+    if (type.equals(comparisonType) && type.equals(call.type())) {
+      return call;
+    }
+    Expression operand = evaluateOnce(value);
+    Expression isEqual = coercions.createComparison(ComparisonOperator.EQUAL, operand, other);
+    return new Expression.Case(
+        List.of(new Expression.When(isEqual, Literal.ofNull(type))),
+        coercions.convertType(operand, type));
   }
 
   /** A NUMERIC result keeps the scale of {@code value}. */

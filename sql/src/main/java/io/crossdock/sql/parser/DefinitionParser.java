@@ -38,6 +38,7 @@ final class DefinitionParser {
           "constraint",
           "default",
           "generated",
+          "collate",
           "like");
 
   private record Option(String name, String value, boolean isSecret) {}
@@ -68,8 +69,15 @@ final class DefinitionParser {
     QualifiedName name = parseObjectName(kind);
     return switch (kind) {
       case TABLE -> parseCreateTable(name, ifNotExists, orReplace);
-      case VIEW ->
-          new Statement.CreateView(name, orReplace, parseDefiningQuery(cursor.parseColumnNames()));
+      case VIEW -> {
+        List<String> columnNames = cursor.parseColumnNames();
+        if (cursor.isAt("with")) {
+          throw QueryException.createUnsupported("options of a view");
+        }
+        ParsedQuery query = parseDefiningQuery(columnNames);
+        cursor.refuseTokens("with", "check", "option");
+        yield new Statement.CreateView(name, orReplace, query);
+      }
       case MATERIALIZED_VIEW -> {
         List<String> columnNames = cursor.parseColumnNames();
         yield new Statement.CreateMaterializedView(
@@ -123,11 +131,8 @@ final class DefinitionParser {
       return new Statement.AlterSecret(name.name(), new AccessParser(cursor).parseSecretValue());
     } else if (cursor.acceptTokens("rename", "to")) {
       return new Statement.Rename(kind, name, cursor.parseIdentifier());
-    } else if (cursor.acceptTokens("add")) {
-      cursor.acceptTokens("column");
-      cursor.refuseTokens("if", "not", "exists");
-      return new Statement.AddColumn(
-          kind, name, kind == ObjectKind.SOURCE ? parseExternalColumn() : parseColumn());
+    } else if (cursor.isAt("add")) {
+      return new Statement.AddColumn(kind, name, cursor.parseList(() -> parseAddedColumn(kind)));
     } else if (kind == ObjectKind.MATERIALIZED_VIEW && cursor.acceptTokens("swap", "with")) {
       return new Statement.SwapViews(
           name, cursor.parseQualifiedName(), cursor.acceptTokens("force"));
@@ -141,7 +146,20 @@ final class DefinitionParser {
                   .map(option -> Map.entry(option.name(), option.value()))
                   .toList()));
     }
-    throw QueryException.createUnsupported("ALTER ... " + Ascii.toUpperCase(cursor.parseLabel()));
+    throw createUnsupportedAction();
+  }
+
+  private ColumnDefinition parseAddedColumn(ObjectKind kind) throws ParseException {
+    if (!cursor.acceptTokens("add")) {
+      throw createUnsupportedAction();
+    }
+    cursor.acceptTokens("column");
+    cursor.refuseTokens("if", "not", "exists");
+    return kind == ObjectKind.SOURCE ? parseExternalColumn() : parseColumn();
+  }
+
+  private QueryException createUnsupportedAction() throws ParseException {
+    return QueryException.createUnsupported("ALTER ... " + Ascii.toUpperCase(cursor.parseLabel()));
   }
 
   private ObjectKind parseObjectKind(String commandName) throws ParseException {
@@ -171,11 +189,14 @@ final class DefinitionParser {
       if (orReplace) {
         throw QueryException.createUnsupported("CREATE OR REPLACE TABLE without AS");
       }
-      return new Statement.CreateTable(
-          name,
-          ifNotExists,
-          validateColumns(cursor.parseParenthesizedList(this::parseColumn)),
-          parseOptions());
+      if (cursor.isAt("(", ")")) {
+        throw QueryException.createUnsupported("a table without columns");
+      }
+      List<ColumnDefinition> columns =
+          validateColumns(cursor.parseParenthesizedList(this::parseColumn));
+      cursor.refuseTokens("partition", "by");
+      cursor.refuseTokens("inherits");
+      return new Statement.CreateTable(name, ifNotExists, columns, parseOptions());
     }
     List<String> columnNames = cursor.parseColumnNames();
     Map<String, String> options = parseOptions();

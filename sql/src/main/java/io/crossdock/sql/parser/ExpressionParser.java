@@ -108,7 +108,10 @@ final class ExpressionParser {
       case "+", "-" -> Precedence.ADDITIVE;
       case "*", "/", "%" -> Precedence.MULTIPLICATIVE;
       case "^" -> Precedence.POWER;
-      case "at" -> cursor.isAt("at", "time", "zone") ? Precedence.TIME_ZONE : Precedence.NONE;
+      case "at" -> {
+        cursor.refuseTokens("at", "local");
+        yield cursor.isAt("at", "time", "zone") ? Precedence.TIME_ZONE : Precedence.NONE;
+      }
       case "collate" -> Precedence.COLLATE;
       case "operator" -> cursor.isAt("operator", "(") ? Precedence.OTHER_OPERATOR : Precedence.NONE;
       case "=>" -> throw QueryException.createUnsupported("named arguments");
@@ -207,6 +210,9 @@ final class ExpressionParser {
           case "true" -> Form.IS_TRUE;
           case "false" -> Form.IS_FALSE;
           case "unknown" -> Form.IS_UNKNOWN;
+          case "json" -> throw QueryException.createUnsupported("IS JSON");
+          case "normalized", "nfc", "nfd", "nfkc", "nfkd" ->
+              throw QueryException.createUnsupported("IS NORMALIZED");
           default -> throw new ParseException();
         };
     cursor.readToken();

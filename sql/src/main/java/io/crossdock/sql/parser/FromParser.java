@@ -81,6 +81,10 @@ final class FromParser {
     if (!cursor.acceptTokens("not", "materialized")) {
       cursor.acceptTokens("materialized");
     }
+    if (cursor.isAt("(")
+        && StatementParser.WRITE_COMMANDS.contains(cursor.peekToken().getNext().getKeyword())) {
+      throw QueryException.createUnsupported("data-modifying statements in WITH");
+    }
     int referenceCount = referencedNames.size();
     SqlNode query = cursor.parseParenthesizedQuery();
     Set<QualifiedName> references =
@@ -178,6 +182,9 @@ final class FromParser {
                 right,
                 JoinConditionType.USING,
                 Queries.createList(cursor.parseParenthesizedList(cursor::SimpleIdentifier)));
+        if (cursor.isAt("as")) {
+          throw QueryException.createUnsupported("an alias of a USING clause");
+        }
       } else {
         cursor.expectTokens("on");
         left = createJoin(left, false, type, right, JoinConditionType.ON, parseExpression());
@@ -207,6 +214,7 @@ final class FromParser {
   private SqlNode parseItem() throws ParseException {
     boolean isLateral = cursor.acceptTokens("lateral");
     cursor.acceptTokens("only");
+    cursor.refuseTokens("rows", "from");
     if (cursor.isAtQuery()) {
       return applyAlias(
           cursor.parseParenthesizedQuery(), parseAlias(createAnonymousName()), isLateral);

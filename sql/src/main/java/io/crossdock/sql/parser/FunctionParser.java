@@ -75,6 +75,7 @@ final class FunctionParser {
         cursor.expectTokens(")");
         yield SyntaxNodes.createCast(createFunction(name), roundedType);
       }
+      case "variadic" -> throw QueryException.createUnsupported("VARIADIC");
       case "current_time" -> throw QueryException.createUnsupported("type time with time zone");
       default -> throw new ParseException();
     };
@@ -87,6 +88,7 @@ final class FunctionParser {
       throw new QueryException(
           SqlState.UNDEFINED_FUNCTION, "function " + String.join(".", names) + " does not exist");
     }
+    UnsupportedFunctions.validateName(name);
     if (name.equals("exists")) {
       return createCall(Form.EXISTS, cursor.expressionParser.parseSubquery());
     }
@@ -208,7 +210,7 @@ final class FunctionParser {
   private SqlNode parseOrdinaryCall(String name, boolean packsArguments) throws ParseException {
     boolean isDistinct = cursor.acceptTokens("distinct");
     cursor.acceptTokens("all");
-    cursor.refuseTokens("variadic");
+
     boolean hasStar = !isDistinct && cursor.acceptTokens("*");
     List<SqlNode> arguments =
         hasStar || cursor.isAt(")") ? new ArrayList<>() : cursor.parseList(this::parseExpression);
@@ -280,7 +282,8 @@ final class FunctionParser {
     }
     TypeName type = arguments.size() == 1 ? TypeParser.findSimpleType(name) : null;
     return type != null
-        ? SyntaxNodes.createCast(arguments.getFirst(), type)
+        ? createCall(
+            new Construct.Named(type.name()), SyntaxNodes.createCast(arguments.getFirst(), type))
         : createCall(new Construct.Function(name), arguments);
   }
 

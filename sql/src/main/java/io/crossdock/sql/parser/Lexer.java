@@ -186,7 +186,12 @@ final class Lexer {
       offset += 1 + signLength;
       skipDigits();
     }
-    if (isWordStart(peekCharacter(0))) {
+    if ((peekCharacter(0) == '_' && isDigit(peekCharacter(1)))
+        || (offset == start + 1
+            && text.charAt(start) == '0'
+            && "xob".indexOf(Ascii.toLowerCase(peekCharacter(0))) >= 0)) {
+      throw QueryException.createUnsupported("numeric literals with underscores or a base prefix");
+    } else if (isWordStart(peekCharacter(0))) {
       throw createError(
           "trailing junk after numeric literal at or near \""
               + text.substring(start, offset + 1)

@@ -13,7 +13,9 @@ import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.jspecify.annotations.Nullable;
@@ -120,9 +122,17 @@ final class RowChangeParser {
 
   private List<Clause> parseMergeClauses() throws ParseException {
     List<Clause> clauses = new ArrayList<>();
+    Set<MatchKind> unconditionalKinds = EnumSet.noneOf(MatchKind.class);
     do {
       cursor.expectTokens("when");
-      clauses.add(parseMergeClause(parseMatchKind()));
+      MatchKind match = parseMatchKind();
+      if (unconditionalKinds.contains(match)) {
+        throw TokenCursor.createSyntaxError(
+            "unreachable WHEN clause specified after unconditional WHEN clause");
+      } else if (!cursor.isAt("and")) {
+        unconditionalKinds.add(match);
+      }
+      clauses.add(parseMergeClause(match));
     } while (cursor.isAt("when"));
     return clauses;
   }

@@ -114,6 +114,8 @@ final class SelectParser {
     }
     cursor.refuseTokens("for", "update");
     cursor.refuseTokens("for", "share");
+    cursor.refuseTokens("for", "no", "key", "update");
+    cursor.refuseTokens("for", "key", "share");
     return orderBy == null && offset == null && count == null
         ? query
         : applyOrder(query, orderBy, offset, count);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses statements, apart from those that {@link DefinitionParser} parses. */
 final class StatementParser {
-  private static final Set<String> WRITE_COMMANDS = Set.of("insert", "update", "delete", "merge");
+  static final Set<String> WRITE_COMMANDS = Set.of("insert", "update", "delete", "merge");
   private static final Set<String> UNSUPPORTED_COMMANDS =
       Set.of(
           "prepare",
@@ -106,8 +106,7 @@ final class StatementParser {
     } else if (cursor.acceptTokens("copy")) {
       return new CopyParser(cursor, this).parseCopy();
     } else if (cursor.acceptTokens("truncate")) {
-      cursor.acceptTokens("table");
-      return new Statement.Truncate(cursor.parseQualifiedName());
+      return parseTruncate();
     } else if (cursor.acceptTokens("explain")) {
       return parseExplain();
     } else if (cursor.acceptTokens("call")) {
@@ -129,6 +128,23 @@ final class StatementParser {
       throw QueryException.createUnsupported(Ascii.toUpperCase(keyword));
     }
     return new Statement.Query(parseQuery());
+  }
+
+  private Statement parseTruncate() throws ParseException {
+    cursor.acceptTokens("table");
+    List<QualifiedName> tables =
+        cursor.parseList(() -> {
+          cursor.acceptTokens("only");
+          return cursor.parseQualifiedName();
+        });
+    // These options apply to sequences and foreign keys, which no table has.
+    if (cursor.acceptTokens("restart") || cursor.acceptTokens("continue")) {
+      cursor.expectTokens("identity");
+    }
+    if (!cursor.acceptTokens("cascade")) {
+      cursor.acceptTokens("restrict");
+    }
+    return new Statement.Truncate(tables);
   }
 
   private Statement parseWrite() throws ParseException {
@@ -177,6 +193,10 @@ final class StatementParser {
       cursor.acceptTokens("table");
     }
     QualifiedName table = cursor.parseQualifiedName();
+    if (cursor.acceptTokens("as")) {
+      // Only ON CONFLICT and RETURNING could refer to the alias.
+      cursor.parseIdentifier();
+    }
     List<String> columnNames = cursor.parseColumnNames();
     if (!isOverwrite && cursor.isAt("replace", "where")) {
       return null;
@@ -247,11 +267,13 @@ final class StatementParser {
     } else if (cursor.acceptTokens("start", "transaction") || acceptTransactionCommand("begin")) {
       return new Statement.Begin(parseTransactionModes(true));
     } else if (acceptTransactionCommand("commit") || acceptTransactionCommand("end")) {
+      cursor.refuseTokens("and", "chain");
       return new Statement.Commit();
     } else if (acceptTransactionCommand("rollback") || acceptTransactionCommand("abort")) {
       if (cursor.isAt("to")) {
         throw QueryException.createUnsupported("savepoints");
       }
+      cursor.refuseTokens("and", "chain");
       return new Statement.Rollback();
     }
     return null;
@@ -304,6 +326,7 @@ final class StatementParser {
     boolean isLocal = !cursor.acceptTokens("session") && cursor.acceptTokens("local");
     cursor.refuseTokens("role");
     cursor.refuseTokens("authorization");
+    cursor.refuseTokens("time", "zone", "interval");
     boolean isTimeZone = cursor.isAt("time", "zone");
     String name;
     if (cursor.acceptTokens("schema")) {

@@ -3,6 +3,7 @@ package io.crossdock.sql.parser;
 import static io.crossdock.sql.syntax.TypeName.NO_MODIFIER;
 
 import io.crossdock.sql.parser.SqlToken.Category;
+import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Construct.ConstantKind;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.syntax.TypeName;
@@ -135,10 +136,10 @@ final class TypeParser {
     SqlNode literal = createLiteral(text.strip(), type);
     return lastField.equals("second")
         ? literal
-        : SyntaxNodes.createCast(
+        : SyntaxNodes.createCall(
+            new Construct.Named(type.name()),
             SyntaxNodes.createFunction(
-                "date_trunc", SyntaxNodes.createConstant(ConstantKind.STRING, lastField), literal),
-            type);
+                "date_trunc", SyntaxNodes.createConstant(ConstantKind.STRING, lastField), literal));
   }
 
   /** Returns the type that has the one-word name {@code name} and no modifier. */
@@ -227,6 +228,9 @@ final class TypeParser {
       return createType("numeric", DataType.NUMERIC);
     }
     int precision = cursor.parseUnsignedInteger();
+    if (cursor.isAt(",", "-")) {
+      throw QueryException.createUnsupported("a negative scale of type numeric");
+    }
     int scale = cursor.acceptTokens(",") ? cursor.parseUnsignedInteger() : 0;
     cursor.expectTokens(")");
     return new TypeName("numeric", DataType.ofNumeric(precision, scale), precision);

@@ -46,7 +46,7 @@ final class ColumnNames {
       case Construct.Cast _ -> findName(call.operand(0), validator);
       case Form form ->
           switch (form) {
-            case COALESCE, NULLIF, ARRAY, EXISTS -> Ascii.toLowerCase(form.name());
+            case COALESCE, NULLIF, ARRAY, EXISTS, OVERLAPS -> Ascii.toLowerCase(form.name());
             case ARRAY_SUBQUERY -> "array";
             case SUBSCRIPT, SCALAR_SUBQUERY -> findName(call.operand(0), validator);
             case CASE, SIMPLE_CASE -> findName(call.getOperandList().getLast(), validator);

@@ -59,6 +59,13 @@ final class NameResolver {
   }
 
   SqlNode resolveExpression(SqlNode expression) {
+    if (expression instanceof ConstructCall namedCall
+        && namedCall.getConstruct() instanceof Construct.Named(String castName)
+        && SyntaxNodes.findConstruct(namedCall.operand(0)) instanceof Construct.Cast cast
+        && cast.type().name().equals(castName)) {
+      // date(x) differs from x::date only in its column name, and must match it as a key.
+      return resolveExpression(namedCall.operand(0));
+    }
     if (expression instanceof SqlIdentifier identifier) {
       return resolveIdentifier(identifier);
     }

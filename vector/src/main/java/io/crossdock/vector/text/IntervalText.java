@@ -108,6 +108,10 @@ final class IntervalText {
         throw createSyntaxError();
       }
       tokens.add(token.group(1).replaceAll("\\s", ""));
+      // A date is not a year-month field followed by negative seconds.
+      if (tokens.getLast().lastIndexOf('-') > 0 && input.startsWith("-", token.end())) {
+        throw createSyntaxError();
+      }
     }
     // The fields are read from the right, because a unit follows its number.
     String unit = "second";
