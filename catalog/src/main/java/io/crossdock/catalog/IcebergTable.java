@@ -193,14 +193,16 @@ public final class IcebergTable {
 
   /**
    * Returns the version under which workers cache the contents of {@code file}. The path of a file
-   * outside the table's directory can be reused, so its version differs for each import.
+   * outside the table's directory can be reused, so its version differs for each import. It is not
+   * negative, so readers do not compare it with the blob store's version.
    */
   long getCacheVersion(DataFile file) {
     return file.location().startsWith(getRootDirectory())
         ? 0
         : Hashing.murmur3_128()
-            .hashUnencodedChars(getRootDirectory() + "@" + file.fileSequenceNumber())
-            .asLong();
+                .hashUnencodedChars(getRootDirectory() + "@" + file.fileSequenceNumber())
+                .asLong()
+            & Long.MAX_VALUE;
   }
 
   /**

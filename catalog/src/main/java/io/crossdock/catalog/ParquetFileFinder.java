@@ -83,7 +83,7 @@ final class ParquetFileFinder {
   private ParquetFooter loadFooter(BlobInfo file) {
     ParquetFooter footer = footers.getIfPresent(file);
     if (footer == null) {
-      footer = ParquetFooter.readFooter(blobStore, file.location(), file.sizeBytes());
+      footer = ParquetFooter.readFooter(blobStore, file);
       footers.put(file, footer);
     }
     return footer;

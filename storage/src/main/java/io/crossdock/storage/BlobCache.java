@@ -126,7 +126,7 @@ public final class BlobCache {
 
   /** Returns a reader for ranges whose source is {@code source}. */
   public BlobReader openReader(Blob blob, Source source) throws IOException {
-    BlobReader remote = blobStore.openReader(blob.location());
+    BlobReader remote = blobStore.openReader(blob.location(), blob.contentVersion());
     return source == Source.BLOB_STORE ? remote : new PageReader(blob, remote);
   }
 

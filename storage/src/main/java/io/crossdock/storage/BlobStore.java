@@ -10,7 +10,16 @@ import java.util.Optional;
  * IoScheduler}. A missing object is reported as {@link NoSuchFileException}.
  */
 public interface BlobStore extends AutoCloseable {
-  BlobReader openReader(String location) throws IOException;
+  /** Opens an object that is never overwritten. */
+  default BlobReader openReader(String location) throws IOException {
+    return openReader(location, 0);
+  }
+
+  /**
+   * Opens one version of an object. If {@code contentVersion} is from a {@link BlobInfo}, a read of
+   * any other version throws {@link BlobChangedException}.
+   */
+  BlobReader openReader(String location, long contentVersion) throws IOException;
 
   /** Starts an object, which becomes visible and durable at {@link BlobWriter#commit}. */
   BlobWriter createWriter(String location) throws IOException;

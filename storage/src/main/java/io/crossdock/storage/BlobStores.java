@@ -38,8 +38,8 @@ public final class BlobStores {
     }
 
     @Override
-    public BlobReader openReader(String location) throws IOException {
-      return selectStore(location).openReader(location);
+    public BlobReader openReader(String location, long contentVersion) throws IOException {
+      return selectStore(location).openReader(location, contentVersion);
     }
 
     @Override

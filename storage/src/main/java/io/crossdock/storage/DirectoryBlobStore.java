@@ -49,18 +49,31 @@ final class DirectoryBlobStore implements BlobStore {
   }
 
   @Override
-  public BlobReader openReader(String location) throws IOException {
+  public BlobReader openReader(String location, long contentVersion) throws IOException {
     FileChannel channel = FileChannel.open(toPath(location), StandardOpenOption.READ);
     return new BlobReader() {
       @Override
       public long getSizeBytes() throws IOException {
-        return channel.size();
+        long sizeBytes = channel.size();
+        verifyVersion();
+        return sizeBytes;
       }
 
       @Override
       public void readFully(long position, byte[] destination, int offset, int length)
           throws IOException {
         LocalFiles.readFully(channel, position, destination, offset, length);
+        verifyVersion();
+      }
+
+      // Follows the access, because a file can be overwritten in place during it.
+      private void verifyVersion() throws IOException {
+        if (BlobInfo.isVerifiable(contentVersion)
+            && findInfo(location)
+                .filter(info -> info.contentVersion() == contentVersion)
+                .isEmpty()) {
+          throw new BlobChangedException(location);
+        }
       }
 
       @Override

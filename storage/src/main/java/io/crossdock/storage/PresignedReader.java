@@ -53,7 +53,8 @@ final class PresignedReader implements AutoCloseable {
    * Passes a range to {@code consumer}. Returns false without calling it if the object ends within
    * the range, and throws {@link S3Exception} for an error reply.
    */
-  boolean readRange(S3ObjectName name, long position, int length, StreamConsumer consumer)
+  boolean readRange(
+      S3ObjectName name, long contentVersion, long position, int length, StreamConsumer consumer)
       throws IOException {
     SdkHttpRequest.Builder request =
         signedRequests.get(name).toBuilder()
@@ -75,6 +76,14 @@ final class PresignedReader implements AutoCloseable {
             .orElseGet(InputStream::nullInputStream)) {
       // A server may answer a range that covers the whole object with 200.
       if (statusCode == PARTIAL_CONTENT || (statusCode == 200 && position == 0)) {
+        if (BlobInfo.isVerifiable(contentVersion)
+            && response
+                .httpResponse()
+                .firstMatchingHeader("ETag")
+                .filter(tag -> BlobInfo.computeVersion(tag) != contentVersion)
+                .isPresent()) {
+          throw new BlobChangedException(name.toString());
+        }
         boolean isComplete =
             response
                     .httpResponse()

@@ -51,12 +51,16 @@ final class S3BlobStore implements BlobStore {
   }
 
   @Override
-  public BlobReader openReader(String location) {
+  public BlobReader openReader(String location, long contentVersion) {
     S3ObjectName name = S3ObjectName.parse(location);
     return new BlobReader() {
       @Override
       public long getSizeBytes() throws IOException {
-        return findInfo(location).orElseThrow(() -> new NoSuchFileException(location)).sizeBytes();
+        BlobInfo info = findInfo(location).orElseThrow(() -> new NoSuchFileException(location));
+        if (BlobInfo.isVerifiable(contentVersion) && info.contentVersion() != contentVersion) {
+          throw new BlobChangedException(location);
+        }
+        return info.sizeBytes();
       }
 
       @Override
@@ -72,7 +76,7 @@ final class S3BlobStore implements BlobStore {
         READ_BYTES.add(length);
         if (length == 0) {
           consumer.consumeStream(InputStream.nullInputStream());
-        } else if (!endpoints.readRange(name, position, length, consumer)) {
+        } else if (!endpoints.readRange(name, contentVersion, position, length, consumer)) {
           throw new EOFException(
               "%s ends within the %d bytes at position %d".formatted(location, length, position));
         }
@@ -118,7 +122,7 @@ final class S3BlobStore implements BlobStore {
             BlobInfo.of(
                 prefix + object.key().substring(name.key().length()),
                 object.size(),
-                object.eTag() + object.lastModified().getEpochSecond()));
+                String.valueOf(object.eTag())));
       }
       nextToken = page.nextContinuationToken();
     } while (nextToken != null);
@@ -138,9 +142,7 @@ final class S3BlobStore implements BlobStore {
               location,
               client ->
                   client.headObject(request -> request.bucket(name.bucket()).key(name.key())));
-      return Optional.of(
-          BlobInfo.of(
-              location, head.contentLength(), head.eTag() + head.lastModified().getEpochSecond()));
+      return Optional.of(BlobInfo.of(location, head.contentLength(), String.valueOf(head.eTag())));
     } catch (NoSuchFileException e) {
       return Optional.empty();
     }

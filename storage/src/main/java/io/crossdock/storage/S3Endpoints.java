@@ -141,10 +141,12 @@ final class S3Endpoints implements AutoCloseable {
   }
 
   /** Passes a range to {@code consumer}, or returns false if the object ends within it. */
-  boolean readRange(S3ObjectName name, long position, int length, StreamConsumer consumer)
+  boolean readRange(
+      S3ObjectName name, long contentVersion, long position, int length, StreamConsumer consumer)
       throws IOException {
     return sendWithRetries(
-        name.toString(), endpoint -> endpoint.reader.readRange(name, position, length, consumer));
+        name.toString(),
+        endpoint -> endpoint.reader.readRange(name, contentVersion, position, length, consumer));
   }
 
   <T> T send(String location, Request<T> request) throws IOException {
@@ -159,6 +161,8 @@ final class S3Endpoints implements AutoCloseable {
       boolean hasFailed = false;
       try {
         return request.send(endpoint);
+      } catch (BlobChangedException failure) {
+        throw failure;
       } catch (SdkException | IOException failure) {
         hasFailed = isRetryable(failure);
         if (failure instanceof S3Exception reply && reply.statusCode() == 404) {

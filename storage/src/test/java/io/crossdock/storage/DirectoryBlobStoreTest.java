@@ -68,4 +68,21 @@ class DirectoryBlobStoreTest {
           .hasMessageContaining("URL scheme");
     }
   }
+
+  @Test
+  void readerOfOneVersionRefusesReplacedFile() throws IOException {
+    String location = directory + "/object";
+    store.writeAll(location, new byte[] {1, 2});
+    long version = store.findInfo(location).orElseThrow().contentVersion();
+    byte[] bytes = new byte[2];
+    try (BlobReader reader = store.openReader(location, version)) {
+      reader.readFully(0, bytes, 0, 2);
+      assertThat(bytes).containsExactly(1, 2);
+    }
+    store.writeAll(location, new byte[] {7, 8});
+    try (BlobReader reader = store.openReader(location, version)) {
+      assertThatThrownBy(() -> reader.readFully(0, bytes, 0, 2))
+          .isInstanceOf(BlobChangedException.class);
+    }
+  }
 }

@@ -141,6 +141,7 @@ final class FakeS3Server implements AutoCloseable {
     } else if (range == null) {
       sendBytes(exchange, 200, object);
     } else {
+      exchange.getResponseHeaders().set("ETag", "\"%d\"".formatted(Arrays.hashCode(object)));
       String[] bounds = range.split("[=-]");
       sendBytes(
           exchange,

@@ -128,4 +128,19 @@ class S3BlobStoreTest {
         .isInstanceOf(IOException.class)
         .hasMessageContainingAll("protected", "AccessDenied");
   }
+
+  @Test
+  void readerOfOneVersionRefusesOverwrittenObject() throws IOException {
+    store.writeAll("s3://bucket/d/a", new byte[] {1, 2});
+    BlobInfo info = store.list("s3://bucket/d").getFirst();
+    try (BlobReader reader = store.openReader(info.location(), info.contentVersion())) {
+      byte[] bytes = new byte[2];
+      reader.readFully(0, bytes, 0, 1);
+      store.writeAll(info.location(), new byte[] {7, 8});
+      assertThatThrownBy(() -> reader.readFully(1, bytes, 1, 1))
+          .isInstanceOf(BlobChangedException.class);
+      assertThatThrownBy(reader::getSizeBytes).isInstanceOf(BlobChangedException.class);
+      assertThat(bytes).containsExactly(1, 0);
+    }
+  }
 }

@@ -125,7 +125,11 @@ public final class TextScanOperator implements SourceOperator {
     TextFormat format = source.format();
     input =
         new TextInput(
-            blobStore, path, source.isClientData() ? "COPY data" : path, format.encoding());
+            blobStore,
+            path,
+            file.contentVersion(),
+            source.isClientData() ? "COPY data" : path,
+            format.encoding());
     reader =
         format.kind() == TextFormat.Kind.JSON
             ? new JsonReader(input, format, source.columns(), zone)

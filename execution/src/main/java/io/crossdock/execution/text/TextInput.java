@@ -31,11 +31,17 @@ public final class TextInput extends Reader {
   private long recordCharCount;
 
   /** Opens the file and reads its sample. A name that ends in .gz selects gzip. Blocks. */
-  public TextInput(BlobStore blobStore, String location, String displayName, String encoding)
+  public TextInput(
+      BlobStore blobStore,
+      String location,
+      long contentVersion,
+      String displayName,
+      String encoding)
       throws IOException {
     this.displayName = displayName;
     InputStream bytes =
-        new BufferedInputStream(new BlobInputStream(blobStore.openReader(location)), 1 << 20);
+        new BufferedInputStream(
+            new BlobInputStream(blobStore.openReader(location, contentVersion)), 1 << 20);
     try {
       CharsetDecoder decoder =
           Charset.forName(encoding)

@@ -24,7 +24,7 @@ class TextInputTest {
       output.write("id\n1\n".getBytes(UTF_8));
     }
     try (BlobStore blobStore = BlobStores.create(null);
-        TextInput input = new TextInput(blobStore, file.toString(), name, "UTF-8")) {
+        TextInput input = new TextInput(blobStore, file.toString(), 0, name, "UTF-8")) {
       assertThat(input.getSample()).isEqualTo("id\n1\n");
     }
   }

@@ -43,13 +43,12 @@ final class TextFilePlanner {
               .toList(),
           files);
     }
-    String path =
-        files.stream()
-            .filter(file -> file.sizeBytes() > 0)
-            .findFirst()
-            .orElse(files.getFirst())
-            .location();
-    try (TextInput input = new TextInput(context.blobStore(), path, path, format.encoding())) {
+    BlobInfo sample =
+        files.stream().filter(file -> file.sizeBytes() > 0).findFirst().orElse(files.getFirst());
+    String path = sample.location();
+    try (TextInput input =
+        new TextInput(
+            context.blobStore(), path, sample.contentVersion(), path, format.encoding())) {
       return createSource(
           pattern,
           format.header() == TextFormat.Header.FALSE && format.kind() != TextFormat.Kind.JSON

@@ -2,6 +2,7 @@ package io.crossdock.parquet.format;
 
 import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
@@ -55,10 +56,15 @@ public record ParquetFooter(
 
   /** Reads a footer with one request, or two if it is large. Blocks. */
   public static ParquetFooter readFooter(BlobStore blobStore, String path, long fileSizeBytes) {
-    try (BlobReader reader = blobStore.openReader(path)) {
-      return readFooter(reader, path, fileSizeBytes);
+    return readFooter(blobStore, new BlobInfo(path, fileSizeBytes, 0));
+  }
+
+  /** Reads the footer of one version of a file. */
+  public static ParquetFooter readFooter(BlobStore blobStore, BlobInfo file) {
+    try (BlobReader reader = blobStore.openReader(file.location(), file.contentVersion())) {
+      return readFooter(reader, file.location(), file.sizeBytes());
     } catch (IOException failure) {
-      throw ParquetFormatException.describeFailure(path, failure);
+      throw ParquetFormatException.describeFailure(file.location(), failure);
     }
   }
 
