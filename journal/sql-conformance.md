@@ -91,6 +91,38 @@ differences mean anything.
 The percentile is slower in memory. It is always rewritten, because a choice by estimate would fail with 53200 when the estimate
 is wrong. For `NOT IN`, one hash join per pattern of NULLs was considered; it evaluates the subquery four times even without a NULL.
 
+## Individually written statements
+
+The generators cover only the syntax that they were given, so a model wrote 1,076 distinct statements from the documentation, before
+reading the source. They cover joins, subqueries, windows, grouping sets, casts, dates, text, arrays, JSON, row changes, DDL and
+transactions; 17 create the tables, which have NULLs, duplicates and up to 300,000 rows. Each ran on two workers and on PostgreSQL 18.
+The comparison covers values as text (`double precision` to 10 digits), column names and types, command tags and SQLSTATEs.
+The statements are not committed; the fixes have `.slt` tests.
+
+After reading the source, the same author wrote 140 statements aimed at suspected faults, some of them parts of refused statements,
+and after the first fixes 54 ordinary analytical queries. These two sets are not independent. Each cell is before → after.
+
+| Outcome | 1,076, from `847bbe4` | 140 | 54 |
+| --- | --- | --- | --- |
+| Same result | 817 → 842 | 45 → 58 | 49 → 52 |
+| Same SQLSTATE | 124 → 125 | 24 → 30 | 0 |
+| Other value | 13 → 5 | 11 → 4 | 1 → 1 |
+| Other value because an earlier statement ran on one side only | 14 → 1 | 4 → 4 | 0 |
+| Other name, type, command tag or SQLSTATE | 13 → 10 | 9 → 9 | 1 → 0 |
+| Refused with 0A000 | 39 → 71 | 7 → 18 | 0 |
+| Refused with another SQLSTATE | 47 → 12 | 24 → 7 | 2 → 0 |
+| Only PostgreSQL fails | 8 → 7 | 16 → 10 | 1 → 1 |
+| PostgreSQL times out; equal with a rewrite or more `work_mem` | 1 → 3 | 0 | 0 |
+
+None gave XX000. The worst findings were a `MERGE` that deleted the rows that its unreachable `DO NOTHING` clause named, `nullif` of a
+date returning a timestamp, and `'2024-01-01'` accepted as an interval. The two refusals of the last set were a regression of the first
+fixes: `date(x)` got its column name and stopped matching `x::date` as a group key.
+
+Of the ten values that still differ, seven are equal numbers with other trailing zeros: four from `CASE`, `COALESCE` or `GREATEST` with a literal,
+two from the choice between equal rows of a set operation, and one from `power`, which has PostgreSQL 15's scale. Keeping the literal's scale
+would turn `coalesce(amount, 0)` into a `NUMERIC` without a precision, also in tables created from it; that was not tried. The others are the padding of
+`CHAR`, `65::"char"`, and `\s` for a no-break space, which depends on the locale.
+
 ## Open
 
 - Nested correlated subqueries that need a domain copy their outer plan at each level, so the plan can reach its size limit.
