@@ -3,6 +3,9 @@ package io.crossdock.catalog;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
@@ -49,10 +52,19 @@ final class ParquetFileFinder {
   }
 
   ParquetFileSet openFiles(String pattern) {
-    return new ParquetFileSet(
+    Interner<List<ParquetField>> schemas = Interners.newStrongInterner();
+    List<ParquetFileSet.File> files =
         ConcurrentCalls.mapAll(
             findFiles(pattern, InputFormat.PARQUET::acceptsFile),
-            file -> new ParquetFileSet.File(file, loadFooter(file), pattern)));
+            file -> {
+              ParquetFooter footer = loadFooter(file);
+              return new ParquetFileSet.File(
+                  file,
+                  schemas.intern(footer.fields()),
+                  footer.rowCount(),
+                  pattern);
+            });
+    return new ParquetFileSet(files, this::loadFooter);
   }
 
   /**

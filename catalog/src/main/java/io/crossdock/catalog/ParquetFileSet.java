@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import com.google.common.base.Suppliers;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
@@ -21,6 +22,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -28,17 +30,47 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
 
-/** The files of one {@code read_parquet} call. Their columns are united by name. */
+/**
+ * The files of one {@code read_parquet} call. Their columns are united by name. Parsed footers take
+ * about 1 KB per column chunk, so they are not kept: each pass takes them from a bounded cache or
+ * reads them again.
+ */
 public final class ParquetFileSet {
   /** A file that {@code pattern} matches. */
-  record File(BlobInfo info, ParquetFooter footer, String pattern) {}
+  record File(
+      BlobInfo info,
+      List<ParquetField> fields,
+      long rowCount,
+      String pattern) {}
+
+  /** The statistics of one column in some row groups. */
+  private record ColumnSummary(ColumnBounds bounds, long nullCount, long chunkDistinctCount) {
+    static final ColumnSummary EMPTY = new ColumnSummary(ColumnBounds.ONLY_NULLS, 0, 0);
+
+    ColumnSummary merge(DataType type, ColumnSummary other) {
+      return new ColumnSummary(
+          bounds.merge(type, other.bounds),
+          nullCount + other.nullCount,
+          Math.max(chunkDistinctCount, other.chunkDistinctCount));
+    }
+  }
 
   private final List<File> files;
   private final List<TableColumn> columns = new ArrayList<>();
 
-  ParquetFileSet(List<File> files) {
+  private final Function<BlobInfo, ParquetFooter> footerLoader;
+  private final Supplier<TableStatistics> statistics = Suppliers.memoize(this::computeStatistics);
+
+  ParquetFileSet(List<File> files, Function<BlobInfo, ParquetFooter> footerLoader) {
+    this.footerLoader = footerLoader;
     this.files = files;
     List<DataType.Field> fields = List.of();
     for (File file : files) {
@@ -56,9 +88,9 @@ public final class ParquetFileSet {
    * Returns the fields of {@code file} that no column reads. Fails if two columns read one field.
    */
   static List<ParquetField> findUnmatchedFields(File file, List<TableColumn> columns) {
-    List<ParquetField> unmatchedFields = new ArrayList<>(file.footer().fields());
+    List<ParquetField> unmatchedFields = new ArrayList<>(file.fields());
     for (TableColumn column : columns) {
-      ParquetField field = ParquetFooter.findField(file.footer().fields(), column);
+      ParquetField field = ParquetFooter.findField(file.fields(), column);
       if (field != null && !unmatchedFields.remove(field)) {
         throw new QueryException(
             SqlState.AMBIGUOUS_COLUMN,
@@ -70,7 +102,7 @@ public final class ParquetFileSet {
   }
 
   private static List<DataType.Field> getDeclaredFields(File file) {
-    List<ParquetField> fields = file.footer().fields();
+    List<ParquetField> fields = file.fields();
     if (fields.stream().map(ParquetField::name).distinct().count() < fields.size()) {
       throw new QueryException(
           SqlState.DUPLICATE_COLUMN,
@@ -84,7 +116,7 @@ public final class ParquetFileSet {
   private void checkColumns(File file) {
     var _ = findUnmatchedFields(file, columns);
     for (TableColumn column : columns) {
-      ParquetField field = ParquetFooter.findField(file.footer().fields(), column);
+      ParquetField field = ParquetFooter.findField(file.fields(), column);
       if (field != null && !ParquetTypes.isReadableAs(field, column)) {
         throw new QueryException(
             SqlState.DATATYPE_MISMATCH,
@@ -106,92 +138,119 @@ public final class ParquetFileSet {
     return List.copyOf(columns);
   }
 
-  public TableStatistics getStatistics() {
-    long rowCount = files.stream().mapToLong(file -> file.footer().rowCount()).sum();
-    Map<String, ColumnStatistics> statistics = new HashMap<>();
-    for (TableColumn column : columns) {
-      if (!column.type().isNested()) {
-        statistics.put(column.name(), computeStatistics(column, rowCount));
-      }
-    }
-    return new TableStatistics(rowCount, statistics);
+  /** Applies {@code function} to each file and its footer, on several threads. */
+  <T> Stream<T> mapFooters(BiFunction<File, ParquetFooter, T> function) {
+    return ConcurrentCalls.mapLazily(
+        files, file -> function.apply(file, footerLoader.apply(file.info())));
   }
 
-  private ColumnStatistics computeStatistics(TableColumn column, long rowCount) {
-    ColumnBounds bounds = ColumnBounds.ONLY_NULLS;
-    long nullCount = 0;
-    long chunkDistinctCount = 0;
-    for (File file : files) {
-      ParquetField field = ParquetFooter.findField(file.footer().fields(), column);
-      if (field == null) {
-        ScalarValue constant = getConstant(file, column);
-        bounds = bounds.merge(column.type(), ColumnBounds.ofConstant(constant));
-        nullCount += constant.isNull() ? file.footer().rowCount() : 0;
-        continue;
-      }
-      StatisticsDecoder decoder =
-          new StatisticsDecoder(
-              field.requireLeaf(), column.type(), file.footer().hasColumnOrders());
-      for (RowGroupMetadata rowGroup : file.footer().rowGroups()) {
-        bounds =
-            bounds.merge(
-                column.type(), decoder.decodeChunkBounds(rowGroup.getChunk(field.requireLeaf())));
-        Statistics chunkStatistics = rowGroup.getChunk(field.requireLeaf()).statistics;
-        if (chunkStatistics != null) {
-          nullCount += chunkStatistics.null_count;
-          chunkDistinctCount = Math.max(chunkDistinctCount, chunkStatistics.distinct_count);
-        }
-      }
+  public TableStatistics getStatistics() {
+    return statistics.get();
+  }
+
+  private TableStatistics computeStatistics() {
+    List<TableColumn> flatColumns =
+        columns.stream().filter(column -> !column.type().isNested()).toList();
+    ColumnSummary[] totals = new ColumnSummary[flatColumns.size()];
+    Arrays.fill(totals, ColumnSummary.EMPTY);
+    mapFooters((file, footer) ->
+            flatColumns.stream().map(column -> summarizeColumn(file, footer, column)).toList())
+        .forEachOrdered(summaries ->
+            Arrays.setAll(
+                totals, i -> totals[i].merge(flatColumns.get(i).type(), summaries.get(i))));
+    long rowCount = files.stream().mapToLong(File::rowCount).sum();
+    Map<String, ColumnStatistics> byName = new HashMap<>();
+    for (int i = 0; i < totals.length; i++) {
+      ColumnBounds bounds = totals[i].bounds();
+      // Footers count the distinct values of chunks only, so the range of integers is a better
+      // estimate.
+      long distinctCount =
+          flatColumns.get(i).type().isInteger()
+              ? bounds.limitDistinctCount(rowCount)
+              : totals[i].chunkDistinctCount();
+      byName.put(
+          flatColumns.get(i).name(),
+          new ColumnStatistics(
+              distinctCount,
+              Math.clamp(totals[i].nullCount(), 0, rowCount),
+              bounds.min(),
+              bounds.max()));
     }
-    // Footers count the distinct values of chunks only, so the range of integers is a better
-    // estimate.
-    long distinctCount =
-        column.type().isInteger() ? bounds.limitDistinctCount(rowCount) : chunkDistinctCount;
-    return new ColumnStatistics(
-        distinctCount, Math.clamp(nullCount, 0, rowCount), bounds.min(), bounds.max());
+    return new TableStatistics(rowCount, byName);
+  }
+
+  private static ColumnSummary summarizeColumn(
+      File file, ParquetFooter footer, TableColumn column) {
+    ParquetField field = ParquetFooter.findField(footer.fields(), column);
+    if (field == null) {
+      ScalarValue constant = getConstant(file, column);
+      return new ColumnSummary(
+          ColumnBounds.ofConstant(constant), constant.isNull() ? file.rowCount() : 0, 0);
+    }
+    StatisticsDecoder decoder =
+        new StatisticsDecoder(field.requireLeaf(), column.type(), footer.hasColumnOrders());
+    ColumnSummary summary = ColumnSummary.EMPTY;
+    for (RowGroupMetadata rowGroup : footer.rowGroups()) {
+      ColumnMetaData chunk = rowGroup.getChunk(field.requireLeaf());
+      Statistics counts = Objects.requireNonNullElseGet(chunk.statistics, Statistics::new);
+      summary =
+          summary.merge(
+              column.type(),
+              new ColumnSummary(
+                  decoder.decodeChunkBounds(chunk), counts.null_count, counts.distinct_count));
+    }
+    return summary;
   }
 
   /** Returns one split for each row group whose statistics do not exclude the scan's filter. */
   List<Split> planSplits(PlanNode.TableScan scan) {
     Map<Column, TableColumn> sources = new HashMap<>();
     scan.columns().forEach(column -> sources.put(column.column(), column.source()));
-    Expression filter = scan.filter();
+    return mapFooters((file, footer) -> planFileSplits(file, footer, scan.filter(), sources))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static List<Split> planFileSplits(
+      File file,
+      ParquetFooter footer,
+      @Nullable Expression filter,
+      Map<Column, TableColumn> sources) {
     List<Split> splits = new ArrayList<>();
-    for (File file : files) {
-      BlobInfo info = file.info();
-      FileProjection projection =
-          FileProjection.of(getPartitionValues(file, sources.values()), List.of());
-      NavigableMap<Long, Long> rowCountsByOffset = new TreeMap<>();
-      // A split is a range of offsets, so row groups that declare the same offset share one.
-      for (RowGroupMetadata rowGroup : file.footer().rowGroups()) {
-        boolean mayMatch =
-            filter == null
-                || StatisticsFilter.evaluatePredicate(
-                        filter,
-                        column ->
-                            findBounds(file, rowGroup, Objects.requireNonNull(sources.get(column))))
-                    != StatisticsFilter.Match.NONE;
-        rowCountsByOffset.merge(
-            rowGroup.startOffset(), mayMatch ? rowGroup.rowCount() : 0L, Long::sum);
-      }
-      rowCountsByOffset.forEach((offset, rowCount) -> {
-        if (rowCount > 0) {
-          long endOffset =
-              Objects.requireNonNullElse(rowCountsByOffset.higherKey(offset), info.sizeBytes());
-          splits.add(
-              new Split.File(
-                  new FileSplit(
-                      info.location(),
-                      info.sizeBytes(),
-                      info.contentVersion(),
-                      offset,
-                      endOffset,
-                      rowCount,
-                      null,
-                      projection)));
-        }
-      });
+    BlobInfo info = file.info();
+    FileProjection projection =
+        FileProjection.of(getPartitionValues(file, sources.values()), List.of());
+    NavigableMap<Long, Long> rowCountsByOffset = new TreeMap<>();
+    // A split is a range of offsets, so row groups that declare the same offset share one.
+    for (RowGroupMetadata rowGroup : footer.rowGroups()) {
+      boolean mayMatch =
+          filter == null
+              || StatisticsFilter.evaluatePredicate(
+                      filter,
+                      column ->
+                          findBounds(
+                              file, footer, rowGroup, Objects.requireNonNull(sources.get(column))))
+                  != StatisticsFilter.Match.NONE;
+      rowCountsByOffset.merge(
+          rowGroup.startOffset(), mayMatch ? rowGroup.rowCount() : 0L, Long::sum);
     }
+    rowCountsByOffset.forEach((offset, rowCount) -> {
+      if (rowCount > 0) {
+        long endOffset =
+            Objects.requireNonNullElse(rowCountsByOffset.higherKey(offset), info.sizeBytes());
+        splits.add(
+            new Split.File(
+                new FileSplit(
+                    info.location(),
+                    info.sizeBytes(),
+                    info.contentVersion(),
+                    offset,
+                    endOffset,
+                    rowCount,
+                    null,
+                    projection)));
+      }
+    });
     return splits;
   }
 
@@ -204,7 +263,7 @@ public final class ParquetFileSet {
         file.pattern(),
         file.info().location(),
         columns.stream()
-            .filter(column -> ParquetFooter.findField(file.footer().fields(), column) == null)
+            .filter(column -> ParquetFooter.findField(file.fields(), column) == null)
             .toList());
   }
 
@@ -214,8 +273,8 @@ public final class ParquetFileSet {
         .getOrDefault(column.name(), ScalarValue.ofNull());
   }
 
-  static ColumnBounds findBounds(File file, RowGroupMetadata rowGroup, TableColumn column) {
-    ParquetFooter footer = file.footer();
+  static ColumnBounds findBounds(
+      File file, ParquetFooter footer, RowGroupMetadata rowGroup, TableColumn column) {
     ParquetField field = ParquetFooter.findField(footer.fields(), column);
     if (field == null) {
       return ColumnBounds.ofConstant(getConstant(file, column));

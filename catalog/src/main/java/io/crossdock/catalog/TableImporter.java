@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -170,13 +171,15 @@ final class TableImporter {
     Map<List<String>, PartitionSpec> specs = new HashMap<>();
     List<DataFile> dataFiles = new ArrayList<>();
     ImportedFiles importedFiles = new ImportedFiles(base);
+    Iterator<ParquetFooter> footers = files.mapFooters((_, footer) -> footer).iterator();
     for (ParquetFileSet.File file : files.getFiles()) {
+      ParquetFooter footer = footers.next();
       if (!importedFiles.addFile(file.info().location(), file.info().sizeBytes())) {
         throw new QueryException(
             SqlState.DUPLICATE_OBJECT,
             "file %s is already in the table".formatted(file.info().location()));
       }
-      Metrics metrics = readMetrics(base, file);
+      Metrics metrics = readMetrics(base, file, footer);
       // ADD COLUMN must give NULL, but a scan would match such a field by its name or id.
       List<ParquetField> extraFields = ParquetFileSet.findUnmatchedFields(file, base.getColumns());
       if (!extraFields.isEmpty()) {
@@ -195,7 +198,7 @@ final class TableImporter {
               .withFileSizeInBytes(file.info().sizeBytes())
               .withMetrics(metrics)
               .withSplitOffsets(
-                  file.footer().rowGroups().stream()
+                  footer.rowGroups().stream()
                       .map(RowGroupMetadata::startOffset)
                       .distinct()
                       .sorted()
@@ -208,7 +211,7 @@ final class TableImporter {
             NameMappings.extendMapping(
                 base,
                 files.getFiles().stream()
-                    .flatMap(file -> file.footer().fields().stream())
+                    .flatMap(file -> file.fields().stream())
                     .distinct()
                     .toList())));
     AppendFiles append = staged.getTable().newAppend();
@@ -218,21 +221,22 @@ final class TableImporter {
     return staged;
   }
 
-  private static Metrics readMetrics(IcebergTable table, ParquetFileSet.File file) {
+  private static Metrics readMetrics(
+      IcebergTable table, ParquetFileSet.File file, ParquetFooter footer) {
     Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
     Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
     for (TableColumn column : table.getColumns()) {
       checkColumn(file, column);
       ColumnBounds bounds =
-          file.footer().rowGroups().stream()
-              .map(rowGroup -> ParquetFileSet.findBounds(file, rowGroup, column))
+          footer.rowGroups().stream()
+              .map(rowGroup -> ParquetFileSet.findBounds(file, footer, rowGroup, column))
               .reduce((first, second) -> first.merge(column.type(), second))
               .orElse(ColumnBounds.UNKNOWN);
-      ParquetField field = ParquetFooter.findField(file.footer().fields(), column);
+      ParquetField field = ParquetFooter.findField(file.fields(), column);
       if (!column.nullable()
           && (field == null || field.definitionLevel() > 0)
           && bounds.mayHaveNulls()
-          && file.footer().rowCount() > 0) {
+          && file.rowCount() > 0) {
         throw createMismatch(file, column, "can contain NULL");
       }
       Type type = table.getMetadata().schema().findType(column.fieldId());
@@ -245,11 +249,11 @@ final class TableImporter {
         upperBounds.put(column.fieldId(), IcebergTypes.encodeBound(type, bounds.max()));
       }
     }
-    return new Metrics(file.footer().rowCount(), null, null, null, null, lowerBounds, upperBounds);
+    return new Metrics(file.rowCount(), null, null, null, null, lowerBounds, upperBounds);
   }
 
   private static void checkColumn(ParquetFileSet.File file, TableColumn column) {
-    ParquetField field = findByName(file.footer().fields(), column);
+    ParquetField field = findByName(file.fields(), column);
     if (field == null && ParquetFileSet.getPartitionValues(file, List.of(column)).isEmpty()) {
       throw createMismatch(file, column, "is missing");
     } else if (column.modifier() != null) {

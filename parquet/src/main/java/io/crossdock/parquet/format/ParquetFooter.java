@@ -6,6 +6,7 @@ import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.memory.HeapGuard;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -40,6 +41,7 @@ public record ParquetFooter(
   private static final int TRAILER_BYTES = Integer.BYTES + MAGIC_BYTES;
   private static final int FIRST_READ_BYTES = 64 << 10;
   private static final int MAX_FOOTER_BYTES = 96 << 20;
+  private static final int PARSED_BYTES_PER_FOOTER_BYTE = 10;
   private static final int MAX_CHUNK_BYTES = Integer.MAX_VALUE - (1 << 20);
 
   /**
@@ -89,6 +91,7 @@ public record ParquetFooter(
           || length > Math.min(MAX_FOOTER_BYTES, fileSizeBytes - MAGIC_BYTES - TRAILER_BYTES)) {
         throw new ParquetFormatException("the footer length %d is out of range".formatted(length));
       }
+      HeapGuard.checkAllocation((long) PARSED_BYTES_PER_FOOTER_BYTE * length);
       int tailLength =
           (int) Math.min(fileSizeBytes, MetadataChecksums.BLOCK_BYTES + length + TRAILER_BYTES);
       if (tailLength > tail.length) {
