@@ -59,10 +59,7 @@ final class ParquetFileFinder {
             file -> {
               ParquetFooter footer = loadFooter(file);
               return new ParquetFileSet.File(
-                  file,
-                  schemas.intern(footer.fields()),
-                  footer.rowCount(),
-                  pattern);
+                  file, schemas.intern(footer.fields()), footer.rowCount(), pattern);
             });
     return new ParquetFileSet(files, this::loadFooter);
   }

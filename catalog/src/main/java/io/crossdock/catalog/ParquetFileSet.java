@@ -45,11 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ParquetFileSet {
   /** A file that {@code pattern} matches. */
-  record File(
-      BlobInfo info,
-      List<ParquetField> fields,
-      long rowCount,
-      String pattern) {}
+  record File(BlobInfo info, List<ParquetField> fields, long rowCount, String pattern) {}
 
   /** The statistics of one column in some row groups. */
   private record ColumnSummary(ColumnBounds bounds, long nullCount, long chunkDistinctCount) {

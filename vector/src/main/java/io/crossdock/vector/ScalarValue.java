@@ -64,7 +64,7 @@ public sealed interface ScalarValue {
   }
 
   static ScalarValue ofText(String text) {
-    HeapGuard.checkAllocation((long) OBJECT_BYTES + text.length());
+
     return new BytesValue(text.getBytes(StandardCharsets.UTF_8));
   }
 
@@ -98,6 +98,7 @@ public sealed interface ScalarValue {
       case Int128Vector wide -> new Int128Value(wide.getHighs()[index], wide.getLows()[index]);
       case BytesVector bytes -> new BytesValue(bytes.getBytes(index));
       case ArrayVector arrays -> {
+        HeapGuard.checkAllocation((long) OBJECT_BYTES * arrays.getLengths()[index]);
         List<ScalarValue> elements = new ArrayList<>();
         for (int i = 0; i < arrays.getLengths()[index]; i++) {
           elements.add(readRow(arrays.getElements(), arrays.getStarts()[index] + i));

@@ -41,4 +41,19 @@ class TaskQueueTest {
     queue.removeTask("a", "a0");
     assertThat(pollTasks()).containsExactly("b2");
   }
+
+  @Test
+  void isolatedTaskRunsAlone() {
+    addTasks("a", WorkloadClass.INTERACTIVE, 1);
+    assertThat(pollTasks()).containsExactly("a0");
+    addTasks("batch", WorkloadClass.BATCH, 2);
+    queue.isolateTask("batch", "batch1");
+    addTasks("b", WorkloadClass.INTERACTIVE, 1);
+    assertThat(pollTasks()).isEmpty();
+
+    queue.removeTask("a", "a0");
+    assertThat(pollTasks()).containsExactly("batch1");
+    queue.removeTask("batch", "batch1");
+    assertThat(pollTasks()).containsExactlyInAnyOrder("batch0", "b0");
+  }
 }

@@ -117,7 +117,7 @@ public final class WorkerCommand implements Callable<Integer> {
                         freeBytes / DISK_CACHE_DIVISOR,
                         poolMemoryBytes * MAX_DISK_CACHE_BYTES_PER_POOL_BYTE)),
                 node.tls.createContext()));
-    Thread.setDefaultUncaughtExceptionHandler(new HeapExhaustionHandler(worker));
+    HeapExhaustionHandler.installHandler(worker);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> {

@@ -6,6 +6,7 @@ import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.VariableWidthVector;
+import io.crossdock.vector.memory.HeapGuard;
 import io.crossdock.vector.text.JsonValue;
 import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
@@ -14,6 +15,11 @@ import java.util.List;
 
 /** A reusable cursor over the arguments of one row. Each index is an argument's position. */
 final class Arguments {
+  /** A function holds a few copies of a string, or an array of its code points. */
+  private static final int WORKING_BYTES_PER_STRING_BYTE = 5;
+
+  private static final int WORKING_BYTES_PER_PATTERN_BYTE = 64;
+
   private final CallSite site;
   private final ZoneId zone;
   private FlatVector[] vectors = new FlatVector[0];
@@ -75,14 +81,26 @@ final class Arguments {
   }
 
   String getString(int index) {
+    checkWorkingMemory(index);
     return vectors[index].getString(row);
+  }
+
+  /** Returns {@code pattern} if the heap has room for an object or more per character. */
+  static String checkPattern(String pattern) {
+    HeapGuard.checkAllocation((long) WORKING_BYTES_PER_PATTERN_BYTE * pattern.length());
+    return pattern;
   }
 
   String getString(int index, String defaultValue) {
     return index < vectors.length ? getString(index) : defaultValue;
   }
 
+  private void checkWorkingMemory(int index) {
+    HeapGuard.checkAllocation((long) WORKING_BYTES_PER_STRING_BYTE * getLength(index));
+  }
+
   byte[] getBytes(int index) {
+    checkWorkingMemory(index);
     return ((BytesVector) vectors[index]).getBytes(row);
   }
 

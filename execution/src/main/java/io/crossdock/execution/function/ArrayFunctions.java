@@ -377,9 +377,12 @@ final class ArrayFunctions {
                 ? Stream.of(text)
                 : Splitter.on(row.getString(1)).splitToStream(text);
     String nullText = row.getCount() == 3 && !row.isNull(2) ? row.getString(2) : null;
-    return fields
-        .map(field -> field.equals(nullText) ? ScalarValue.ofNull() : ScalarValue.ofText(field))
-        .toList();
+    List<ScalarValue> elements = new ArrayList<>();
+    fields.forEachOrdered(field -> {
+      HeapGuard.checkCollectionSize(elements.size());
+      elements.add(field.equals(nullText) ? ScalarValue.ofNull() : ScalarValue.ofText(field));
+    });
+    return elements;
   }
 
   private static List<Object> generateNumbers(Arguments row) {
@@ -412,7 +415,7 @@ final class ArrayFunctions {
     if (direction == 0) {
       throw createInvalidArgument("step size cannot equal zero");
     }
-    HeapGuard.checkAllocation(ScalarValue.OBJECT_BYTES);
+    HeapGuard.checkCollectionSize(values.size());
     if (values.size() > MAX_GENERATED_LENGTH) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -82,7 +82,8 @@ final class FormattingFunctions {
   private static <T> KernelFactory mapTemplate(
       Function<String, T> parser, BiFunction<Arguments, T, Object> function) {
     return site -> {
-      LastValueCache<String, T> templates = new LastValueCache<>(parser);
+      LastValueCache<String, T> templates =
+          new LastValueCache<>(parser.compose(Arguments::checkPattern));
       return mapRows(row -> function.apply(row, templates.getValue(row.getString(1))))
           .createKernel(site);
     };

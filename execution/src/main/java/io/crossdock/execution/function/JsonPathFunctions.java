@@ -63,7 +63,8 @@ final class JsonPathFunctions {
 
   private static KernelFactory mapPaths(PathFunction function, boolean isSilent) {
     return site -> {
-      LastValueCache<String, ParsedPath> paths = new LastValueCache<>(JsonPathParser::parsePath);
+      LastValueCache<String, ParsedPath> paths =
+          new LastValueCache<>(text -> JsonPathParser.parsePath(Arguments.checkPattern(text)));
       return Kernels.mapRows(
               row -> {
                 ParsedPath parsed = paths.getValue(row.getString(1));

@@ -92,7 +92,7 @@ final class LikePattern {
       LikePattern pattern = null;
       for (int i = 0; i < rowCount; i++) {
         if (pattern == null || !isConstant) {
-          String text = row.moveTo(arguments, i).getString(1);
+          String text = Arguments.checkPattern(row.moveTo(arguments, i).getString(1));
           String escape = row.getString(2, "\\");
           pattern =
               ignoresCase

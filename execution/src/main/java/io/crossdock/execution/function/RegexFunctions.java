@@ -83,6 +83,7 @@ final class RegexFunctions {
                   for (boolean found = matcher.find(0);
                       found;
                       found = row.getString(2, "").contains("g") && findNext(matcher, text)) {
+                    HeapGuard.checkCollectionSize(matches.size());
                     matches.add(getGroups(matcher, text));
                   }
                   return matches;
@@ -189,7 +190,8 @@ final class RegexFunctions {
       MatchFunction function) {
     return site -> {
       LastValueCache<List<String>, Function<String, RegexMatcher>> patterns =
-          new LastValueCache<>(key -> RegexTranslator.compilePattern(key.get(0), key.get(1)));
+          new LastValueCache<>(key ->
+              RegexTranslator.compilePattern(Arguments.checkPattern(key.get(0)), key.get(1)));
       return mapRows(
               row -> {
                 Function<String, RegexMatcher> compiled =
@@ -227,8 +229,7 @@ final class RegexFunctions {
 
   /** Finds the next match. After an empty match it advances by a whole code point. */
   private static boolean findNext(RegexMatcher matcher, String text) {
-    // Callers keep objects for each match.
-    HeapGuard.checkAllocation(ScalarValue.OBJECT_BYTES);
+
     int end = matcher.getEnd(0);
     if (end > matcher.getStart(0)) {
       return matcher.find(end);
@@ -294,6 +295,7 @@ final class RegexFunctions {
     int fieldStart = 0;
     for (boolean found = matcher.find(0); found; found = findNext(matcher, text)) {
       if (matcher.getEnd(0) > fieldStart && matcher.getStart(0) < text.length()) {
+        HeapGuard.checkCollectionSize(fields.size());
         fields.add(text.substring(fieldStart, matcher.getStart(0)));
         fieldStart = matcher.getEnd(0);
       }

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The less common string functions, which work on Java strings. */
@@ -196,10 +195,11 @@ final class TextUtilityFunctions {
     for (int i = 0; i < from.length; i++) {
       replacements.putIfAbsent(from[i], i < to.length ? Character.toString(to[i]) : "");
     }
-    return row.getString(0)
+    StringBuilder output = new StringBuilder();
+    row.getString(0)
         .codePoints()
-        .mapToObj(c -> replacements.getOrDefault(c, Character.toString(c)))
-        .collect(Collectors.joining());
+        .forEach(c -> output.append(replacements.getOrDefault(c, Character.toString(c))));
+    return output.toString();
   }
 
   private static String overlayText(Arguments row) {

@@ -4,15 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.faulttests.TestCluster;
 import io.crossdock.faulttests.sql.PostgresServer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -55,7 +66,9 @@ class WideValueDifferentialTest {
   private static final List<String> REPETITION_QUERIES =
       List.of(
           "SELECT code AS v FROM numbers WHERE id % 9 = 0 AND id = ANY (ARRAY(SELECT id * 2 FROM numbers))",
-          "SELECT id || (code <> ALL (ARRAY(SELECT CASE WHEN id > 2 THEN code END FROM numbers WHERE id % 2 = 0)))::text AS v FROM numbers WHERE id < 5000",
+          "SELECT code AS v FROM numbers WHERE id % 9 = 0 AND id::bigint = ANY ((SELECT array_agg(id * 2) FROM numbers)::int[])",
+          "SELECT n.id || (n.id * 50 = ANY (a.ids[1:20000 + a.id]))::text AS v FROM arrays a JOIN numbers n ON a.id = n.id / 9 WHERE n.id < 900",
+          "SELECT id || (code <> ALL ((SELECT array_agg(CASE WHEN id > 2 THEN code END) FROM numbers WHERE id % 2 = 0)::text[]))::text AS v FROM numbers WHERE id < 5000",
           "SELECT repeat(code, 1000) AS v FROM numbers WHERE id < 6000",
           "SELECT code AS v FROM numbers WHERE id < 6000 AND md5(repeat(code, 1000)) < '8'",
           "SELECT sum(n)::text AS v FROM numbers, generate_series(1, id) g(n) WHERE id < 5000",
@@ -69,15 +82,19 @@ class WideValueDifferentialTest {
           "SELECT (a.ids[b.id] + b.ids[a.id])::text AS v FROM arrays a JOIN arrays b ON a.id = b.id + 1",
           "SELECT ids[n.id]::text AS v FROM arrays a JOIN numbers n ON a.id = n.id % 7");
 
-  /** Each builds one value that may not fit, and then returns the count after it. */
+  /** Each builds one value that may not fit, and is mapped to its result. */
   private static final Map<String, String> OVERSIZED_QUERIES =
       Map.of(
           "SELECT length(string_agg(repeat(code, 1000), '')) FROM numbers WHERE id <= 20000",
           "640000000",
-          "SELECT max(cardinality(a)) FROM (SELECT array_agg(repeat(code, 1000)) OVER () AS a FROM numbers WHERE id <= 20000) s",
-          "20000",
-          "SELECT cardinality(string_to_array(repeat(code, 1000000), NULL)) FROM numbers WHERE id = 1",
-          "32000000",
+          "SELECT max(length(a)) FROM (SELECT string_agg(code, repeat('x', 30000)) OVER () AS a FROM numbers WHERE id <= 20000) s",
+          "600610000",
+          "SELECT length(overlay(repeat(code, 1900000) PLACING 'x' FROM 3)) FROM numbers WHERE id = 1",
+          "60800000",
+          "SELECT length(encode(repeat(code, 1900000)::bytea, 'hex')) FROM numbers WHERE id = 1",
+          "121600000",
+          "SELECT code LIKE repeat(id || '%', 10000000) FROM numbers WHERE id = 1",
+          "f",
           "SELECT cardinality(string_to_array(repeat(id || ',', 15000000), ',')) FROM numbers WHERE id = 1",
           "15000001",
           "SELECT cardinality(regexp_split_to_array(repeat(id || ',', 15000000), ',')) FROM numbers WHERE id = 1",
@@ -94,7 +111,9 @@ class WideValueDifferentialTest {
   @BeforeAll
   static void createTables() throws Exception {
     postgres = new PostgresServer();
-    cluster = TestCluster.start("wide-values", "--masters=1", "--worker-memory=512MB");
+    cluster =
+        TestCluster.start(
+            "wide-values", "--masters=1", "--master-memory=384MB", "--worker-memory=512MB");
     pair = new DatabasePair(postgres.openConnection(), cluster.openConnection());
     pair.executeSql("SET statement_timeout = '5min'");
     DatabasePair.executeSql(
@@ -174,6 +193,61 @@ class WideValueDifferentialTest {
       assertThat(outcome.sqlState()).as("%s: %s", sql, outcome.message()).isEqualTo("53200");
     } else {
       assertThat(outcome.rows()).as(sql).containsExactly(List.of(OVERSIZED_QUERIES.get(sql)));
+    }
+  }
+
+  @Test
+  void unreadResultIsDiscardedAndComputedAgain() throws Exception {
+    int rowCount = 1_600_000;
+    cluster.executeSql(
+        "CREATE TABLE results WITH (partitioning = 'bucket(id, 8)') AS SELECT id FROM generate_series(1, %d) g(id)"
+            .formatted(rowCount));
+    String diskQuery = "SELECT sum(disk_used_bytes) %s %d FROM system.nodes";
+    try (Connection connection = cluster.openConnection();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.setFetchSize(10_000);
+      ResultSet rows = statement.executeQuery("SELECT id, repeat(md5(id::text), 6) FROM results");
+      // Both copies of all eight tasks take over 600 MB, and those of the next two under 200 MB.
+      TestCluster.waitUntil(
+          "tasks have run ahead",
+          () -> cluster.queryRows(diskQuery.formatted(">", 250 << 20)).contains("t"));
+      TestCluster.waitUntil(
+          "their output is deleted",
+          () -> cluster.queryRows(diskQuery.formatted("<", 200 << 20)).contains("t"));
+      BitSet ids = new BitSet();
+      int readCount = 0;
+      for (; rows.next(); readCount++) {
+        ids.set(rows.getInt(1));
+      }
+      assertThat(ids.cardinality()).isEqualTo(readCount).isEqualTo(rowCount);
+    }
+  }
+
+  @Test
+  void readsAndImportsFilesWhoseFootersExceedTheMasterHeap(@TempDir Path directory)
+      throws Exception {
+    int fileCount = 400;
+    Path file = directory.resolve("0.parquet");
+    String columns =
+        IntStream.range(0, 100)
+            .mapToObj("i // 2048 AS c%d"::formatted)
+            .collect(Collectors.joining(", "));
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
+      DatabasePair.executeSql(
+          duckDb,
+          "COPY (SELECT %s FROM range(20 * 2048) r(i)) TO '%s' (ROW_GROUP_SIZE 2048)"
+              .formatted(columns, file));
+    }
+    for (int i = 1; i < fileCount; i++) {
+      Files.createLink(directory.resolve(i + ".parquet"), file);
+    }
+    cluster.executeSql(
+        "CREATE TABLE imported AS SELECT * FROM read_parquet('%s') WHERE false".formatted(file),
+        "CALL system.add_files('imported', '%s')".formatted(directory));
+    for (String relation : List.of("imported", "read_parquet('%s')".formatted(directory))) {
+      assertThat(cluster.queryRows("SELECT count(*) FROM %s WHERE c7 = 3".formatted(relation)))
+          .containsExactly(String.valueOf(fileCount * 2048));
     }
   }
 }

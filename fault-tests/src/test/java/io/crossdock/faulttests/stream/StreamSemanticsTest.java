@@ -443,6 +443,41 @@ class StreamSemanticsTest {
   }
 
   @Test
+  void sinkWritesFewFilesForManyInterleavedPartitions() throws Exception {
+    int partitionCount = 200;
+    int eventCount = 200_000;
+    fixture.createSource("interleaved", 1, "v INTEGER");
+    fixture.sendEvents(
+        "interleaved",
+        0,
+        IntStream.range(0, eventCount)
+            .mapToObj("{'ts': '2026-01-01 00:00:00', 'v': %d}"::formatted)
+            .toArray(String[]::new));
+    List<Path> directories =
+        fixture.createTables(
+            "CREATE TABLE by_hub (hub INTEGER, v INTEGER, note TEXT) WITH (partitioning = 'hub')");
+    // The notes exceed the memory of the open files and of the sort.
+    fixture.executeSql(
+        "CREATE SINK by_hub_sink INTO by_hub AS SELECT v %% %d, v, repeat(md5(v::text), 40) FROM interleaved"
+            .formatted(partitionCount));
+    fixture.waitUntilCommitted("by_hub_sink");
+    long checkpointCount =
+        Long.parseLong(
+            fixture
+                .queryRows(
+                    "SELECT count(*) FROM system.checkpoints WHERE  job_id IN (SELECT job_id FROM system.jobs WHERE name = 'by_hub_sink')")
+                .getFirst());
+    fixture.executeSql("DROP SINK by_hub_sink");
+
+    assertThat(StreamFixture.countFiles(directories, ".parquet"))
+        .isLessThanOrEqualTo(2 * checkpointCount * partitionCount);
+    assertRows(
+        "SELECT count(*), count(DISTINCT v), bool_and(note = repeat(md5(v::text), 40)) FROM by_hub",
+        "200000|200000|t");
+    assertRows("SELECT count(*), min(v), max(v) FROM by_hub WHERE hub = 150", "1000|150|199950");
+  }
+
+  @Test
   void compactsSinkFilesBesideInserts() throws Exception {
     fixture.createSource("appended", 2, "v INTEGER");
     List<Path> directories =

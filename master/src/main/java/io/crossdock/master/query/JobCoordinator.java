@@ -331,17 +331,23 @@ final class JobCoordinator {
     }
   }
 
-  /** The heap of {@code sender} was exhausted while {@code attempt} ran there. The worker exits. */
+  /**
+   * The heap of {@code sender} was exhausted while {@code attempt} ran there. The worker exits.
+   * Collection pauses may already have ended the attempt, as the loss of the worker.
+   */
   void handleHeapExhausted(AttemptId attempt, boolean wasIsolated, WorkerSlots sender) {
-    Task task = findRunningTask(attempt, sender);
-    if (task != null && wasIsolated) {
+    Task task = findTask(attempt);
+    if (task == null || task.committed != null) {
+      return;
+    }
+    if (wasIsolated) {
       endJob(
           new QueryException(
               SqlState.OUT_OF_MEMORY,
               "out of memory: task %d of stage %d exhausted the heap of worker %s, where no other task ran"
                   .formatted(task.index, attempt.stageId(), sender.getWorker().name())),
           true);
-    } else if (task != null) {
+    } else {
       task.recordWorkerFault(sender);
       stages.get(attempt.stageId()).markIsolated(task);
     }

@@ -159,8 +159,12 @@ final class StageRun {
     return task;
   }
 
+  /** Requires that the task has a penalty, so that it prefers no worker. */
   void markIsolated(Task task) {
     isolatedTasks.add(task);
+    if (task.attempts.isEmpty()) {
+      rebuildPendingTasks();
+    }
   }
 
   boolean hasIsolatedTasks() {

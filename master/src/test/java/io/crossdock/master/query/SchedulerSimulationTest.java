@@ -19,6 +19,16 @@ class SchedulerSimulationTest {
   }
 
   @Test
+  void noJobFailsAfterRepeatedWorkerCrashes() {
+    runSeeds(Faults.CRASHES);
+  }
+
+  @Test
+  void onlyTheJobThatExhaustsHeapsFails() {
+    runSeeds(Faults.HEAP_EXHAUSTION);
+  }
+
+  @Test
   void onlyStalledTasksGetASpeculativeAttempt() {
     runSeeds(Faults.ONE_HANG);
   }

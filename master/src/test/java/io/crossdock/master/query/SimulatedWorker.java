@@ -84,6 +84,9 @@ final class SimulatedWorker implements Connection {
   /** Whether no attempt finishes here, although messages are handled and heartbeats sent. */
   boolean isHung;
 
+  /** Whether the worker has exhausted its heap, and exits when its reports have been delivered. */
+  private boolean isExiting;
+
   private static final long MILLIS_PER_HEARTBEAT = 5000;
 
   private final Map<AttemptId, Long> stalledMillis = new HashMap<>();
@@ -108,6 +111,12 @@ final class SimulatedWorker implements Connection {
 
   /** Adds the steps that this worker can take next. */
   void collectSteps(List<Runnable> steps) {
+    if (isExiting) {
+      if (outbox.isEmpty()) {
+        steps.add(this::close);
+      }
+      return;
+    }
     if (!inbox.isEmpty()) {
       steps.add(() -> handleMessage(inbox.remove()));
     }
@@ -200,6 +209,14 @@ final class SimulatedWorker implements Connection {
   }
 
   private void finishAttempt(AttemptId attempt) {
+    if (simulation.exhaustsHeap(attempt.jobId())) {
+      boolean isIsolated = running.get(attempt).assignment().isIsolated();
+      outbox.add(
+          new WorkerMessage.HeapExhausted(
+              isIsolated ? List.of(attempt) : List.copyOf(running.keySet()), isIsolated));
+      isExiting = true;
+      return;
+    }
     RunningAttempt task = running.remove(attempt);
     if (simulation.drawWorkerError()) {
       outbox.add(

@@ -48,6 +48,10 @@ final class Simulation {
   enum Faults {
     /** One worker crash, which fails no job and repeats no task whose replica was reported. */
     ONE_CRASH,
+    /** Several worker crashes, which fail no job that can repeat its stages. */
+    CRASHES,
+    /** Every task of one job exhausts its worker's heap. That job fails; the others see crashes. */
+    HEAP_EXHAUSTION,
     /** Master failovers only, in which no reported task of a deterministic plan may run again. */
     FAILOVERS,
     /** One worker hangs, and may resume. No job fails, and only its attempts are repeated. */
@@ -143,6 +147,10 @@ final class Simulation {
 
   List<SimulatedWorker> getAliveWorkers() {
     return registeredWorkers.stream().filter(worker -> worker.isAlive).toList();
+  }
+
+  boolean exhaustsHeap(String jobId) {
+    return faults == Faults.HEAP_EXHAUSTION && jobId.equals("job-1");
   }
 
   boolean drawWorkerError() {
@@ -262,7 +270,9 @@ final class Simulation {
       hungWorker.isHung = !hungWorker.isHung;
       return;
     }
-    switch (faults == Faults.ONE_CRASH ? 0 : faults == Faults.FAILOVERS ? 2 : random.nextInt(9)) {
+    boolean isCrash =
+        faults == Faults.ONE_CRASH || faults == Faults.CRASHES || faults == Faults.HEAP_EXHAUSTION;
+    switch (isCrash ? 0 : faults == Faults.FAILOVERS ? 2 : random.nextInt(9)) {
       case 0, 1 -> victim.close();
       case 2 -> failOverMaster();
       case 3 -> victim.segments.removeIf(_ -> random.nextBoolean());
@@ -353,10 +363,21 @@ final class Simulation {
       return saved;
     }
 
+    private boolean isExpectedError(SqlState state) {
+      return switch (faults) {
+        case ALL -> state != SqlState.INTERNAL_ERROR;
+        case HEAP_EXHAUSTION, CRASHES ->
+            exhaustsHeap(jobId)
+                ? state == SqlState.OUT_OF_MEMORY
+                : state == SqlState.IO_ERROR && !isDurable && !isDeterministic();
+        default -> false;
+      };
+    }
+
     void advance() {
       if (awaited.isCompletedExceptionally()) {
         QueryException error = (QueryException) awaited.exceptionNow();
-        if (faults != Faults.ALL || error.getSqlState() == SqlState.INTERNAL_ERROR) {
+        if (!isExpectedError(error.getSqlState())) {
           throw new AssertionError(jobId + " failed", error);
         }
         isDone = true;

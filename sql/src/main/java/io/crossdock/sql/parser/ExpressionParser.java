@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.parser.SqlParserPos;
@@ -261,8 +262,15 @@ final class ExpressionParser {
     Construct construct =
         new Construct.Quantified(
             isNegated ? "not " + operator : operator, cursor.readToken().matches("all"));
+    SqlNode operand = cursor.isAtQuery() ? parseSubquery() : parseParenthesized();
+    // ANY (ARRAY(query)) is ANY (query), which runs as a join that can spill.
     return createCall(
-        construct, value, cursor.isAtQuery() ? parseSubquery() : parseParenthesized());
+        construct,
+        value,
+        SyntaxNodes.findConstruct(operand) == Form.ARRAY_SUBQUERY
+                && !(SyntaxNodes.findConstruct(value) instanceof Construct.Row)
+            ? ((SqlCall) operand).operand(0)
+            : operand);
   }
 
   private SqlNode parsePrefix() throws ParseException {

@@ -1,5 +1,6 @@
 package io.crossdock.vector.memory;
 
+import io.crossdock.vector.ScalarValue;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -18,17 +19,25 @@ public final class HeapGuard {
   /** A smaller allocation is checked with a probability that is proportional to its size. */
   private static final int SAMPLING_INTERVAL_BYTES = 1 << 20;
 
+  private static final int OBJECTS_PER_CHECK = 1 << 16;
+
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** A few allocations of this size can fill the young generation, so it is counted for them. */
   private static final long LARGE_ALLOCATION_BYTES = HEAP_BYTES / 32;
 
-  /** The only heap pool that supports a usage threshold is the one for long-lived objects. */
+  /** Eden and survivor spaces support no usage threshold. */
   private static final MemoryPoolMXBean OLD_GENERATION =
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
           .toList()
           .getLast();
+
+  private static final List<MemoryPoolMXBean> YOUNG_SPACES =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool ->
+              pool.getType() == MemoryType.HEAP && !pool.getName().equals(OLD_GENERATION.getName()))
+          .toList();
 
   private static final long LIMIT_BYTES =
       Math.min(HEAP_BYTES / 10 * 9, OLD_GENERATION.getUsage().getMax() / 20 * 19);
@@ -59,30 +68,54 @@ public final class HeapGuard {
    * @throws HeapLimitException if they would not, even after a full collection without caches
    */
   public static void checkAllocation(long byteCount) {
-    if (byteCount <= ThreadLocalRandom.current().nextInt(SAMPLING_INTERVAL_BYTES)) {
-      return;
+    if (byteCount > ThreadLocalRandom.current().nextInt(SAMPLING_INTERVAL_BYTES)) {
+      checkFreeBytes(
+          byteCount, byteCount < LARGE_ALLOCATION_BYTES ? getSurvivingBytes() : getUsedBytes());
     }
-    long usedBytes =
-        byteCount < LARGE_ALLOCATION_BYTES ? OLD_GENERATION.getUsage().getUsed() : getUsedBytes();
+  }
+
+  private static void checkFreeBytes(long byteCount, long usedBytes) {
     if (usedBytes + 2 * byteCount > LIMIT_BYTES) {
       reclaimMemory(byteCount);
     }
   }
 
+  /**
+   * Precedes the addition of an object to a collection of {@code size} of them. Millions of small
+   * objects make every collection slow, so they must leave free about as much as they take.
+   */
+  public static void checkCollectionSize(int size) {
+    if (size > 0 && size % OBJECTS_PER_CHECK == 0) {
+      checkFreeBytes((long) size * ScalarValue.OBJECT_BYTES / 2, getSurvivingBytes());
+    }
+  }
+
+  /** A large array that the old generation cannot take stays in a young space. */
+  private static long getSurvivingBytes() {
+    long byteCount = OLD_GENERATION.getUsage().getUsed();
+    for (MemoryPoolMXBean space : YOUNG_SPACES) {
+      byteCount += space.getCollectionUsage().getUsed();
+    }
+    return byteCount;
+  }
+
   private static void reclaimMemory(long byteCount) {
     long maxUsedBytes = LIMIT_BYTES - 2 * byteCount;
-    if (maxUsedBytes > 0) {
-      if (measureLiveBytes() <= maxUsedBytes) {
-        return;
-      }
-      POOLS.forEach(MemoryPool::evictCaches);
-      if (measureLiveBytes() <= maxUsedBytes) {
-        return;
-      }
+    if (maxUsedBytes <= 0) {
+      throw new HeapLimitException(
+          "out of memory: an allocation of %d bytes exceeds half of the heap's %d usable bytes"
+              .formatted(byteCount, LIMIT_BYTES));
     }
-    throw new HeapLimitException(
-        "out of memory: an allocation of %d bytes is refused, because %d of the heap's %d usable bytes are in use"
-            .formatted(byteCount, getUsedBytes(), LIMIT_BYTES));
+    if (measureLiveBytes() <= maxUsedBytes) {
+      return;
+    }
+    POOLS.forEach(MemoryPool::evictCaches);
+    long liveBytes = measureLiveBytes();
+    if (liveBytes > maxUsedBytes) {
+      throw new HeapLimitException(
+          "out of memory: an allocation of %d bytes is refused, because %d of the heap's %d usable bytes are in use"
+              .formatted(byteCount, liveBytes, LIMIT_BYTES));
+    }
   }
 
   private static long measureLiveBytes() {

@@ -48,6 +48,8 @@ public record JsonValue(byte[] data, int start, int end) {
   }
 
   public static String quoteString(String text) {
+    // An escape has up to six characters.
+    HeapGuard.checkAllocation(6L * text.length());
     StringBuilder output = new StringBuilder("\"");
     for (int i = 0; i < text.length(); i++) {
       char character = text.charAt(i);
@@ -101,6 +103,7 @@ public record JsonValue(byte[] data, int start, int end) {
     for (boolean hasMember = isArray() && scanner.enterContainer('[');
         hasMember;
         hasMember = scanner.advanceMember(']')) {
+      HeapGuard.checkCollectionSize(elements.size());
       elements.add(readNext(scanner));
     }
     return elements;
@@ -116,6 +119,7 @@ public record JsonValue(byte[] data, int start, int end) {
         hasMember = scanner.advanceMember('}')) {
       scanner.readString(key);
       scanner.expectToken(':');
+      HeapGuard.checkCollectionSize(members.size());
       members.add(new Member(key.toString(), readNext(scanner)));
     }
     return members;
@@ -185,11 +189,12 @@ public record JsonValue(byte[] data, int start, int end) {
 
   @Override
   public String toString() {
+    HeapGuard.checkAllocation((long) ScalarValue.OBJECT_BYTES + end - start);
     return new String(data, start, end - start, StandardCharsets.UTF_8);
   }
 
   private static JsonValue readNext(JsonScanner scanner) {
-    HeapGuard.checkAllocation(ScalarValue.OBJECT_BYTES);
+
     scanner.peekToken();
     int start = scanner.getPosition();
     scanner.skipValue();
