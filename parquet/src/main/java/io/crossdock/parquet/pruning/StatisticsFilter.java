@@ -9,7 +9,11 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ScalarValue.LongValue;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.ValueOrder;
+import java.math.BigInteger;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,10 @@ public final class StatisticsFilter {
   private static final int CAN_BE_NULL = 4;
   private static final int CAN_BE_ANYTHING = CAN_BE_TRUE | CAN_BE_FALSE | CAN_BE_NULL;
   private static final long MAX_TIMESTAMP_DAYS = Long.MAX_VALUE / Intervals.MICROS_PER_DAY;
+
+  /** Their extreme results are at the bounds of their operands. */
+  private static final Map<String, BinaryOperator<BigInteger>> INTEGER_OPERATORS =
+      Map.of("+", BigInteger::add, "-", BigInteger::subtract, "*", BigInteger::multiply);
 
   private final Function<Column, ColumnBounds> columnBounds;
 
@@ -177,8 +185,48 @@ public final class StatisticsFilter {
       case Column column -> columnBounds.apply(column);
       case Expression.Literal literal -> getValueBounds(literal.value());
       case Expression.Cast cast -> findCastBounds(cast.operand(), cast.type());
+      case Expression.Call call
+          when call.arguments().size() == 2
+              && call.type().isInteger()
+              && call.arguments().stream().allMatch(argument -> argument.type().isInteger()) ->
+          findArithmeticBounds(call);
       default -> ColumnBounds.UNKNOWN;
     };
+  }
+
+  /** The bounds are unknown if a row can overflow, so that pruning hides no error. */
+  private ColumnBounds findArithmeticBounds(Expression.Call call) {
+    BinaryOperator<BigInteger> operator = INTEGER_OPERATORS.get(call.name());
+    if (operator == null) {
+      return ColumnBounds.UNKNOWN;
+    }
+    ColumnBounds left = findBounds(call.arguments().getFirst());
+    ColumnBounds right = findBounds(call.arguments().getLast());
+    int bitCount =
+        switch (call.type().kind()) {
+          case SMALLINT -> Short.SIZE;
+          case INTEGER -> Integer.SIZE;
+          default -> Long.SIZE;
+        };
+    LongSummaryStatistics results = new LongSummaryStatistics();
+    for (ScalarValue leftBound : List.of(left.min(), left.max())) {
+      for (ScalarValue rightBound : List.of(right.min(), right.max())) {
+        if (!(leftBound instanceof LongValue(long first))
+            || !(rightBound instanceof LongValue(long second))) {
+          return ColumnBounds.UNKNOWN;
+        }
+        BigInteger result = operator.apply(BigInteger.valueOf(first), BigInteger.valueOf(second));
+        if (result.bitLength() >= bitCount) {
+          return ColumnBounds.UNKNOWN;
+        }
+        results.accept(result.longValue());
+      }
+    }
+    return new ColumnBounds(
+        new LongValue(results.getMin()),
+        new LongValue(results.getMax()),
+        left.mayHaveNulls() || right.mayHaveNulls(),
+        left.mayHaveValues() && right.mayHaveValues());
   }
 
   /** Maps bounds through the casts that preserve order. */

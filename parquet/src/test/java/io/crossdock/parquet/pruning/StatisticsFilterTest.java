@@ -98,4 +98,21 @@ class StatisticsFilterTest {
         .isEqualTo(Match.SOME);
     assertThat(StatisticsFilter.findEqualityConstraint(equality)).isNull();
   }
+
+  @Test
+  void boundsIntegerArithmeticUnlessItCanOverflow() {
+    Expression product =
+        new Expression.Call(
+            "*",
+            List.of(COLUMN, Expression.Literal.ofLong(DataType.INTEGER, -2)),
+            DataType.INTEGER);
+    assertThat(evaluatePredicate(createComparison(product, GREATER, -20), 10, 20, false))
+        .isEqualTo(Match.NONE);
+    assertThat(evaluatePredicate(createComparison(product, GREATER, -41), 10, 20, false))
+        .isEqualTo(Match.ALL);
+    assertThat(
+            evaluatePredicate(
+                createComparison(product, GREATER, -20), 10, Integer.MAX_VALUE, false))
+        .isEqualTo(Match.SOME);
+  }
 }

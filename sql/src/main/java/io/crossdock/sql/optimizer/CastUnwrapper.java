@@ -2,10 +2,8 @@ package io.crossdock.sql.optimizer;
 
 import static io.crossdock.execution.function.TypeCoercion.getIntegerDigits;
 
-import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
-import io.crossdock.plan.Expression.And;
 import io.crossdock.plan.Expression.Cast;
 import io.crossdock.plan.Expression.Comparison;
 import io.crossdock.plan.Expression.Literal;
@@ -15,16 +13,15 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ScalarValue.LongValue;
 import io.crossdock.vector.TypeKind;
 import java.math.BigDecimal;
-import java.util.List;
 
 /**
  * Moves a cast from the variable side of a comparison to its constant side, so that scans can prune
- * by it: {@code CAST(t AS date) = DATE '2026-03-01'} becomes a range of {@code t}.
+ * by it: {@code CAST(i AS bigint) = 5} becomes {@code i = 5}.
  */
 final class CastUnwrapper {
   private CastUnwrapper() {}
 
-  static Expression unwrapComparison(Comparison comparison) {
+  static Comparison unwrapComparison(Comparison comparison) {
     if (!(comparison.left() instanceof Cast(Expression operand, DataType castType))
         || !(comparison.right() instanceof Literal(_, ScalarValue value))
         || value.isNull()) {
@@ -56,31 +53,8 @@ final class CastUnwrapper {
         && micros % Intervals.MICROS_PER_DAY == 0) {
       return new Comparison(
           operator, operand, Literal.ofLong(type, micros / Intervals.MICROS_PER_DAY));
-    } else if (type.kind() == TypeKind.TIMESTAMP
-        && castType.kind() == TypeKind.DATE
-        && value instanceof LongValue(long days)
-        && Math.abs(days) < Long.MAX_VALUE / Intervals.MICROS_PER_DAY - 1) {
-      return compareWithDay(comparison, operand, days);
     }
     return comparison;
-  }
-
-  private static Expression compareWithDay(Comparison original, Expression timestamp, long days) {
-    Literal start = Literal.ofLong(timestamp.type(), days * Intervals.MICROS_PER_DAY);
-    Literal end = Literal.ofLong(timestamp.type(), (days + 1) * Intervals.MICROS_PER_DAY);
-    return switch (original.operator()) {
-      case LESS, GREATER_OR_EQUAL -> new Comparison(original.operator(), timestamp, start);
-      case LESS_OR_EQUAL -> new Comparison(ComparisonOperator.LESS, timestamp, end);
-      case GREATER -> new Comparison(ComparisonOperator.GREATER_OR_EQUAL, timestamp, end);
-      case EQUAL ->
-          FunctionRegistry.isDeterministic(timestamp)
-              ? new And(
-                  List.of(
-                      new Comparison(ComparisonOperator.GREATER_OR_EQUAL, timestamp, start),
-                      new Comparison(ComparisonOperator.LESS, timestamp, end)))
-              : original;
-      case NOT_EQUAL, NOT_DISTINCT -> original;
-    };
   }
 
   private static boolean isExactNumber(DataType type) {

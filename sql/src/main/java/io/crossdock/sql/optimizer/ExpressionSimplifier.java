@@ -32,9 +32,11 @@ import java.util.Set;
  */
 final class ExpressionSimplifier {
   private final EvaluationContext context;
+  private final ComparisonInverter inverter;
 
   ExpressionSimplifier(EvaluationContext context) {
     this.context = context;
+    inverter = new ComparisonInverter(context);
   }
 
   PlanNode simplifyPlan(PlanNode plan) {
@@ -83,8 +85,9 @@ final class ExpressionSimplifier {
       case Cast(Expression operand, DataType type) when operand.type().equals(type) -> operand;
       case Comparison(ComparisonOperator operator, Literal left, Expression right)
           when !(right instanceof Literal) ->
-          CastUnwrapper.unwrapComparison(new Comparison(operator.swapOperands(), right, left));
-      case Comparison comparison -> CastUnwrapper.unwrapComparison(comparison);
+          inverter.invertComparison(new Comparison(operator.swapOperands(), right, left));
+      case Comparison comparison -> inverter.invertComparison(comparison);
+      case Expression.InList list -> inverter.invertList(list);
       default -> expression;
     };
   }
