@@ -51,6 +51,15 @@ public enum Defence {
   /** A new worker replays recent queries before it gets tasks. */
   WORKER_WARM_UP,
 
+  /** The second owner of a reused section of a file keeps a copy in its disk cache. */
+  CACHE_REPLICATION,
+
+  /** The files that a worker writes enter the disk caches of their owners. */
+  WRITE_THROUGH,
+
+  /** A scan moves splits from its most loaded workers to their second owners. */
+  SCAN_BALANCING,
+
   /** Shuffle output is copied to a peer in the background. */
   SHUFFLE_REPLICATION,
 

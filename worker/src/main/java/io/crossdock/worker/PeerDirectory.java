@@ -1,5 +1,7 @@
 package io.crossdock.worker;
 
+import io.crossdock.connectors.cache.CacheMembers;
+import io.crossdock.connectors.cache.ClusterCache;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage.WorkerList;
@@ -8,6 +10,7 @@ import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.NodeAddress;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -15,7 +18,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Applies the masters' worker lists to the segment store. Each master has its own failure detector.
+ * Applies the masters' worker lists to the segment store and the disk cache. Each master has its
+ * own failure detector.
  */
 final class PeerDirectory {
   /** Most jobs end sooner, and the copies would compete with the recovery from the loss. */
@@ -23,14 +27,20 @@ final class PeerDirectory {
 
   private final WorkerInfo localWorker;
   private final SegmentStore store;
+  private final ClusterCache cache;
   private final Map<Connection, WorkerList> lists = new HashMap<>();
 
   /** Workers that have left a list and have not joined one since. */
   private final Set<NodeAddress> lostWorkers = new HashSet<>();
 
-  PeerDirectory(WorkerInfo localWorker, SegmentStore store) {
+  PeerDirectory(WorkerInfo localWorker, SegmentStore store, ClusterCache cache) {
     this.localWorker = localWorker;
     this.store = store;
+    this.cache = cache;
+  }
+
+  static CacheMembers.Member toCacheMember(WorkerInfo worker) {
+    return new CacheMembers.Member(worker.name(), worker.incarnation(), worker.address());
   }
 
   synchronized void applyChange(Connection master, WorkerListChange change) {
@@ -70,11 +80,21 @@ final class PeerDirectory {
     lostWorkers.retainAll(peers.stream().map(WorkerInfo::address).collect(Collectors.toSet()));
     peers.removeIf(
         peer -> peer.name().equals(localWorker.name()) || lostWorkers.contains(peer.address()));
+    updateCacheMembers(peers);
     if (peers.stream()
         .anyMatch(peer -> !peer.failureDomain().equals(localWorker.failureDomain()))) {
       peers.removeIf(peer -> peer.failureDomain().equals(localWorker.failureDomain()));
     }
     store.setPeers(peers.stream().map(WorkerInfo::address).collect(Collectors.toSet()));
+  }
+
+  /** Two masters can list different incarnations of a worker. */
+  private void updateCacheMembers(Set<WorkerInfo> peers) {
+    Map<String, CacheMembers.Member> membersByName = new HashMap<>();
+    peers.stream()
+        .sorted(Comparator.comparingLong(WorkerInfo::incarnation))
+        .forEach(peer -> membersByName.put(peer.name(), toCacheMember(peer)));
+    cache.setMembers(new CacheMembers(toCacheMember(localWorker), membersByName.values()));
   }
 
   synchronized void removeMaster(Connection master) {

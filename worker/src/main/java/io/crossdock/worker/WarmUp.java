@@ -1,6 +1,7 @@
 package io.crossdock.worker;
 
 import com.google.common.base.Ticker;
+import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.EvaluationContext;
@@ -13,7 +14,6 @@ import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.RecordCodec;
-import io.crossdock.storage.BlobCache;
 import io.crossdock.storage.LocalFiles;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryPool;
@@ -48,7 +48,7 @@ final class WarmUp {
     Connectors connectors =
         new Connectors(
             shared.blobStore(),
-            BlobCache.createDisabled(shared.blobStore(), shared.ioScheduler()),
+            BlobCache.DISABLED,
             shared.ioScheduler(),
             new MemoryPool(CACHE_BYTES),
             shared.config().isColumnCacheEnabled());

@@ -1,6 +1,7 @@
 package io.crossdock.worker;
 
 import com.google.common.base.Ticker;
+import io.crossdock.connectors.cache.ClusterCache;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.exchange.channel.ChannelManager;
@@ -31,7 +32,6 @@ import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
 import io.crossdock.rpc.TransportConfig;
-import io.crossdock.storage.BlobCache;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.Counter;
@@ -75,6 +75,7 @@ public final class WorkerServer implements AutoCloseable {
 
   private final WorkerContext context;
   private final DataDirectory dataDirectory;
+  private final ClusterCache diskCache;
   private final TaskManager tasks;
   private final StreamWorker streams;
   private final PeerDirectory peers;
@@ -94,9 +95,22 @@ public final class WorkerServer implements AutoCloseable {
     IoScheduler ioScheduler =
         new IoScheduler(Math.max(2, config.coreCount()) * (config.s3() == null ? 4 : 16));
     BlobStore blobStore = BlobStores.create(config.s3());
-    BlobCache diskCache =
-        BlobCache.create(
-            dataDirectory.getCacheDirectory(), config.diskCacheBytes(), blobStore, ioScheduler);
+    WorkerInfo info =
+        new WorkerInfo(
+            config.name(),
+            dataDirectory.getIncarnation(),
+            transport.getLocalAddress(),
+            config.failureDomain(),
+            config.coreCount(),
+            config.memoryBytes());
+    diskCache =
+        new ClusterCache(
+            new ClusterCache.Config(
+                dataDirectory.getCacheDirectory(), config.diskCacheBytes(), config.coreCount()),
+            PeerDirectory.toCacheMember(info),
+            blobStore,
+            ioScheduler,
+            transport);
     // The column cache registers its evictor first, so it yields to the segments of running jobs.
     Connectors connectors =
         new Connectors(
@@ -120,17 +134,10 @@ public final class WorkerServer implements AutoCloseable {
             store,
             new ChannelManager(transport),
             connectors);
-    WorkerInfo info =
-        new WorkerInfo(
-            config.name(),
-            dataDirectory.getIncarnation(),
-            transport.getLocalAddress(),
-            config.failureDomain(),
-            config.coreCount(),
-            config.memoryBytes());
+
     tasks = new TaskManager(context);
     streams = new StreamWorker(context);
-    peers = new PeerDirectory(info, store);
+    peers = new PeerDirectory(info, store, diskCache);
     masterLinks =
         config.masters().stream()
             .map(master -> new MasterLink(transport, master, info, timer, this::removeMaster))
@@ -346,6 +353,7 @@ public final class WorkerServer implements AutoCloseable {
     streams.close();
     context.cpuScheduler().close();
     context.segmentStore().close();
+    diskCache.close();
     context.ioScheduler().close();
     context.blobStore().close();
     dataDirectory.close();

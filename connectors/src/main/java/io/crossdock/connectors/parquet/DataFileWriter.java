@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.parquet.write.ParquetEncoder;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenFile;
@@ -28,6 +29,7 @@ public final class DataFileWriter implements AutoCloseable {
   private final String path;
   private final List<ScalarValue> partitionValues;
   private final BlobStore blobStore;
+  private final BlobCache.@Nullable FileCopy cachedCopy;
   private final IoScheduler ioScheduler;
   private final IoClass ioClass;
 
@@ -46,11 +48,13 @@ public final class DataFileWriter implements AutoCloseable {
       WriteTarget target,
       List<ScalarValue> partitionValues,
       BlobStore blobStore,
+      BlobCache diskCache,
       IoScheduler ioScheduler,
       IoClass ioClass) {
     this.path = target.directory() + "/" + UUID.randomUUID() + ".parquet";
     this.partitionValues = partitionValues;
     this.blobStore = blobStore;
+    this.cachedCopy = diskCache.startWriteThrough(path, ioClass);
     this.ioScheduler = ioScheduler;
     this.ioClass = ioClass;
     this.encoder = new ParquetEncoder(target.columns(), target.compression());
@@ -125,6 +129,10 @@ public final class DataFileWriter implements AutoCloseable {
             getEncoder().getSplitOffsets(),
             getEncoder().getColumnMetrics());
     encoder = null;
+    BlobCache.FileCopy copy = cachedCopy;
+    if (copy != null) {
+      lastWrite.thenRun(() -> ioScheduler.run(ioClass, () -> copy.finishFile(file.splitOffsets())));
+    }
     return lastWrite.thenApply(_ -> file);
   }
 
@@ -152,6 +160,9 @@ public final class DataFileWriter implements AutoCloseable {
       }
       for (ByteSink part : parts) {
         blobWriter.write(part.getBytes(), 0, part.getSize());
+        if (cachedCopy != null) {
+          cachedCopy.appendBytes(part.getBytes(), 0, part.getSize());
+        }
       }
       if (isLast) {
         blobWriter.commit();

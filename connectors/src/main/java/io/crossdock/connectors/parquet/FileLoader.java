@@ -1,5 +1,9 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.connectors.cache.Blob;
+import io.crossdock.connectors.cache.BlobCache;
+import io.crossdock.connectors.cache.CachedReader;
+import io.crossdock.connectors.cache.Section;
 import io.crossdock.parquet.format.BloomFilter;
 import io.crossdock.parquet.format.LittleEndian;
 import io.crossdock.parquet.format.MetadataChecksums;
@@ -9,25 +13,21 @@ import io.crossdock.parquet.pruning.ByteRange;
 import io.crossdock.parquet.pruning.PageIndex;
 import io.crossdock.parquet.read.PageRun;
 import io.crossdock.plan.table.DeletionVectorLocation;
-import io.crossdock.plan.table.FileSplit;
-import io.crossdock.storage.BlobCache;
-import io.crossdock.storage.BlobCache.Blob;
-import io.crossdock.storage.BlobCache.Source;
+import io.crossdock.rpc.Failures;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
-import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.apache.parquet.format.ColumnMetaData;
 import org.roaringbitmap.RoaringBitmap;
@@ -72,12 +72,13 @@ final class FileLoader {
     this.cache = cache;
   }
 
-  static Blob toBlob(FileSplit split) {
-    return new Blob(split.path(), split.fileSizeBytes(), split.contentVersion());
-  }
-
-  static boolean isRemote(Blob file) {
-    return BlobStores.isRemote(file.location());
+  /** Counts a scan of {@code section}, and returns whether this worker normally scans it. */
+  boolean recordScan(Section section) {
+    if (!section.blob().isRemote()) {
+      return true;
+    }
+    diskCache.recordScan(section, ioClass);
+    return diskCache.isOwnedLocally(section);
   }
 
   CompletableFuture<ParquetFooter> loadFooter(Blob file) {
@@ -85,9 +86,9 @@ final class FileLoader {
         file,
         ParquetFooter.class,
         () ->
-            withReader(
-                file,
-                chooseSource(file, Math.max(0, file.sizeBytes() - 1), 1),
+            readRange(
+                Section.ofMetadata(file),
+                file.getTailRange(),
                 reader -> ParquetFooter.readFooter(reader, file.location(), file.sizeBytes())),
         footer -> (long) footer.encodedSizeBytes() * FOOTER_EXPANSION);
   }
@@ -96,20 +97,20 @@ final class FileLoader {
     return loadCached(
         location,
         RoaringBitmap.class,
-        () -> DeletionVectors.readVector(blobStore, location),
+        () -> submitRead(() -> DeletionVectors.readVector(blobStore, location)),
         RoaringBitmap::getLongSizeInBytes);
   }
 
-  CompletableFuture<BloomFilter> loadBloomFilter(Blob file, ColumnMetaData chunk) {
+  CompletableFuture<BloomFilter> loadBloomFilter(Section section, ColumnMetaData chunk) {
     long offset = chunk.bloom_filter_offset;
     int length = chunk.bloom_filter_length;
     return loadCached(
-        new RangeKey(file, offset),
+        new RangeKey(section.blob(), offset),
         BloomFilter.class,
         () ->
-            withReader(
-                file,
-                chooseSource(file, offset, length),
+            readRange(
+                section,
+                new ByteRange(offset, length, 0),
                 reader -> {
                   byte[] bytes = readBytes(reader, offset, length);
                   MetadataChecksums.verifyBloomFilter(chunk, bytes);
@@ -125,10 +126,10 @@ final class FileLoader {
         () -> {
           ByteRange range = PageIndex.findRange(footer, file.sizeBytes());
           return range == null
-              ? PageIndex.EMPTY
-              : withReader(
-                  file,
-                  chooseSource(file, range.offset(), range.length()),
+              ? CompletableFuture.completedFuture(PageIndex.EMPTY)
+              : readRange(
+                  Section.ofMetadata(file),
+                  range,
                   reader -> {
                     byte[] bytes = readBytes(reader, range.offset(), range.length());
                     MetadataChecksums.verifyPageIndex(footer, bytes, range.length());
@@ -139,57 +140,68 @@ final class FileLoader {
   }
 
   private <T> CompletableFuture<T> loadCached(
-      Object key, Class<T> type, Callable<T> loader, ToLongFunction<T> weigher) {
+      Object key, Class<T> type, Supplier<CompletableFuture<T>> loader, ToLongFunction<T> weigher) {
     T cached = cache.findValue(key, type);
     if (cached != null) {
       return CompletableFuture.completedFuture(cached);
     }
-    return submitRead(() -> {
-      T value = loader.call();
-      cache.putValue(key, value, weigher.applyAsLong(value));
-      return value;
-    });
+    return loader
+        .get()
+        .thenApply(value -> {
+          cache.putValue(key, value, weigher.applyAsLong(value));
+          return value;
+        });
   }
 
-  private Source chooseSource(Blob file, long offset, int length) {
-    return isRemote(file) ? diskCache.requestRange(file, offset, length) : Source.BLOB_STORE;
+  /** Runs {@code action}, which is expected to read {@code range}. */
+  private <T> CompletableFuture<T> readRange(
+      Section section, ByteRange range, ReadAction<T> action) {
+    return loadToDisk(section, List.of(range))
+        .thenCompose(isLocal -> submitRead(section.blob(), isLocal, action));
+  }
+
+  /** Gives whether {@code ranges} can be read from a local disk. */
+  private CompletableFuture<Boolean> loadToDisk(Section section, List<ByteRange> ranges) {
+    if (!section.blob().isRemote()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return diskCache
+        .loadRanges(section, ranges, ioClass)
+        .exceptionallyCompose(failure ->
+            CompletableFuture.failedFuture(
+                Failures.unwrap(failure) instanceof Exception cause
+                    ? ParquetFormatException.describeFailure(section.blob().location(), cause)
+                    : failure));
   }
 
   /** Reads ranges of pages. Local reads are one operation; remote requests run concurrently. */
-  CompletableFuture<Map<ByteRange, PageRun>> readPages(Blob file, List<ByteRange> ranges) {
-    Map<Source, List<ByteRange>> rangesBySource = new EnumMap<>(Source.class);
-    for (ByteRange range :
-        ranges.stream().sorted(Comparator.comparingLong(ByteRange::offset)).toList()) {
-      rangesBySource
-          .computeIfAbsent(
-              chooseSource(file, range.offset(), range.length()), _ -> new ArrayList<>())
-          .add(range);
-    }
+  CompletableFuture<Map<ByteRange, PageRun>> readPages(Section section, List<ByteRange> ranges) {
+    List<ByteRange> sorted =
+        ranges.stream().sorted(Comparator.comparingLong(ByteRange::offset)).toList();
     Map<ByteRange, PageRun> runs = new ConcurrentHashMap<>();
-    List<CompletableFuture<?>> reads = new ArrayList<>();
-    rangesBySource.forEach((source, sourceRanges) -> {
-      boolean isLocal = source == Source.DISK || !isRemote(file);
-      boolean isStreamed = source == Source.BLOB_STORE && !isLocal;
-      for (List<ByteRange> operation :
-          isLocal
-              ? List.of(sourceRanges)
-              : coalesceRanges(sourceRanges, MAX_REMOTE_GAP_BYTES, MAX_REMOTE_REQUEST_BYTES)) {
-        reads.add(
-            submitRead(() ->
-                withReader(
-                    file,
-                    source,
+    return loadToDisk(section, sorted)
+        .thenCompose(isLocal -> {
+          List<CompletableFuture<?>> reads = new ArrayList<>();
+          for (List<ByteRange> operation :
+              isLocal
+                  ? List.of(sorted)
+                  : coalesceRanges(sorted, MAX_REMOTE_GAP_BYTES, MAX_REMOTE_REQUEST_BYTES)) {
+            reads.add(
+                submitRead(
+                    section.blob(),
+                    isLocal,
                     reader -> {
-                      if (isStreamed) {
-                        streamRanges(reader, operation, runs);
-                      } else {
+                      if (isLocal) {
                         readRanges(reader, operation, runs);
+                      } else {
+                        streamRanges(reader, operation, runs);
                       }
                       return runs;
-                    })));
-      }
-    });
-    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> runs);
+                    }));
+          }
+          return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
+        })
+        .thenApply(_ -> runs);
   }
 
   /** Divides sorted ranges into requests. The ranges of one request do not overlap. */
@@ -255,12 +267,15 @@ final class FileLoader {
     T read(BlobReader reader) throws IOException;
   }
 
-  private <T> T withReader(Blob file, Source source, ReadAction<T> action) {
-    try (BlobReader reader = diskCache.openReader(file, source)) {
-      return action.read(reader);
-    } catch (IOException | RuntimeException failure) {
-      throw ParquetFormatException.describeFailure(file.location(), failure);
-    }
+  private <T> CompletableFuture<T> submitRead(Blob file, boolean isLocal, ReadAction<T> action) {
+    return submitRead(() -> {
+      try (BlobReader reader = blobStore.openReader(file.location(), file.contentVersion())) {
+        return action.read(
+            isLocal && file.isRemote() ? new CachedReader(diskCache, file, reader) : reader);
+      } catch (IOException | RuntimeException failure) {
+        throw ParquetFormatException.describeFailure(file.location(), failure);
+      }
+    });
   }
 
   private <T> CompletableFuture<T> submitRead(Callable<T> read) {

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
@@ -7,7 +8,6 @@ import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
-import io.crossdock.storage.BlobCache;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
@@ -77,7 +77,7 @@ public final class ParquetConnector {
     // The plan supplies the rows of each partition together.
     return new TableWriteOperator(
         write,
-        new TableWriter(write.target(), blobStore, ioScheduler, getIoClass(context)),
+        new TableWriter(write.target(), blobStore, diskCache, ioScheduler, getIoClass(context)),
         context,
         resultConsumer);
   }

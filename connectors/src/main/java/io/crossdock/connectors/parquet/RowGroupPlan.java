@@ -1,11 +1,12 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.connectors.cache.Blob;
+import io.crossdock.connectors.cache.Section;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
 import io.crossdock.parquet.read.PageRun;
 import io.crossdock.parquet.read.RowSizes;
-import io.crossdock.storage.BlobCache.Blob;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ final class RowGroupPlan {
   record ColumnKey(Blob file, int rowGroupIndex, int leafIndex, DataType type) {}
 
   final ScanFile file;
+  final Section section;
   final RowGroupMetadata rowGroup;
 
   /** The steps that the statistics of the row group do not decide. */
@@ -51,8 +53,9 @@ final class RowGroupPlan {
 
   CompletableFuture<?> readiness = CompletableFuture.completedFuture(null);
 
-  RowGroupPlan(ScanFile file, RowGroupMetadata rowGroup, List<FilterStep> steps) {
+  RowGroupPlan(ScanFile file, Section section, RowGroupMetadata rowGroup, List<FilterStep> steps) {
     this.file = file;
+    this.section = section;
     this.rowGroup = rowGroup;
     this.steps = steps;
     blocks.set(0, getBlockCount());

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.connectors.cache.Section;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
@@ -56,6 +57,9 @@ final class RowGroupPlanner {
   private final FileLoader loader;
   private final FileCache cache;
   private final int minRequestCount;
+  private final boolean isReplicated;
+  private @Nullable Section currentSection;
+  private boolean isSectionOwned;
 
   /** A column chunk enters the cache from its {@code minRequestCount}-th recent request on. */
   RowGroupPlanner(
@@ -64,7 +68,9 @@ final class RowGroupPlanner {
       List<FilterStep> steps,
       FileLoader loader,
       FileCache cache,
-      int minRequestCount) {
+      int minRequestCount,
+      boolean isReplicated) {
+    this.isReplicated = isReplicated;
     this.columns = columns;
     this.outputIndexes = outputIndexes;
     this.steps = steps;
@@ -73,8 +79,11 @@ final class RowGroupPlanner {
     this.minRequestCount = minRequestCount;
   }
 
-  /** Returns null if the statistics exclude the row group, and otherwise starts its reads. */
-  @Nullable RowGroupPlan planRowGroup(ScanFile file, RowGroupMetadata rowGroup) {
+  /**
+   * Returns null if the statistics exclude the row group, and otherwise starts its reads. The row
+   * groups of one {@code section} are planned consecutively.
+   */
+  @Nullable RowGroupPlan planRowGroup(ScanFile file, Section section, RowGroupMetadata rowGroup) {
     List<FilterStep> remainingSteps = new ArrayList<>();
     Map<Integer, ColumnBounds> bounds = new HashMap<>();
     for (FilterStep step : steps) {
@@ -88,7 +97,11 @@ final class RowGroupPlanner {
         remainingSteps.add(step);
       }
     }
-    RowGroupPlan plan = new RowGroupPlan(file, rowGroup, remainingSteps);
+    if (!section.equals(currentSection)) {
+      currentSection = section;
+      isSectionOwned = loader.recordScan(section);
+    }
+    RowGroupPlan plan = new RowGroupPlan(file, section, rowGroup, remainingSteps);
     for (int index : outputIndexes) {
       plan.usedColumns.set(index);
     }
@@ -146,7 +159,9 @@ final class RowGroupPlanner {
       }
       long estimatedBytes =
           plan.rowGroup.getChunk(leaf).total_uncompressed_size + 4L * plan.rowGroup.rowCount();
-      isAdmitted = cache.shouldAdmit(key, estimatedBytes, minRequestCount);
+      // The next scan of a stolen split probably runs on its owner.
+      int requiredCount = isSectionOwned || isReplicated ? minRequestCount : minRequestCount + 1;
+      isAdmitted = cache.shouldAdmit(key, estimatedBytes, requiredCount);
       if (isAdmitted) {
         plan.admittedColumns.put(columnIndex, key);
       }
@@ -181,7 +196,7 @@ final class RowGroupPlanner {
           && chunk.bloom_filter_length <= MAX_BLOOM_FILTER_BYTES) {
         result =
             result.thenCombine(
-                loader.loadBloomFilter(plan.file.key, chunk),
+                loader.loadBloomFilter(plan.section, chunk),
                 (mayMatch, filter) ->
                     mayMatch
                         && constraint.values().stream()
@@ -215,7 +230,7 @@ final class RowGroupPlanner {
   private static boolean usesPageIndex(RowGroupPlan plan) {
     if (plan.streamedColumns.isEmpty()
         || plan.readBytes
-            < (FileLoader.isRemote(plan.file.key)
+            < (plan.file.key.isRemote()
                 ? MIN_REMOTE_PAGE_PRUNING_BYTES
                 : MIN_LOCAL_PAGE_PRUNING_BYTES)
         || plan.getBlockCount() < 2) {
@@ -276,7 +291,7 @@ final class RowGroupPlanner {
       ranges.put(leaf, List.of(ByteRange.ofChunk(plan.rowGroup.getChunk(leaf))));
     }
     return loader
-        .readPages(plan.file.key, ranges.values().stream().flatMap(List::stream).toList())
+        .readPages(plan.section, ranges.values().stream().flatMap(List::stream).toList())
         .thenAccept(runs ->
             ranges.forEach((leaf, leafRanges) ->
                 plan.pageRuns.put(leaf, leafRanges.stream().map(runs::get).toList())));

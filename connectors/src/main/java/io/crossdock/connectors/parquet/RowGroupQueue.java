@@ -1,10 +1,11 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.connectors.cache.Blob;
+import io.crossdock.connectors.cache.Section;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
 import io.crossdock.plan.PlanNode.ScanColumn;
 import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.plan.table.FileSplit;
-import io.crossdock.storage.BlobCache.Blob;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -18,7 +19,7 @@ final class RowGroupQueue {
   private static final int MAX_OPENING_SPLIT_COUNT = 32;
   private static final int MAX_QUEUED_ROW_GROUP_COUNT = 8;
 
-  private record OpeningSplit(FileSplit split, CompletableFuture<ScanFile> file) {}
+  private record OpeningSplit(Section section, CompletableFuture<ScanFile> file) {}
 
   private final Iterator<FileSplit> splits;
   private final List<ScanColumn> columns;
@@ -67,24 +68,23 @@ final class RowGroupQueue {
   private void startReads() {
     while (splits.hasNext() && openingSplits.size() < MAX_OPENING_SPLIT_COUNT) {
       FileSplit split = splits.next();
-      boolean isSameFile =
-          lastSplit != null
-              && FileLoader.toBlob(lastSplit.split()).equals(FileLoader.toBlob(split));
+      Section section = Section.ofSplit(split);
+      boolean isSameFile = lastSplit != null && lastSplit.section().blob().equals(section.blob());
       lastSplit =
           new OpeningSplit(
-              split, isSameFile && lastSplit != null ? lastSplit.file() : openFile(split));
+              section,
+              isSameFile && lastSplit != null ? lastSplit.file() : openFile(split, section.blob()));
       openingSplits.add(lastSplit);
     }
     while (!openingSplits.isEmpty()
         && openingSplits.getFirst().file().isDone()
         && plans.size() < MAX_QUEUED_ROW_GROUP_COUNT
         && queuedBytes < maxQueuedBytes) {
-      planNextRowGroup(openingSplits.getFirst().split(), openingSplits.getFirst().file().join());
+      planNextRowGroup(openingSplits.getFirst().section(), openingSplits.getFirst().file().join());
     }
   }
 
-  private CompletableFuture<ScanFile> openFile(FileSplit split) {
-    Blob key = FileLoader.toBlob(split);
+  private CompletableFuture<ScanFile> openFile(FileSplit split, Blob key) {
     DeletionVectorLocation location = split.deletionVector();
     CompletableFuture<RoaringBitmap> deletedRows =
         location == null
@@ -96,13 +96,13 @@ final class RowGroupQueue {
             deletedRows, (footer, rows) -> new ScanFile(split, key, footer, rows, columns));
   }
 
-  private void planNextRowGroup(FileSplit split, ScanFile file) {
+  private void planNextRowGroup(Section section, ScanFile file) {
     List<RowGroupMetadata> rowGroups = file.footer.rowGroups();
     while (nextRowGroup < rowGroups.size()) {
       RowGroupMetadata rowGroup = rowGroups.get(nextRowGroup++);
-      if (rowGroup.startOffset() >= split.startOffset()
-          && rowGroup.startOffset() < split.endOffset()) {
-        RowGroupPlan plan = planner.planRowGroup(file, rowGroup);
+      if (rowGroup.startOffset() >= section.startOffset()
+          && rowGroup.startOffset() < section.endOffset()) {
+        RowGroupPlan plan = planner.planRowGroup(file, section, rowGroup);
         if (plan == null) {
           prunedRowGroupCount++;
         } else {

@@ -72,7 +72,13 @@ final class ScanOperator implements SourceOperator {
     runtimeFilters.forEach(filter -> steps.add(FilterStep.ofRuntimeFilter(filter, columns)));
     RowGroupPlanner planner =
         new RowGroupPlanner(
-            scan.columns(), outputIndexes, steps, loader, cache, settings.minRequestCount());
+            scan.columns(),
+            outputIndexes,
+            steps,
+            loader,
+            cache,
+            settings.minRequestCount(),
+            scan.isReplicated());
     this.context = context;
     this.loader = loader;
     this.cache = cache;

@@ -2,6 +2,7 @@ package io.crossdock.connectors.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.plan.table.PartitionTransforms;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
@@ -41,6 +42,7 @@ public final class TableWriter implements AutoCloseable {
 
   private final WriteTarget target;
   private final BlobStore blobStore;
+  private final BlobCache diskCache;
   private final IoScheduler ioScheduler;
   private final IoClass ioClass;
 
@@ -60,9 +62,14 @@ public final class TableWriter implements AutoCloseable {
   private boolean hasExceededMemory;
 
   public TableWriter(
-      WriteTarget target, BlobStore blobStore, IoScheduler ioScheduler, IoClass ioClass) {
+      WriteTarget target,
+      BlobStore blobStore,
+      BlobCache diskCache,
+      IoScheduler ioScheduler,
+      IoClass ioClass) {
     this.target = target;
     this.blobStore = blobStore;
+    this.diskCache = diskCache;
     this.ioScheduler = ioScheduler;
     this.ioClass = ioClass;
 
@@ -190,7 +197,7 @@ public final class TableWriter implements AutoCloseable {
     DataFileWriter writer = openFiles.get(partition);
     if (writer == null) {
 
-      writer = new DataFileWriter(target, partition, blobStore, ioScheduler, ioClass);
+      writer = new DataFileWriter(target, partition, blobStore, diskCache, ioScheduler, ioClass);
       openFiles.put(partition, writer);
     }
     writer.bufferBatch(rows);

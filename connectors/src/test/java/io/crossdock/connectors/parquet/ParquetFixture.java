@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Preconditions;
 import io.crossdock.catalog.TableStore;
+import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.SourceOperator;
@@ -18,7 +19,6 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenFile;
-import io.crossdock.storage.BlobCache;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.IoClass;
@@ -60,11 +60,7 @@ final class ParquetFixture implements OperatorContext, AutoCloseable {
     pool = new MemoryPool(poolBytes);
     connector =
         new ParquetConnector(
-            blobStore,
-            BlobCache.createDisabled(blobStore, ioScheduler),
-            ioScheduler,
-            pool,
-            isColumnCacheEnabled);
+            blobStore, BlobCache.DISABLED, ioScheduler, pool, isColumnCacheEnabled);
   }
 
   static TableScan createScan(ScanSource source, List<TableColumn> columns) {
@@ -138,7 +134,8 @@ final class ParquetFixture implements OperatorContext, AutoCloseable {
   }
 
   List<WrittenFile> writeBatches(WriteTarget target, List<RowBatch> batches) {
-    try (TableWriter writer = new TableWriter(target, blobStore, ioScheduler, IoClass.BATCH)) {
+    try (TableWriter writer =
+        new TableWriter(target, blobStore, BlobCache.DISABLED, ioScheduler, IoClass.BATCH)) {
       for (RowBatch batch : batches) {
         RowBatch remainingRows = writer.appendInterleaved(batch, Long.MAX_VALUE);
         Preconditions.checkState(remainingRows.rowCount() == 0, "too many partitions for one pass");
@@ -155,7 +152,8 @@ final class ParquetFixture implements OperatorContext, AutoCloseable {
         WriteTarget.of(
             directory.toString(), scan.columns().stream().map(ScanColumn::source).toList());
     try (DataFileWriter writer =
-        new DataFileWriter(target, List.of(), blobStore, ioScheduler, IoClass.BATCH)) {
+        new DataFileWriter(
+            target, List.of(), blobStore, BlobCache.DISABLED, ioScheduler, IoClass.BATCH)) {
       runScan(scan, List.of(), writer::appendBatch);
       return Path.of(writer.finish().join().path());
     }

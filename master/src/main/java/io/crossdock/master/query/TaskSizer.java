@@ -1,18 +1,20 @@
 package io.crossdock.master.query;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.query.StageLayout.SplitReference;
 import io.crossdock.master.query.StageLayout.TaskInput;
 import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.storage.CachePlacement;
+import io.crossdock.storage.CachePlacement.Owners;
+import io.crossdock.storage.Defence;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,13 +38,19 @@ final class TaskSizer {
   /** A core's share of worker memory, divided by this, bounds a task's encoded input. */
   private static final int MEMORY_EXPANSION_FACTOR = 8;
 
-  private static final HashFunction HASH = Hashing.farmHashFingerprint64();
+  /** Remote splits stay on their owners, so a second wave would only add tasks. */
+  private static final int OWNED_SCAN_WAVE_COUNT = 1;
+
+  private static final long MIN_OWNED_TASK_ROWS = 250_000;
 
   private record SizedSplit(
-      SplitReference reference, long rowCount, @Nullable String preferredWorker) {}
+      SplitReference reference,
+      long rowCount,
+      @Nullable Owners owners,
+      @Nullable String preferredWorker) {}
 
   private final List<LiveWorker> workers;
-  private final long[] workerHashes;
+  private final CachePlacement placement;
   private final long coreCount;
   private final int sizeFactor;
 
@@ -50,10 +58,7 @@ final class TaskSizer {
   TaskSizer(List<LiveWorker> workers, int sizeFactor) {
     this.sizeFactor = sizeFactor;
     this.workers = workers;
-    workerHashes =
-        workers.stream()
-            .mapToLong(worker -> HASH.hashUnencodedChars(worker.name()).asLong())
-            .toArray();
+    placement = new CachePlacement(workers.stream().map(LiveWorker::name).toList());
     coreCount = workers.stream().mapToLong(LiveWorker::coreCount).sum();
   }
 
@@ -71,27 +76,28 @@ final class TaskSizer {
           Comparator.comparing(
               SizedSplit::preferredWorker, Comparator.nullsFirst(Comparator.naturalOrder())));
     }
-    return new StageLayout(cutSplits(splits, coreCount));
+    return new StageLayout(cutSplits(splits, MIN_TASK_ROWS, SCAN_WAVE_COUNT, coreCount));
   }
 
   /**
-   * Like {@link #divideSplits}, but all splits of a task prefer the same worker. The tasks are less
-   * even, which costs less than reading a split from a remote blob store.
+   * Like {@link #divideSplits}, but a task has only splits that its preferred worker owns, so that
+   * it reads no remote file over the network.
    */
   StageLayout divideSplitsByWorker(JobPlan plan, List<Integer> scanIds) {
     Map<Optional<String>, List<SizedSplit>> byWorker =
-        listSplits(plan, scanIds).stream()
+        balanceSplits(listSplits(plan, scanIds)).stream()
             .collect(Collectors.groupingBy(split -> Optional.ofNullable(split.preferredWorker())));
     List<TaskInput> tasks = new ArrayList<>();
     for (LiveWorker worker : workers) {
       List<SizedSplit> splits = byWorker.get(Optional.of(worker.name()));
       if (splits != null) {
-        tasks.addAll(cutSplits(splits, worker.coreCount()));
+        tasks.addAll(
+            cutSplits(splits, MIN_OWNED_TASK_ROWS, OWNED_SCAN_WAVE_COUNT, worker.coreCount()));
       }
     }
     List<SizedSplit> unplacedSplits = byWorker.get(Optional.<String>empty());
     if (unplacedSplits != null) {
-      tasks.addAll(cutSplits(unplacedSplits, coreCount));
+      tasks.addAll(cutSplits(unplacedSplits, MIN_TASK_ROWS, SCAN_WAVE_COUNT, coreCount));
     }
     return new StageLayout(tasks);
   }
@@ -106,25 +112,47 @@ final class TaskSizer {
       List<Split> scanSplits = plan.getSplits(scanId);
       for (int i = 0; i < scanSplits.size(); i++) {
         Split split = scanSplits.get(i);
+        Owners owners = findOwners(split);
         splits.add(
             new SizedSplit(
                 new SplitReference(scanId, i),
                 Math.max(1, estimateRows(split)),
-                findPreferredWorker(split)));
+                owners,
+                owners == null ? null : workers.get(owners.firstIndex()).name()));
       }
     }
     return splits;
   }
 
-  private List<TaskInput> cutSplits(List<SizedSplit> splits, long slotCount) {
+  /** Returns the splits in the same order, some of them with their second owner as preference. */
+  private List<SizedSplit> balanceSplits(List<SizedSplit> splits) {
+    if (!Defence.SCAN_BALANCING.isEnabled()) {
+      return splits;
+    }
+    SplitBalancer balancer =
+        new SplitBalancer(workers.stream().mapToInt(LiveWorker::coreCount).toArray());
+    for (int i = 0; i < splits.size(); i++) {
+      Owners owners = splits.get(i).owners();
+      if (owners != null) {
+        balancer.addSplit(i, splits.get(i).rowCount(), owners);
+      }
+    }
+    List<SizedSplit> balanced = new ArrayList<>(splits);
+    for (int index : balancer.selectMovedSplits()) {
+      SizedSplit split = splits.get(index);
+      String secondOwner = workers.get(Objects.requireNonNull(split.owners()).secondIndex()).name();
+      balanced.set(
+          index, new SizedSplit(split.reference(), split.rowCount(), split.owners(), secondOwner));
+    }
+    return balanced;
+  }
+
+  private List<TaskInput> cutSplits(
+      List<SizedSplit> splits, long minTaskRows, int minWaveCount, long slotCount) {
     long[] rowCounts = splits.stream().mapToLong(SizedSplit::rowCount).toArray();
     long taskCount =
         chooseTaskCount(
-            Arrays.stream(rowCounts).sum(),
-            MIN_TASK_ROWS,
-            MAX_TASK_ROWS,
-            SCAN_WAVE_COUNT,
-            slotCount);
+            Arrays.stream(rowCounts).sum(), minTaskRows, MAX_TASK_ROWS, minWaveCount, slotCount);
     List<TaskInput> tasks = new ArrayList<>();
     int start = 0;
     for (int end : cutEvenly(rowCounts, taskCount)) {
@@ -215,25 +243,13 @@ final class TaskSizer {
   }
 
   boolean isPreferred(Split split, String workerName) {
-    return workerName.equals(findPreferredWorker(split));
+    Owners owners = findOwners(split);
+    return owners != null && workers.get(owners.firstIndex()).name().equals(workerName);
   }
 
-  /** Rendezvous hashing: a change of membership moves only the splits of the changed worker. */
-  private @Nullable String findPreferredWorker(Split split) {
-    if (!(split instanceof Split.File(FileSplit file))) {
-      return null;
-    }
-    long splitHash = HASH.hashUnencodedChars(file.path()).asLong() + file.startOffset();
-    int bestIndex = 0;
-    long bestScore = Long.MIN_VALUE;
-    for (int i = 0; i < workerHashes.length; i++) {
-      long score = (splitHash ^ workerHashes[i]) * 0x9E3779B97F4A7C15L;
-      score = (score ^ (score >>> 32)) * 0xD6E8FEB86659FD93L;
-      if (score > bestScore) {
-        bestScore = score;
-        bestIndex = i;
-      }
-    }
-    return workers.get(bestIndex).name();
+  private @Nullable Owners findOwners(Split split) {
+    return split instanceof Split.File(FileSplit file)
+        ? placement.findOwners(file.path(), file.startOffset())
+        : null;
   }
 }

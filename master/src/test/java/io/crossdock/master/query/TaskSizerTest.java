@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.storage.CachePlacement;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -42,13 +43,26 @@ class TaskSizerTest {
   }
 
   @Test
-  void placesASplitIndependentlyOfTheOtherSplits() {
-    TaskSizer sizer = new TaskSizer(createWorkers(20), 1);
-    Map<Integer, String> placement =
-        getPlacement(sizer.divideSplitsByWorker(createPlan(1000), List.of(0)));
-    assertThat(placement)
-        .hasSize(1000)
-        .containsAllEntriesOf(getPlacement(sizer.divideSplitsByWorker(createPlan(30), List.of(0))));
+  void placesEachSplitOnOneOfItsTwoOwnersAndBalancesTheWorkers() {
+    List<LiveWorker> workers = createWorkers(32);
+    TaskSizer sizer = new TaskSizer(workers, 1);
+    CachePlacement owners = new CachePlacement(workers.stream().map(LiveWorker::name).toList());
+    Map<Integer, String> small =
+        getPlacement(sizer.divideSplitsByWorker(createPlan(30), List.of(0)));
+    Map<Integer, String> large =
+        getPlacement(sizer.divideSplitsByWorker(createPlan(3200), List.of(0)));
+    int movedCount = 0;
+    for (int i = 0; i < 3200; i++) {
+      CachePlacement.Owners expected = owners.findOwners("file-" + i, 0);
+      String firstOwner = workers.get(expected.firstIndex()).name();
+      assertThat(small.get(i)).isEqualTo(i < 30 ? firstOwner : null);
+      assertThat(large.get(i)).isIn(firstOwner, workers.get(expected.secondIndex()).name());
+      movedCount += firstOwner.equals(large.get(i)) ? 0 : 1;
+    }
+    assertThat(movedCount).isLessThan(3200 / 20);
+    assertThat(workers)
+        .allSatisfy(worker ->
+            assertThat(Collections.frequency(large.values(), worker.name())).isLessThan(107));
   }
 
   @Test

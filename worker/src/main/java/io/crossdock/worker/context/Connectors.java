@@ -1,5 +1,6 @@
 package io.crossdock.worker.context;
 
+import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.connectors.kafka.KafkaScanOperator;
 import io.crossdock.connectors.parquet.ParquetConnector;
 import io.crossdock.connectors.text.TextScanOperator;
@@ -11,7 +12,6 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.WriteResult;
-import io.crossdock.storage.BlobCache;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.memory.MemoryPool;
@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 public final class Connectors {
   private final ParquetConnector parquet;
   private final BlobStore blobStore;
+  private final BlobCache diskCache;
 
   public Connectors(
       BlobStore blobStore,
@@ -32,8 +33,13 @@ public final class Connectors {
       MemoryPool memoryPool,
       boolean isColumnCacheEnabled) {
     this.blobStore = blobStore;
+    this.diskCache = diskCache;
     parquet =
         new ParquetConnector(blobStore, diskCache, ioScheduler, memoryPool, isColumnCacheEnabled);
+  }
+
+  public BlobCache getDiskCache() {
+    return diskCache;
   }
 
   /**

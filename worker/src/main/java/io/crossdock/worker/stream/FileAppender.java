@@ -46,7 +46,12 @@ final class FileAppender implements AutoCloseable {
   private TableWriter getWriter() {
     if (writer == null) {
       writer =
-          new TableWriter(target, worker.blobStore(), worker.ioScheduler(), IoClass.CHECKPOINT);
+          new TableWriter(
+              target,
+              worker.blobStore(),
+              worker.connectors().getDiskCache(),
+              worker.ioScheduler(),
+              IoClass.CHECKPOINT);
     }
     return writer;
   }

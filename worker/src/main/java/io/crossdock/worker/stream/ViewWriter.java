@@ -138,7 +138,12 @@ final class ViewWriter implements ViewSink {
       this.table = table;
       writer =
           new DataFileWriter(
-              target, List.of(), worker.blobStore(), worker.ioScheduler(), IoClass.CHECKPOINT);
+              target,
+              List.of(),
+              worker.blobStore(),
+              worker.connectors().getDiskCache(),
+              worker.ioScheduler(),
+              IoClass.CHECKPOINT);
     }
 
     @Override

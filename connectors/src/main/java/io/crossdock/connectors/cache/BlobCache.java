@@ -1,0 +1,68 @@
+package io.crossdock.connectors.cache;
+
+import io.crossdock.parquet.pruning.ByteRange;
+import io.crossdock.storage.IoClass;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cache of remote files, as scans and table writes use it. Thread-safe. It never changes a
+ * result: what it cannot supply, the caller reads from the blob store.
+ */
+public interface BlobCache {
+  /** Receives the bytes of a new file in order, from one thread at a time. The methods block. */
+  interface FileCopy {
+    void appendBytes(byte[] bytes, int offset, int length);
+
+    /** Called once the file is durable in the blob store. */
+    void finishFile(List<Long> splitOffsets);
+  }
+
+  /** A cache that stores nothing. */
+  BlobCache DISABLED =
+      new BlobCache() {
+        @Override
+        public boolean isOwnedLocally(Section section) {
+          return true;
+        }
+
+        @Override
+        public void recordScan(Section section, IoClass ioClass) {}
+
+        @Override
+        public CompletableFuture<Boolean> loadRanges(
+            Section section, List<ByteRange> ranges, IoClass ioClass) {
+          return CompletableFuture.completedFuture(false);
+        }
+
+        @Override
+        public boolean tryRead(
+            Blob blob, long position, byte[] destination, int offset, int length) {
+          return false;
+        }
+
+        @Override
+        public @Nullable FileCopy startWriteThrough(String location, IoClass ioClass) {
+          return null;
+        }
+      };
+
+  /** Returns whether this worker is one of those that normally scan {@code section}. */
+  boolean isOwnedLocally(Section section);
+
+  /** Counts a scan of {@code section}, also one that finds its columns in memory. Never blocks. */
+  void recordScan(Section section, IoClass ioClass);
+
+  /**
+   * Brings {@code ranges} to the local disk if they are admitted, and gives whether they are there.
+   * The future fails only if the blob store does. Never blocks.
+   */
+  CompletableFuture<Boolean> loadRanges(Section section, List<ByteRange> ranges, IoClass ioClass);
+
+  /** Reads from the local disk. Returns false if a part of the range is missing or corrupt. */
+  boolean tryRead(Blob blob, long position, byte[] destination, int offset, int length);
+
+  /** Returns null if the new file at the unique {@code location} is not worth caching. */
+  @Nullable FileCopy startWriteThrough(String location, IoClass ioClass);
+}

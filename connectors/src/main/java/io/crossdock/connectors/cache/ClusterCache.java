@@ -1,0 +1,233 @@
+package io.crossdock.connectors.cache;
+
+import io.crossdock.connectors.cache.CacheMembers.Member;
+import io.crossdock.connectors.cache.CacheMessage.OfferPages;
+import io.crossdock.connectors.cache.CacheMessage.OfferReason;
+import io.crossdock.connectors.cache.CacheMessage.ReadPages;
+import io.crossdock.parquet.pruning.ByteRange;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.MessageContext;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.rpc.Transport;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.BlobStores;
+import io.crossdock.storage.Defence;
+import io.crossdock.storage.IoClass;
+import io.crossdock.storage.IoScheduler;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * One worker's part of the cache that the workers' disks form together. It decides what is admitted
+ * and what is copied to the owners. See journal/cluster-cache.md.
+ */
+public final class ClusterCache implements BlobCache, AutoCloseable {
+  /**
+   * The resources of the worker.
+   *
+   * @param capacityBytes the limit of {@code directory}; 0 admits nothing
+   */
+  public record Config(Path directory, long capacityBytes, int coreCount) {}
+
+  /** A file up to this size is fetched whole with its footer, in one request. */
+  private static final int SMALL_FILE_BYTES = 512 << 10;
+
+  /** The rate of background copies while queries are active, and while they are not. */
+  private static final long BUSY_COPY_BYTES_PER_CORE_SECOND = 2 << 20;
+
+  private static final long IDLE_COPY_BYTES_PER_CORE_SECOND = 16 << 20;
+
+  private static final int CAPACITY_BYTES_PER_REMEMBERED_SECTION = 256 << 10;
+
+  private final DiskCache disk;
+  private final Transport transport;
+  private final ScanHistory history;
+  private final PageFetcher fetcher;
+  private final PageServer server;
+
+  /** The next query reads these files, so they do not wait behind {@link #backgroundCopies}. */
+  private final CopyQueue queriedFileCopies;
+
+  private final CopyQueue backgroundCopies;
+  private volatile CacheMembers members;
+
+  /** Loads the cache of an earlier process, and starts to answer other workers. Blocks. */
+  public ClusterCache(
+      Config config,
+      Member localMember,
+      BlobStore blobStore,
+      IoScheduler ioScheduler,
+      Transport transport) {
+    this.transport = transport;
+    members = new CacheMembers(localMember, List.of());
+    disk = new DiskCache(config.directory(), config.capacityBytes(), ioScheduler);
+    history = new ScanHistory(config.capacityBytes() / CAPACITY_BYTES_PER_REMEMBERED_SECTION);
+    fetcher = new PageFetcher(disk, blobStore, ioScheduler, transport, () -> members);
+    server = new PageServer(disk, fetcher, ioScheduler);
+    LongSupplier copyRate =
+        () ->
+            config.coreCount()
+                * (history.hasActiveQueries()
+                    ? BUSY_COPY_BYTES_PER_CORE_SECOND
+                    : IDLE_COPY_BYTES_PER_CORE_SECOND);
+    queriedFileCopies = new CopyQueue(disk, fetcher, copyRate);
+    backgroundCopies = new CopyQueue(disk, fetcher, copyRate);
+    transport.registerHandler(CacheMessage.class, this::handleMessage);
+  }
+
+  public void setMembers(CacheMembers members) {
+    this.members = members;
+  }
+
+  @Override
+  public boolean isOwnedLocally(Section section) {
+    return members.isOwnedLocally(section);
+  }
+
+  @Override
+  public void recordScan(Section section, IoClass ioClass) {
+    ScanHistory.SectionUse use = history.recordScan(section, ioClass != IoClass.BATCH);
+    if (!use.isReused()) {
+      return;
+    }
+    RoaringBitmap pages = disk.findCachedPages(section.blob(), Pages.coverSection(section));
+    disk.protectPages(section.blob(), pages);
+    List<Member> owners = members.listRemoteOwners(section);
+    if (Defence.CACHE_REPLICATION.isEnabled()
+        && members.isOwnedLocally(section)
+        && use.recordOffer(Objects.hash(owners, pages.getCardinality()))) {
+      owners.forEach(owner -> sendOffer(owner, section, pages, OfferReason.REUSED));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> loadRanges(
+      Section section, List<ByteRange> ranges, IoClass ioClass) {
+    Blob blob = section.blob();
+    boolean isSmall = blob.sizeBytes() <= SMALL_FILE_BYTES;
+    RoaringBitmap pages =
+        disk.findMissingPages(
+            blob,
+            isSmall
+                ? Pages.coverRange(blob, 0, blob.sizeBytes())
+                : Pages.coverRanges(blob, ranges));
+    if (pages.isEmpty() || !disk.canAdmit(Pages.countBytes(pages))) {
+      return CompletableFuture.completedFuture(pages.isEmpty());
+    }
+    // Most batch input is read once, but every worker that scans a part of a file reads its footer.
+    boolean isAdmitted =
+        ioClass != IoClass.BATCH
+            || section.equals(Section.ofMetadata(blob))
+            || history.isReused(section);
+    return fetcher
+        .fetchPages(
+            section,
+            pages,
+            isAdmitted ? PageFetcher.Mode.THROUGH_OWNERS : PageFetcher.Mode.CACHED_ONLY,
+            ioClass)
+        .thenApply(_ -> disk.findMissingPages(blob, pages).isEmpty());
+  }
+
+  @Override
+  public boolean tryRead(Blob blob, long position, byte[] destination, int offset, int length) {
+    return disk.tryRead(blob, position, destination, offset, length);
+  }
+
+  /**
+   * Caches the files of tables that queries read. Other batch output is cached only while no query
+   * is active, because its copies would take network and disk bandwidth from the queries.
+   */
+  @Override
+  public @Nullable FileCopy startWriteThrough(String location, IoClass ioClass) {
+    if (!BlobStores.isRemote(location) || !disk.canAdmit(0) || !Defence.WRITE_THROUGH.isEnabled()) {
+      return null;
+    }
+    if (history.isInQueriedTable(location)) {
+      return new WrittenFileCopy(location, OfferReason.WRITTEN_TO_QUERIED_TABLE);
+    }
+    return ioClass == IoClass.BATCH && !history.hasActiveQueries()
+        ? new WrittenFileCopy(location, OfferReason.WRITTEN)
+        : null;
+  }
+
+  /** Stores a file on the local disk, from which its owners then copy it at their own rate. */
+  private final class WrittenFileCopy implements FileCopy {
+    private final String location;
+    private final OfferReason reason;
+    private final PageWriter writer;
+
+    WrittenFileCopy(String location, OfferReason reason) {
+      this.location = location;
+      this.reason = reason;
+      writer = new PageWriter(disk, new Blob(location, Long.MAX_VALUE, 0), 0);
+    }
+
+    @Override
+    public void appendBytes(byte[] bytes, int offset, int length) {
+      writer.write(bytes, offset, length);
+    }
+
+    /** Only the first owner gets an offer. It makes one to the second when a section is reused. */
+    @Override
+    public void finishFile(List<Long> splitOffsets) {
+      writer.storeBuffer();
+      Blob blob = new Blob(location, writer.getPosition(), 0);
+      for (int i = 0; i < splitOffsets.size(); i++) {
+        Section section =
+            new Section(
+                blob,
+                i == 0 ? 0 : splitOffsets.get(i),
+                i + 1 < splitOffsets.size() ? splitOffsets.get(i + 1) : blob.sizeBytes());
+        sendOffer(
+            members.listOwners(section).getFirst(), section, Pages.coverSection(section), reason);
+      }
+    }
+  }
+
+  private void sendOffer(Member owner, Section section, RoaringBitmap pages, OfferReason reason) {
+    if (!members.isLocal(owner) && !pages.isEmpty()) {
+      transport
+          .getConnection(owner.address())
+          .send(Lane.QUERY, new OfferPages(section, pages.toArray(), reason));
+    }
+  }
+
+  private void handleMessage(CacheMessage message, MessageContext origin) {
+    switch (message) {
+      case ReadPages request -> server.handleRequest(request, origin);
+      case OfferPages offer -> handleOffer(offer, origin.getConnection().getRemoteAddress());
+    }
+  }
+
+  private void handleOffer(OfferPages offer, NodeAddress sender) {
+    Blob blob = offer.section().blob();
+    RoaringBitmap pages = RoaringBitmap.bitmapOf(offer.pages());
+    boolean isReused = offer.reason() == OfferReason.REUSED;
+    if (isReused && disk.isFullOfActiveData()) {
+      // A second copy would evict the only copy of another section.
+      return;
+    }
+    if (isReused) {
+      disk.protectPages(blob, pages);
+    }
+    RoaringBitmap missingPages = disk.findMissingPages(blob, pages);
+    missingPages.runOptimize();
+    if (!missingPages.isEmpty() && disk.canAdmit(Pages.countBytes(missingPages))) {
+      (offer.reason() == OfferReason.WRITTEN_TO_QUERIED_TABLE
+              ? queriedFileCopies
+              : backgroundCopies)
+          .addCopy(new CopyQueue.Copy(sender, offer.section(), missingPages, isReused));
+    }
+  }
+
+  @Override
+  public void close() {
+    queriedFileCopies.close();
+    backgroundCopies.close();
+  }
+}

@@ -1,0 +1,370 @@
+package io.crossdock.connectors.cache;
+
+import static io.crossdock.connectors.cache.ExtentFile.EXTENT_BYTES;
+import static io.crossdock.connectors.cache.ExtentFile.PAGE_COUNT;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import io.crossdock.connectors.cache.ExtentFile.ExtentKey;
+import io.crossdock.storage.Counter;
+import io.crossdock.storage.IoClass;
+import io.crossdock.storage.IoScheduler;
+import io.crossdock.storage.LocalFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Pages of immutable objects on a worker's local disk, which survive a restart. Thread-safe. A
+ * failure of the disk is a cache miss and never an error.
+ *
+ * <p>Eviction is a segmented LRU over extents. An extent is probationary until {@link
+ * #protectPages} is called, so data that is written or read once never evicts data that is reused.
+ */
+final class DiskCache {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
+
+  private static final double MAX_PROTECTED_SHARE = 0.9;
+
+  /** Bounds the number of files, and the heap memory of their index. */
+  private static final int MIN_EXTENT_WEIGHT_BYTES = 256 << 10;
+
+  /** Bounds the dirty data, which delays the fsync of a checkpoint. Beyond it, writers sync. */
+  private static final long MAX_UNSYNCED_BYTES = 128 << 20;
+
+  /** The kernel writes back smaller amounts, which saves a journal commit for each small file. */
+  private static final long MIN_SYNC_BYTES = 512 << 10;
+
+  private static final int READ_BUFFER_BYTES = 8 * Pages.PAGE_BYTES;
+  private static final Duration WRITE_RETRY_DELAY = Duration.ofSeconds(30);
+  private static final Duration ACTIVE_PERIOD = Duration.ofMinutes(10);
+
+  private static final Counter READ_BYTES = Counter.forName("disk_cache_read_bytes");
+  private static final Counter WRITTEN_BYTES = Counter.forName("disk_cache_written_bytes");
+  private static final Counter FAILURE_COUNT = Counter.forName("disk_cache_failure_count");
+
+  /** The fields are guarded by the cache. */
+  private static final class Extent {
+    final ExtentFile file;
+    final RoaringBitmap pages;
+    long unsyncedBytes;
+    long lastUseNanos = System.nanoTime() - ACTIVE_PERIOD.toNanos();
+
+    Extent(ExtentFile file, RoaringBitmap pages) {
+      this.file = file;
+      this.pages = pages;
+    }
+
+    long getWeightBytes() {
+      return Math.max(MIN_EXTENT_WEIGHT_BYTES, Pages.countBytes(pages));
+    }
+  }
+
+  /**
+   * Extents in the order of their last insertion. An extent's weight is constant while it is in.
+   */
+  private static final class Segment {
+    final SequencedMap<ExtentKey, Extent> extents = new LinkedHashMap<>();
+    long sizeBytes;
+
+    void addExtent(Extent extent) {
+      extents.put(extent.file.key(), extent);
+      sizeBytes += extent.getWeightBytes();
+    }
+
+    boolean removeExtent(Extent extent) {
+      boolean isRemoved = extents.remove(extent.file.key(), extent);
+      sizeBytes -= isRemoved ? extent.getWeightBytes() : 0;
+      return isRemoved;
+    }
+
+    Extent removeOldest() {
+      Extent extent = extents.firstEntry().getValue();
+      removeExtent(extent);
+      return extent;
+    }
+  }
+
+  private final Path directory;
+  private final long capacityBytes;
+  private final IoScheduler ioScheduler;
+  private final Segment probationary = new Segment();
+  private final Segment protectedSegment = new Segment();
+  private final Queue<ByteBuffer> freeBuffers = new ConcurrentLinkedQueue<>();
+  private final AtomicLong syncingBytes = new AtomicLong();
+  private volatile long writeRetryNanos = System.nanoTime();
+  private volatile boolean hasLoggedFailure;
+
+  /** Loads the extents in {@code directory}, and deletes its other files. Blocks. */
+  DiskCache(Path directory, long capacityBytes, IoScheduler ioScheduler) {
+    this.directory = directory;
+    this.capacityBytes = capacityBytes;
+    this.ioScheduler = ioScheduler;
+    try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
+      paths.toList().parallelStream().forEach(this::loadExtent);
+    } catch (IOException | UncheckedIOException failure) {
+      recordFailure(failure);
+    }
+  }
+
+  private void loadExtent(Path path) {
+    ExtentFile file = ExtentFile.parsePath(path);
+    try {
+      if (file != null && addLoadedExtent(file, file.readHeader())) {
+        return;
+      }
+    } catch (IOException failure) {
+      recordFailure(failure);
+    }
+    deleteFile(path);
+  }
+
+  private synchronized boolean addLoadedExtent(ExtentFile file, ExtentFile.Header header) {
+    if (findExtent(file.key()) != null) {
+      return false;
+    }
+    (header.isProtected() ? protectedSegment : probationary)
+        .addExtent(new Extent(file, header.pages()));
+    evictExtents();
+    return true;
+  }
+
+  /** Returns whether {@code byteCount} new bytes would stay long enough to be read. */
+  boolean canAdmit(long byteCount) {
+    return Math.max(byteCount, MIN_EXTENT_WEIGHT_BYTES) <= capacityBytes * (1 - MAX_PROTECTED_SHARE)
+        && System.nanoTime() - writeRetryNanos >= 0;
+  }
+
+  /** Returns whether a further protected extent would displace one that was used recently. */
+  synchronized boolean isFullOfActiveData() {
+    Map.Entry<ExtentKey, Extent> oldest = protectedSegment.extents.firstEntry();
+    return oldest != null
+        && protectedSegment.sizeBytes + EXTENT_BYTES > capacityBytes * MAX_PROTECTED_SHARE
+        && System.nanoTime() - oldest.getValue().lastUseNanos < ACTIVE_PERIOD.toNanos();
+  }
+
+  /** Returns a new set with those of {@code pages} that are not cached. Never blocks. */
+  RoaringBitmap findMissingPages(Blob blob, RoaringBitmap pages) {
+    List<ExtentKey> keys = listKeys(blob, pages);
+    RoaringBitmap missingPages = pages.clone();
+    synchronized (this) {
+      for (ExtentKey key : keys) {
+        Extent extent = findExtent(key);
+        if (extent != null) {
+          missingPages.andNot(extent.pages);
+        }
+      }
+    }
+    return missingPages;
+  }
+
+  RoaringBitmap findCachedPages(Blob blob, RoaringBitmap pages) {
+    return RoaringBitmap.andNot(pages, findMissingPages(blob, pages));
+  }
+
+  /** Makes the extents of {@code pages} the last to be evicted. Never blocks. */
+  void protectPages(Blob blob, RoaringBitmap pages) {
+    listKeys(blob, pages).forEach(this::protectExtent);
+  }
+
+  private synchronized void protectExtent(ExtentKey key) {
+    Extent extent = findExtent(key);
+    if (extent != null) {
+      if (removeExtent(extent) == probationary) {
+        ioScheduler.run(IoClass.REPLICATION, extent.file::writeProtectionFlag);
+      }
+      extent.lastUseNanos = System.nanoTime();
+      protectedSegment.addExtent(extent);
+      evictExtents();
+    }
+  }
+
+  /** Returns false if a page of the range is missing or corrupt. Blocks. */
+  boolean tryRead(Blob blob, long position, byte[] destination, int offset, int length) {
+    if (position < 0
+        || position + length > blob.sizeBytes()
+        || !findMissingPages(blob, Pages.coverRange(blob, position, position + length)).isEmpty()) {
+      return false;
+    }
+    HashCode blobHash = hashBlob(blob);
+    for (int done = 0; done < length; ) {
+      int index = (int) ((position + done) / EXTENT_BYTES);
+      int start = (int) ((position + done) % EXTENT_BYTES);
+      int count = Math.min(length - done, EXTENT_BYTES - start);
+      int extentBytes =
+          (int) Math.min(EXTENT_BYTES, blob.sizeBytes() - (long) index * EXTENT_BYTES);
+      Extent extent = findExtent(new ExtentKey(blobHash, index));
+      if (extent == null
+          || !tryReadExtent(
+              extent, start, ByteBuffer.wrap(destination, offset + done, count), extentBytes)) {
+        return false;
+      }
+      done += count;
+    }
+    READ_BYTES.add(length);
+    return true;
+  }
+
+  private boolean tryReadExtent(
+      Extent extent, int position, ByteBuffer destination, int extentBytes) {
+    ByteBuffer buffer =
+        Objects.requireNonNullElseGet(
+            freeBuffers.poll(), () -> ByteBuffer.allocateDirect(READ_BUFFER_BYTES));
+    try {
+      extent.file.readRange(position, destination, extentBytes, buffer);
+      return true;
+    } catch (IOException failure) {
+      if (removeExtent(extent) != null) {
+        deleteFile(extent.file.path());
+        recordFailure(failure);
+      }
+      return false;
+    } finally {
+      freeBuffers.add(buffer);
+    }
+  }
+
+  /**
+   * Stores whole pages from the aligned {@code position} on; the last page of the object can be
+   * short. Blocks.
+   */
+  void writePages(Blob blob, long position, byte[] source, int offset, int length) {
+    HashCode blobHash = hashBlob(blob);
+    for (int done = 0; done < length && canAdmit(0); ) {
+      int start = (int) ((position + done) % EXTENT_BYTES);
+      int count = Math.min(length - done, EXTENT_BYTES - start);
+      Extent extent = openExtent(new ExtentKey(blobHash, (int) ((position + done) / EXTENT_BYTES)));
+      try {
+        extent.file.writePages(start, source, offset + done, count);
+        syncExtent(extent.file, addPages(extent, position + done, count));
+      } catch (IOException failure) {
+        writeRetryNanos = System.nanoTime() + WRITE_RETRY_DELAY.toNanos();
+        recordFailure(failure);
+      }
+      WRITTEN_BYTES.add(count);
+      done += count;
+    }
+  }
+
+  private synchronized Extent openExtent(ExtentKey key) {
+    Extent extent = findExtent(key);
+    if (extent == null) {
+      extent = new Extent(ExtentFile.create(directory, key), new RoaringBitmap());
+      probationary.addExtent(extent);
+    }
+    return extent;
+  }
+
+  /** Publishes written pages, and returns the number of bytes that the caller must sync. */
+  private synchronized long addPages(Extent extent, long position, int length) {
+    Segment segment = removeExtent(extent);
+    if (segment == null) {
+      // The extent was evicted during the write, which may have created its file again.
+      deleteFile(extent.file.path());
+      return 0;
+    }
+    extent.pages.add(
+        position / Pages.PAGE_BYTES, Math.ceilDiv(position + length, Pages.PAGE_BYTES));
+    extent.pages.runOptimize();
+    segment.addExtent(extent);
+    evictExtents();
+    extent.unsyncedBytes += length;
+    long syncBytes = extent.unsyncedBytes < MIN_SYNC_BYTES ? 0 : extent.unsyncedBytes;
+    extent.unsyncedBytes -= syncBytes;
+    return syncBytes;
+  }
+
+  private void syncExtent(ExtentFile file, long byteCount) {
+    if (byteCount == 0) {
+      return;
+    }
+    Runnable sync =
+        () -> {
+          try {
+            file.syncData();
+          } catch (IOException failure) {
+            LOG.debug("Cannot sync {}, which may have been evicted", file.path(), failure);
+          } finally {
+            syncingBytes.addAndGet(-byteCount);
+          }
+        };
+    if (syncingBytes.addAndGet(byteCount) > MAX_UNSYNCED_BYTES) {
+      sync.run();
+    } else {
+      ioScheduler.run(IoClass.REPLICATION, sync::run);
+    }
+  }
+
+  private synchronized void evictExtents() {
+    while (protectedSegment.sizeBytes > capacityBytes * MAX_PROTECTED_SHARE) {
+      probationary.addExtent(protectedSegment.removeOldest());
+    }
+    while (probationary.sizeBytes + protectedSegment.sizeBytes > capacityBytes) {
+      deleteFile(probationary.removeOldest().file.path());
+    }
+  }
+
+  private synchronized @Nullable Extent findExtent(ExtentKey key) {
+    Extent extent = protectedSegment.extents.get(key);
+    return extent != null ? extent : probationary.extents.get(key);
+  }
+
+  /** Returns the segment that had {@code extent}, or null if the extent has been evicted. */
+  private synchronized @Nullable Segment removeExtent(Extent extent) {
+    if (protectedSegment.removeExtent(extent)) {
+      return protectedSegment;
+    }
+    return probationary.removeExtent(extent) ? probationary : null;
+  }
+
+  private void deleteFile(Path path) {
+    ioScheduler.run(IoClass.BATCH, () -> LocalFiles.deleteRecursively(path));
+  }
+
+  private static List<ExtentKey> listKeys(Blob blob, RoaringBitmap pages) {
+    HashCode blobHash = hashBlob(blob);
+    List<ExtentKey> keys = new ArrayList<>();
+    for (long page = pages.nextValue(0); page >= 0; ) {
+      int index = (int) (page / PAGE_COUNT);
+      keys.add(new ExtentKey(blobHash, index));
+      page = pages.nextValue((index + 1) * PAGE_COUNT);
+    }
+    return keys;
+  }
+
+  /** A unique location needs no size, so its pages can be stored while it is being written. */
+  private static HashCode hashBlob(Blob blob) {
+    return Hashing.sha256()
+        .newHasher()
+        .putLong(blob.contentVersion())
+        .putLong(blob.contentVersion() == 0 ? 0 : blob.sizeBytes())
+        .putString(blob.location(), StandardCharsets.UTF_8)
+        .hash();
+  }
+
+  private void recordFailure(Exception failure) {
+    FAILURE_COUNT.add(1);
+    if (!hasLoggedFailure) {
+      hasLoggedFailure = true;
+      LOG.warn("The disk cache in {} failed; its pages are fetched again", directory, failure);
+    }
+  }
+}

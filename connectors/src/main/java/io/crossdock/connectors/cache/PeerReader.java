@@ -1,0 +1,101 @@
+package io.crossdock.connectors.cache;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crossdock.connectors.cache.CacheMessage.PagesReply;
+import io.crossdock.connectors.cache.CacheMessage.ReadPages;
+import io.crossdock.parquet.pruning.ByteRange;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.rpc.Transport;
+import io.crossdock.storage.Counter;
+import io.crossdock.storage.IoClass;
+import io.crossdock.storage.IoScheduler;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies pages from the caches of other workers to the local one. Thread-safe. */
+final class PeerReader {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerReader.class);
+
+  /** An owner that waits for the blob store replies well within this time that it is pending. */
+  static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration BULK_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Longer than the masters need to remove a frozen worker from their lists. */
+  private static final Duration SUSPICION_PERIOD = Duration.ofSeconds(5);
+
+  private static final Counter READ_BYTES = Counter.forName("peer_cache_read_bytes");
+  private static final Counter COPIED_BYTES = Counter.forName("peer_cache_copied_bytes");
+  private static final Counter FAILURE_COUNT = Counter.forName("peer_cache_failure_count");
+
+  /** A timeout of bulk traffic says nothing about the lane of queries. */
+  private record PeerLane(NodeAddress peer, Lane lane) {}
+
+  private final DiskCache disk;
+  private final IoScheduler ioScheduler;
+  private final Transport transport;
+  private final Cache<PeerLane, Boolean> suspectedLanes =
+      Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(SUSPICION_PERIOD).build();
+
+  PeerReader(DiskCache disk, IoScheduler ioScheduler, Transport transport) {
+    this.disk = disk;
+    this.ioScheduler = ioScheduler;
+    this.transport = transport;
+  }
+
+  /**
+   * Copies those {@code pages} that {@code peer} supplies, and returns the others. A failure of the
+   * peer does not fail the future.
+   *
+   * @param mayFetch whether the peer fetches the pages that it does not have
+   */
+  CompletableFuture<RoaringBitmap> copyPages(
+      NodeAddress peer, Section section, RoaringBitmap pages, boolean mayFetch, IoClass ioClass) {
+    boolean isBulk = ioClass.compareTo(IoClass.BATCH) >= 0;
+    PeerLane peerLane = new PeerLane(peer, isBulk ? Lane.BULK : Lane.QUERY);
+    if (pages.isEmpty() || suspectedLanes.getIfPresent(peerLane) != null) {
+      return CompletableFuture.completedFuture(pages);
+    }
+    return transport
+        .getConnection(peer)
+        .request(
+            peerLane.lane(),
+            new ReadPages(section, pages.toArray(), mayFetch, ioClass),
+            PagesReply.class,
+            isBulk ? BULK_TIMEOUT : QUERY_TIMEOUT)
+        .thenCompose(response -> {
+          if (response.payload().length == 0) {
+            return response.message().isPending()
+                ? copyPages(peer, section, pages, mayFetch, ioClass)
+                : CompletableFuture.completedFuture(pages);
+          }
+          RoaringBitmap received = RoaringBitmap.bitmapOf(response.message().pages());
+          (ioClass == IoClass.REPLICATION ? COPIED_BYTES : READ_BYTES)
+              .add(response.payload().length);
+          return ioScheduler
+              .run(ioClass, () -> storePages(section.blob(), received, response.payload()))
+              .thenCompose(_ ->
+                  copyPages(
+                      peer, section, RoaringBitmap.andNot(pages, received), mayFetch, ioClass));
+        })
+        .exceptionally(failure -> {
+          LOG.debug("Cannot read {} from the cache of {}", section, peer, failure);
+          FAILURE_COUNT.add(1);
+          suspectedLanes.put(peerLane, true);
+          return pages;
+        });
+  }
+
+  private void storePages(Blob blob, RoaringBitmap pages, byte[] payload) {
+    int offset = 0;
+    for (ByteRange range : Pages.listRanges(blob, pages, 0, payload.length)) {
+      disk.writePages(blob, range.offset(), payload, offset, range.length());
+      offset += range.length();
+    }
+  }
+}

@@ -1,0 +1,368 @@
+package io.crossdock.connectors.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crossdock.connectors.cache.CacheMembers.Member;
+import io.crossdock.parquet.pruning.ByteRange;
+import io.crossdock.rpc.NettyTransport;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.rpc.Transport;
+import io.crossdock.rpc.TransportConfig;
+import io.crossdock.storage.BlobReader;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.CachePlacement;
+import io.crossdock.storage.IoClass;
+import io.crossdock.storage.IoScheduler;
+import io.crossdock.storage.LocalFiles;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Caches with real transports and disks, over a blob store whose objects all have one content. */
+@Timeout(300)
+class ClusterCacheTest {
+  private static final int FILE_BYTES = ExtentFile.EXTENT_BYTES + 1_234_567;
+  private static final int SECTION_BYTES = 700_001;
+  private static final long CAPACITY_BYTES = 40 << 20;
+
+  private final byte[] contents = new byte[FILE_BYTES];
+  private final Blob blob = createBlob("a");
+  private final List<Node> nodes = new ArrayList<>();
+  private final AtomicLong storeBytes = new AtomicLong();
+  private final AtomicLong storeRequestCount = new AtomicLong();
+  private volatile IoScheduler.IoAction beforeStoreRead = () -> {};
+
+  @TempDir Path directory;
+
+  ClusterCacheTest() {
+    new Random(1).nextBytes(contents);
+  }
+
+  private final class StoreReader implements BlobReader {
+    @Override
+    public long getSizeBytes() {
+      return FILE_BYTES;
+    }
+
+    @Override
+    public void readFully(long position, byte[] destination, int offset, int length)
+        throws IOException {
+      beforeStoreRead.run();
+      storeBytes.addAndGet(length);
+      storeRequestCount.incrementAndGet();
+      System.arraycopy(contents, (int) position, destination, offset, length);
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private record Node(
+      Member member, Transport transport, IoScheduler ioScheduler, ClusterCache cache) {}
+
+  private static NettyTransport bindTransport() throws IOException {
+    return NettyTransport.bind(new TransportConfig(new NodeAddress("127.0.0.1", 0), "secret", 1));
+  }
+
+  private Node startNode(String name) throws IOException {
+    NettyTransport transport = bindTransport();
+    IoScheduler ioScheduler = new IoScheduler(32);
+    Member member = new Member(name, System.nanoTime(), transport.getLocalAddress());
+    BlobStore store =
+        (BlobStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {BlobStore.class},
+                (_, _, _) -> new StoreReader());
+    ClusterCache.Config config =
+        new ClusterCache.Config(directory.resolve(name), CAPACITY_BYTES, 64);
+    Node node =
+        new Node(
+            member,
+            transport,
+            ioScheduler,
+            new ClusterCache(config, member, store, ioScheduler, transport));
+    transport.startAccepting();
+    nodes.add(node);
+    updateMembers();
+    return node;
+  }
+
+  private void startNodes(int count) throws IOException {
+    for (int i = 0; i < count; i++) {
+      startNode("worker-" + i);
+    }
+  }
+
+  /** The other nodes still list {@code node} until {@link #updateMembers}. */
+  private void stopNode(Node node) {
+    nodes.remove(node);
+    node.transport().close();
+    node.cache().close();
+    node.ioScheduler().close();
+  }
+
+  @AfterEach
+  void stopNodes() {
+    List.copyOf(nodes).forEach(this::stopNode);
+  }
+
+  private void updateMembers() {
+    for (Node node : nodes) {
+      List<Member> peers =
+          nodes.stream().filter(peer -> !peer.equals(node)).map(Node::member).toList();
+      node.cache().setMembers(new CacheMembers(node.member(), peers));
+    }
+  }
+
+  private static Blob createBlob(String tableName) {
+    return new Blob("s3://bucket/" + tableName + "/data/file", FILE_BYTES, 0);
+  }
+
+  private static List<Section> listSections(Blob file) {
+    return LongStream.iterate(0, start -> start < file.sizeBytes(), start -> start + SECTION_BYTES)
+        .mapToObj(
+            start -> new Section(file, start, Math.min(file.sizeBytes(), start + SECTION_BYTES)))
+        .toList();
+  }
+
+  /** Reads {@code section} as a scan does, and verifies its bytes. */
+  private CompletableFuture<Void> scanSection(Node node, Section section, IoClass ioClass) {
+    int start = (int) section.startOffset();
+    int length = (int) section.endOffset() - start;
+    node.cache().recordScan(section, ioClass);
+    return node.cache()
+        .loadRanges(section, List.of(new ByteRange(start, length, 0)), ioClass)
+        .thenCompose(_ ->
+            node.ioScheduler()
+                .run(
+                    ioClass,
+                    () -> {
+                      byte[] bytes = new byte[length];
+                      new CachedReader(node.cache(), section.blob(), new StoreReader())
+                          .readFully(start, bytes, 0, length);
+                      assertThat(Arrays.mismatch(bytes, 0, length, contents, start, start + length))
+                          .isEqualTo(-1);
+                    }));
+  }
+
+  /** Scans all of {@code file} on each of {@code readers} at once; returns the store's bytes. */
+  private long scanFile(List<Node> readers, Blob file, IoClass ioClass) {
+    long previousBytes = storeBytes.get();
+    readers.stream()
+        .flatMap(
+            node -> listSections(file).stream().map(section -> scanSection(node, section, ioClass)))
+        .toList()
+        .forEach(CompletableFuture::join);
+    return storeBytes.get() - previousBytes;
+  }
+
+  private long queryOnAllNodes() {
+    return scanFile(nodes, blob, IoClass.QUERY);
+  }
+
+  private List<Node> listOwners(Section section) {
+    CachePlacement.Owners owners =
+        new CachePlacement(nodes.stream().map(node -> node.member().name()).toList())
+            .findOwners(section.blob().location(), section.startOffset());
+    return List.of(nodes.get(owners.firstIndex()), nodes.get(owners.secondIndex()));
+  }
+
+  private static void waitUntilCached(Node node, Section section) throws InterruptedException {
+    byte[] bytes = new byte[(int) (section.endOffset() - section.startOffset())];
+    while (!node.cache().tryRead(section.blob(), section.startOffset(), bytes, 0, bytes.length)) {
+      Thread.sleep(10);
+    }
+  }
+
+  /** Adjacent sections share a page, which each of their owners fetches. */
+  private static void assertIsOneCopy(long byteCount) {
+    assertThat(byteCount).isBetween((long) FILE_BYTES, FILE_BYTES * 103L / 100);
+  }
+
+  @Test
+  void fetchesOnceForConcurrentReadersOfASlowStore() throws IOException {
+    startNodes(4);
+    beforeStoreRead =
+        () -> Uninterruptibles.sleepUninterruptibly(PeerReader.QUERY_TIMEOUT.plusMillis(500));
+    assertIsOneCopy(
+        scanFile(Stream.concat(nodes.stream(), nodes.stream()).toList(), blob, IoClass.QUERY));
+  }
+
+  @Test
+  void fetchesASmallFileWithOneRequest() throws IOException {
+    Node node = startNode("worker");
+    Blob small = new Blob(blob.location(), 300_000, 1);
+    node.cache()
+        .loadRanges(Section.ofMetadata(small), List.of(small.getTailRange()), IoClass.QUERY)
+        .join();
+    scanFile(nodes, small, IoClass.QUERY);
+    assertThat(storeRequestCount).hasValue(1);
+  }
+
+  @Test
+  void admitsBatchInputAtItsSecondScan() throws IOException {
+    startNodes(1);
+    assertThat(Stream.generate(() -> scanFile(nodes, blob, IoClass.BATCH)).limit(3))
+        .containsExactly((long) FILE_BYTES, (long) FILE_BYTES, 0L);
+  }
+
+  @Test
+  void keepsPagesAcrossARestartButNotForAnotherVersion() throws IOException {
+    startNodes(2);
+    queryOnAllNodes();
+    stopNodes();
+    startNodes(2);
+    assertThat(queryOnAllNodes()).isZero();
+    contents[0] ^= 1;
+    assertIsOneCopy(scanFile(nodes, new Blob(blob.location(), FILE_BYTES, 7), IoClass.QUERY));
+  }
+
+  /** What a power loss or a bad disk can leave in an extent file. */
+  enum Damage {
+    FLIPPED_BIT,
+    TRUNCATED,
+    EMPTY,
+    UNWRITTEN_PAGES,
+    UNWRITTEN_HEADER,
+    CONTENTS_OF_ANOTHER_FILE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replacesDamagedPagesAfterARestart(Damage damage) throws IOException {
+    startNodes(1);
+    queryOnAllNodes();
+    stopNodes();
+    List<Path> files = MoreFiles.listFiles(directory.resolve("worker-0"));
+    assertThat(files).hasSize(2);
+    byte[] bytes = Files.readAllBytes(files.getFirst());
+    switch (damage) {
+      case FLIPPED_BIT -> bytes[bytes.length - 1] ^= 1;
+      case TRUNCATED -> bytes = Arrays.copyOf(bytes, bytes.length - 1);
+      case EMPTY -> bytes = new byte[0];
+      case UNWRITTEN_PAGES -> Arrays.fill(bytes, 100_000, 200_000, (byte) 0);
+      case UNWRITTEN_HEADER -> Arrays.fill(bytes, 0, 4096, (byte) 0);
+      case CONTENTS_OF_ANOTHER_FILE -> bytes = Files.readAllBytes(files.getLast());
+    }
+    Files.write(files.getFirst(), bytes);
+    startNodes(1);
+    assertThat(queryOnAllNodes()).isPositive();
+    queryOnAllNodes();
+    assertThat(queryOnAllNodes()).isZero();
+  }
+
+  @Test
+  void readsFromTheStoreIfAnOwnerCannotWriteItsDisk() throws IOException {
+    Files.createFile(directory.resolve("worker-0"));
+    startNodes(2);
+    queryOnAllNodes();
+    assertThat(queryOnAllNodes()).isEqualTo(FILE_BYTES);
+  }
+
+  @Test
+  void needsNoStoreAfterTheLossAndReplacementOfAnOwner() throws Exception {
+    startNodes(4);
+    for (Section section : listSections(blob)) {
+      List<Node> owners = listOwners(section);
+      scanSection(owners.getFirst(), section, IoClass.QUERY).join();
+      scanSection(owners.getFirst(), section, IoClass.QUERY).join();
+      waitUntilCached(owners.getLast(), section);
+    }
+    Node lost = listOwners(listSections(blob).getFirst()).getFirst();
+    stopNode(lost);
+    assertThat(scanFile(nodes.subList(0, 1), blob, IoClass.QUERY)).isZero();
+    updateMembers();
+    assertThat(scanFile(nodes.subList(1, 2), blob, IoClass.QUERY)).isZero();
+    LocalFiles.deleteRecursively(directory.resolve(lost.member().name()));
+    assertThat(scanFile(List.of(startNode(lost.member().name())), blob, IoClass.QUERY)).isZero();
+  }
+
+  @Test
+  void readsFromTheStoreIfAnOwnerDoesNotReply() throws IOException {
+    try (NettyTransport frozen = bindTransport()) {
+      AtomicLong requestCount = new AtomicLong();
+      frozen.registerHandler(CacheMessage.class, (_, _) -> requestCount.incrementAndGet());
+      frozen.startAccepting();
+      Node node = startNode("worker");
+      node.cache()
+          .setMembers(
+              new CacheMembers(
+                  node.member(), List.of(new Member("frozen", 1, frozen.getLocalAddress()))));
+      assertIsOneCopy(queryOnAllNodes());
+      assertThat(requestCount).hasPositiveValue();
+    }
+  }
+
+  @Test
+  void reportsAFailureOfTheStoreAndThenRecovers() throws IOException {
+    startNodes(3);
+    beforeStoreRead =
+        () -> {
+          throw new NoSuchFileException(blob.location());
+        };
+    for (Node node : nodes) {
+      assertThatThrownBy(scanSection(node, listSections(blob).getFirst(), IoClass.QUERY)::join)
+          .hasCauseInstanceOf(NoSuchFileException.class);
+    }
+    beforeStoreRead = () -> {};
+    assertIsOneCopy(queryOnAllNodes());
+  }
+
+  private void writeFile(Node node, Blob file) {
+    BlobCache.FileCopy copy =
+        Objects.requireNonNull(node.cache().startWriteThrough(file.location(), IoClass.BATCH));
+    copy.appendBytes(contents, 0, 4);
+    copy.appendBytes(contents, 4, FILE_BYTES - 4);
+    copy.finishFile(listSections(file).stream().map(Section::startOffset).toList());
+  }
+
+  @Test
+  void writesThroughToTheOwnersUnlessQueriesReadOnlyOtherTables() throws Exception {
+    startNodes(3);
+    writeFile(nodes.getFirst(), blob);
+    for (Section section : listSections(blob)) {
+      waitUntilCached(listOwners(section).getFirst(), section);
+    }
+    assertThat(queryOnAllNodes()).isZero();
+    ClusterCache cache = nodes.getFirst().cache();
+    assertThat(cache.startWriteThrough(blob.location() + "-2", IoClass.CHECKPOINT)).isNotNull();
+    assertThat(cache.startWriteThrough(createBlob("b").location(), IoClass.CHECKPOINT)).isNull();
+    cache.recordScan(listSections(blob).getFirst(), IoClass.QUERY);
+    assertThat(cache.startWriteThrough(createBlob("b").location(), IoClass.BATCH)).isNull();
+  }
+
+  @Test
+  void dataThatIsWrittenOrReadOnceDoesNotEvictReusedData() throws Exception {
+    Node node = startNode("worker");
+    queryOnAllNodes();
+    queryOnAllNodes();
+    for (int i = 0; i < 5; i++) {
+      Blob other = createBlob("other-" + i);
+      scanFile(nodes, other, IoClass.QUERY);
+      writeFile(node, new Blob(other.location() + "-2", FILE_BYTES, 0));
+    }
+    assertThat(queryOnAllNodes()).isZero();
+    assertThat(scanFile(nodes, createBlob("other-0"), IoClass.QUERY)).isEqualTo(FILE_BYTES);
+  }
+}
