@@ -33,6 +33,15 @@ record BlockPage(PageHeader header, List<ByteBuffer> frames) {
         request.ioClass(), () -> Objects.requireNonNull(new Builder(request, true).build(lookup)));
   }
 
+  /** Answers from a segment that may be in S3. */
+  static CompletableFuture<BlockPage> readBlob(
+      ReadBlocks request, SegmentContents.Blob blob, IoScheduler ioScheduler) {
+    return ioScheduler.submitRemote(
+        request.ioClass(),
+        "",
+        () -> Objects.requireNonNull(new Builder(request, true).build(_ -> blob)));
+  }
+
   private static final class Builder {
     private enum Outcome {
       SEGMENT_FINISHED,

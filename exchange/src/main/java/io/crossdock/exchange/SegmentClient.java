@@ -132,8 +132,8 @@ public final class SegmentClient {
       if (localSegments != null) {
         sources.add(new DirectSource(localSegments, ioScheduler));
       }
-      SegmentContents blob = new SegmentContents.Blob(blobStore, segment.blobLocation());
-      sources.add(new DirectSource(_ -> blob, ioScheduler));
+      SegmentContents.Blob blob = new SegmentContents.Blob(blobStore, segment.blobLocation());
+      sources.add(request -> BlockPage.readBlob(request, blob, ioScheduler));
     }
     return sources;
   }

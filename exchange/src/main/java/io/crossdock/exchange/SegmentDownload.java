@@ -32,7 +32,8 @@ final class SegmentDownload {
       return CompletableFuture.completedFuture(null);
     }
     return ioScheduler
-        .run(segment.getOptions().ioClass(), this::copyPiece)
+        .runForLocation(
+            location, segment.getOptions().ioClass(), segment.getId().jobId(), this::copyPiece)
         .thenCompose(_ -> awaitWrites())
         .thenCompose(_ -> copyRemainingBytes());
   }

@@ -234,7 +234,11 @@ public final class SegmentStore implements AutoCloseable {
               .thenCompose(_ ->
                   resources
                       .ioScheduler()
-                      .run(options.ioClass(), () -> uploadSegment(segment, blobLocation)))
+                      .runForLocation(
+                          blobLocation,
+                          options.ioClass(),
+                          segment.getId().jobId(),
+                          () -> uploadSegment(segment, blobLocation)))
               .thenApply(_ -> ref);
     } else if (options.replication() == Replication.AWAITED) {
       completion =

@@ -58,6 +58,9 @@ public interface BlobStore extends AutoCloseable {
     deleteAll(list(directory).stream().map(BlobInfo::location).toList());
   }
 
+  /** Discards the unfinished multipart uploads below {@code directory}, whose writers have died. */
+  default void abortUploads(String directory) throws IOException {}
+
   @Override
   void close();
 }

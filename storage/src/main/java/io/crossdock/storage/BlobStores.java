@@ -74,6 +74,11 @@ public final class BlobStores {
     }
 
     @Override
+    public void abortUploads(String directory) throws IOException {
+      selectStore(directory).abortUploads(directory);
+    }
+
+    @Override
     public byte[] readAll(String location) throws IOException {
       return selectStore(location).readAll(location);
     }

@@ -16,6 +16,11 @@ public enum Defence {
   /** The I/O scheduler orders operations by class, and limits the threads of the lower classes. */
   IO_PRIORITY,
 
+  /**
+   * The bytes in flight to and from an S3 store adapt to its latency, and batch jobs yield first.
+   */
+  STORE_CONGESTION_CONTROL,
+
   /** Bulk writes bypass the page cache, so that an fsync does not wait for their writeback. */
   DIRECT_IO,
 

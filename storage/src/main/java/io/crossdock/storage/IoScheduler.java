@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * another. A class with no running operation goes first, so none starves. An operation should
  * transfer a few megabytes at most and must not wait for another operation. Cancelling its future
  * removes an operation that has not started.
+ *
+ * <p>Operations on an S3 store use none of these threads; see {@link #submitRemote}.
  */
 public final class IoScheduler implements AutoCloseable {
   private static final IoClass[] CLASSES = IoClass.values();
@@ -32,6 +36,8 @@ public final class IoScheduler implements AutoCloseable {
   private final Map<IoClass, Queue<Operation<?>>> queues = new EnumMap<>(IoClass.class);
   private final int[] runningCounts = new int[CLASSES.length];
   private final long[] finishedCounts = new long[CLASSES.length];
+  private final List<LongAdder> remoteProgressCounts =
+      Stream.generate(LongAdder::new).limit(CLASSES.length).toList();
   private final int[] concurrencyLimits;
   private final int threadCount;
   private final ExecutorService threads =
@@ -69,22 +75,55 @@ public final class IoScheduler implements AutoCloseable {
     return operation.result();
   }
 
+  /**
+   * Runs {@code action}, which may send S3 requests and wait for other operations, on a virtual
+   * thread. Its requests are admitted by {@code ioClass} and by the bytes that {@code jobId} has
+   * requested so far. Cancelling the future makes a request fail that waits for admission or a
+   * retry.
+   */
+  public <T extends @Nullable Object> CompletableFuture<T> submitRemote(
+      IoClass ioClass, String jobId, Callable<T> action) {
+    Operation<T> operation = new Operation<>(ioClass, action, new CompletableFuture<>());
+    new RemoteOperation(
+            ioClass, jobId, operation.result(), remoteProgressCounts.get(ioClass.ordinal()))
+        .startThread(operation::run);
+    return operation.result();
+  }
+
+  /** Calls {@link #submitRemote} if {@code location} is in S3, and otherwise {@link #submit}. */
+  public <T extends @Nullable Object> CompletableFuture<T> submitForLocation(
+      String location, IoClass ioClass, String jobId, Callable<T> action) {
+    return BlobStores.isRemote(location)
+        ? submitRemote(ioClass, jobId, action)
+        : submit(ioClass, action);
+  }
+
+  /** Like {@link #submitForLocation}, for an action that has no result. */
+  public CompletableFuture<Void> runForLocation(
+      String location, IoClass ioClass, String jobId, IoAction action) {
+    return this.<@Nullable Void>submitForLocation(location, ioClass, jobId, toCallable(action));
+  }
+
   /** Queues an action that has no result. */
   public CompletableFuture<Void> run(IoClass ioClass, IoAction action) {
-    return this.<@Nullable Void>submit(
-        ioClass,
-        () -> {
-          action.run();
-          return null;
-        });
+    return this.<@Nullable Void>submit(ioClass, toCallable(action));
+  }
+
+  private static Callable<@Nullable Void> toCallable(IoAction action) {
+    return () -> {
+      action.run();
+      return null;
+    };
   }
 
   public synchronized boolean hasQueuedOperations(IoClass ioClass) {
     return !getQueue(ioClass).isEmpty();
   }
 
-  public synchronized long getFinishedCount(IoClass ioClass) {
-    return finishedCounts[ioClass.ordinal()];
+  /** Returns a number that changes while the operations of a class wait in queues that advance. */
+  public synchronized long getQueueProgress(IoClass ioClass) {
+    return (hasQueuedOperations(ioClass) ? finishedCounts[ioClass.ordinal()] : 0)
+        + remoteProgressCounts.get(ioClass.ordinal()).sum();
   }
 
   private Queue<Operation<?>> getQueue(IoClass ioClass) {

@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
 import software.amazon.awssdk.http.SdkHttpClient;
@@ -24,6 +27,7 @@ final class PresignedReader implements AutoCloseable {
   private static final int MAX_SMALL_READ_BYTES = 128 << 10;
   private static final int MAX_ERROR_BYTES = 1_000;
   private static final int PARTIAL_CONTENT = 206;
+  private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w+)</Code>");
 
   private final S3Presigner presigner;
   private final SdkHttpClient httpClient;
@@ -96,13 +100,16 @@ final class PresignedReader implements AutoCloseable {
         }
         return isComplete;
       }
+      String error = new String(body.readNBytes(MAX_ERROR_BYTES), StandardCharsets.UTF_8);
+      Matcher code = ERROR_CODE.matcher(error);
       throw S3Exception.builder()
           .statusCode(statusCode)
-          .message(
-              "status %d: %s"
-                  .formatted(
-                      statusCode,
-                      new String(body.readNBytes(MAX_ERROR_BYTES), StandardCharsets.UTF_8)))
+          .awsErrorDetails(
+              AwsErrorDetails.builder()
+                  .serviceName("S3")
+                  .errorCode(code.find() ? code.group(1) : "")
+                  .errorMessage(error)
+                  .build())
           .build();
     }
   }

@@ -1,9 +1,6 @@
 package io.crossdock.storage;
 
-import io.crossdock.storage.BlobReader.StreamConsumer;
-import java.io.IOException;
 import java.net.URI;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,65 +13,63 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.S3Configuration;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /**
- * Sends each idempotent S3 request to the least busy of several equivalent servers, so a stalled
- * server receives few. After a connection error, a timeout or a 5xx reply, the request moves to
- * another server, and the failed one is avoided for a while. A server that was slow or failed
- * recently counts as busier, because it may be waiting for a silent member of its cluster.
+ * Selects among equivalent S3 servers the one with the least product of running requests and recent
+ * latency, so that a slow or stalled server receives few. A server that has failed is avoided for a
+ * while. Thread-safe.
  */
 final class S3Endpoints implements AutoCloseable {
-  /** One request, including the reading of its response body. */
-  interface Request<T> {
-    T send(S3Client client) throws IOException;
-  }
-
-  private interface Attempt<T> {
-    T send(Endpoint endpoint) throws IOException;
-  }
-
-  private static final Duration RETRY_PERIOD = Duration.ofSeconds(30);
   private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(30);
-  private static final Duration SLOW_REQUEST_DURATION = Duration.ofSeconds(2);
-  private static final Duration PENALTY_DURATION = Duration.ofSeconds(60);
-  private static final int SLOW_PENALTY_REQUEST_COUNT = 8;
-  private static final int FAILURE_PENALTY_REQUEST_COUNT = 16;
+
+  /** The latency of an unused server decays with this time constant, so that it is tried again. */
+  private static final Duration LATENCY_DECAY_TIME = Duration.ofSeconds(10);
+
+  /** Added to each latency, so that small differences do not outweigh the request counts. */
+  private static final Duration LATENCY_OFFSET = Duration.ofMillis(50);
+
+  private static final double LATENCY_SMOOTHING_FACTOR = 0.25;
 
   /** One server. The mutable fields are guarded by the enclosing object. */
-  private static final class Endpoint {
+  static final class Endpoint {
     final S3Client client;
     final PresignedReader reader;
-    int requestCount;
-    long avoidedUntilNanos = System.nanoTime();
-    int penaltyRequestCount;
-    long penaltyEndNanos = System.nanoTime();
+    private int requestCount;
+    private double meanLatencyNanos;
+    private long lastReplyNanos = System.nanoTime();
+    private long avoidedUntilNanos = lastReplyNanos;
 
-    Endpoint(S3Client client, PresignedReader reader) {
+    private Endpoint(S3Client client, PresignedReader reader) {
       this.client = client;
       this.reader = reader;
     }
 
-    int getLoad(long nowNanos) {
-      return requestCount + (penaltyEndNanos - nowNanos > 0 ? penaltyRequestCount : 0);
+    private double getLatencyNanos(long nowNanos) {
+      return meanLatencyNanos
+          * Math.exp((double) (lastReplyNanos - nowNanos) / LATENCY_DECAY_TIME.toNanos());
+    }
+
+    private double getLoad(long nowNanos) {
+      return (requestCount + 1) * (getLatencyNanos(nowNanos) + LATENCY_OFFSET.toNanos());
     }
   }
 
+  /** The congestion windows limit the connections, so that no request waits for the pool. */
   private final SdkHttpClient httpClient =
       Apache5HttpClient.builder()
-          .maxConnections(128)
+          .maxConnections(Integer.MAX_VALUE)
           .connectionTimeout(Duration.ofSeconds(2))
           .socketTimeout(Duration.ofSeconds(10))
           .expectContinueEnabled(false)
           .build();
+
   private final List<Endpoint> endpoints = new ArrayList<>();
 
   S3Endpoints(S3Config config) {
@@ -85,7 +80,7 @@ final class S3Endpoints implements AutoCloseable {
   }
 
   /** If every server has failed recently, returns the one that failed first. */
-  private synchronized Endpoint acquireEndpoint() {
+  synchronized Endpoint acquireEndpoint() {
     long nowNanos = System.nanoTime();
     Collections.rotate(endpoints, 1);
     Endpoint endpoint =
@@ -93,19 +88,19 @@ final class S3Endpoints implements AutoCloseable {
             endpoints,
             Comparator.comparingLong(
                     (Endpoint candidate) -> Math.max(0, candidate.avoidedUntilNanos - nowNanos))
-                .thenComparingInt(candidate -> candidate.getLoad(nowNanos)));
+                .thenComparingDouble(candidate -> candidate.getLoad(nowNanos)));
     endpoint.requestCount++;
     return endpoint;
   }
 
-  private synchronized void releaseEndpoint(Endpoint endpoint, long startNanos, boolean hasFailed) {
+  synchronized void releaseEndpoint(Endpoint endpoint, long startNanos, boolean hasFailed) {
     long nowNanos = System.nanoTime();
     endpoint.requestCount--;
     endpoint.avoidedUntilNanos = nowNanos + (hasFailed ? FAILURE_BACKOFF.toNanos() : 0);
-    boolean isSlow = nowNanos - startNanos > SLOW_REQUEST_DURATION.toNanos();
-    endpoint.penaltyRequestCount =
-        hasFailed ? FAILURE_PENALTY_REQUEST_COUNT : isSlow ? SLOW_PENALTY_REQUEST_COUNT : 0;
-    endpoint.penaltyEndNanos = nowNanos + PENALTY_DURATION.toNanos();
+    double previousNanos = endpoint.getLatencyNanos(nowNanos);
+    endpoint.meanLatencyNanos =
+        previousNanos + LATENCY_SMOOTHING_FACTOR * (nowNanos - startNanos - previousNanos);
+    endpoint.lastReplyNanos = nowNanos;
   }
 
   private Endpoint createEndpoint(S3Config config, @Nullable URI url) {
@@ -138,64 +133,6 @@ final class S3Endpoints implements AutoCloseable {
       presigner.endpointOverride(url);
     }
     return new Endpoint(client.build(), new PresignedReader(presigner.build(), httpClient));
-  }
-
-  /** Passes a range to {@code consumer}, or returns false if the object ends within it. */
-  boolean readRange(
-      S3ObjectName name, long contentVersion, long position, int length, StreamConsumer consumer)
-      throws IOException {
-    return sendWithRetries(
-        name.toString(),
-        endpoint -> endpoint.reader.readRange(name, contentVersion, position, length, consumer));
-  }
-
-  <T> T send(String location, Request<T> request) throws IOException {
-    return sendWithRetries(location, endpoint -> request.send(endpoint.client));
-  }
-
-  private <T> T sendWithRetries(String location, Attempt<T> request) throws IOException {
-    long deadlineNanos = System.nanoTime() + RETRY_PERIOD.toNanos();
-    for (int attempt = 1; ; attempt++) {
-      Endpoint endpoint = acquireEndpoint();
-      long startNanos = System.nanoTime();
-      boolean hasFailed = false;
-      try {
-        return request.send(endpoint);
-      } catch (BlobChangedException failure) {
-        throw failure;
-      } catch (SdkException | IOException failure) {
-        hasFailed = isRetryable(failure);
-        if (failure instanceof S3Exception reply && reply.statusCode() == 404) {
-          throw new NoSuchFileException(location, null, reply.getMessage());
-        }
-        if (!hasFailed || System.nanoTime() - deadlineNanos > 0) {
-          throw new IOException(
-              "S3 request for %s failed after %d attempts: %s"
-                  .formatted(location, attempt, failure.getMessage()),
-              failure);
-        }
-      } finally {
-        releaseEndpoint(endpoint, startNanos, hasFailed);
-      }
-      if (attempt % endpoints.size() == 0) {
-        sleepMillis(Math.min(1_000, 50L * attempt));
-      }
-    }
-  }
-
-  private static boolean isRetryable(Exception failure) {
-    return !(failure instanceof S3Exception reply)
-        || reply.statusCode() >= 500
-        || reply.isThrottlingException();
-  }
-
-  private static void sleepMillis(long millis) throws IOException {
-    try {
-      Thread.sleep(millis);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IOException("interrupted between S3 attempts", e);
-    }
   }
 
   @Override

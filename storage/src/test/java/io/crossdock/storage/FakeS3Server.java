@@ -13,18 +13,38 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import software.amazon.awssdk.utils.Md5Utils;
 
-/** The part of the S3 API that the blob store uses, for one bucket. It lists two keys per page. */
+/**
+ * The part of the S3 API that the blob store uses, for one bucket. It lists two keys per page, and
+ * requires Content-MD5 as a bucket with Object Lock does.
+ */
 final class FakeS3Server implements AutoCloseable {
   private static final String PATH_PREFIX = "/bucket";
+
+  record ErrorReply(int status, String code) {}
 
   final TreeMap<String, byte[]> objects = new TreeMap<>();
   final Map<String, TreeMap<Integer, byte[]>> uploads = new HashMap<>();
   final AtomicInteger unavailableReplyCount = new AtomicInteger();
+
+  /** Replies that the next requests receive. */
+  final Queue<ErrorReply> errorReplies = new ConcurrentLinkedQueue<>();
+
+  /** Every part and range of such a key receives SlowDown. */
+  final Set<String> throttledKeys = ConcurrentHashMap.newKeySet();
+
+  final Semaphore throttledReplies = new Semaphore(0);
+  final AtomicInteger failingCompletionCount = new AtomicInteger();
   final AtomicInteger batchDeletionCount = new AtomicInteger();
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -48,18 +68,40 @@ final class FakeS3Server implements AutoCloseable {
       query.put(
           parts[0], parts.length == 2 ? URLDecoder.decode(parts[1], StandardCharsets.UTF_8) : "");
     }
-    if (unavailableReplyCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+    ErrorReply error = errorReplies.poll();
+    if (error != null) {
+      sendXml(exchange, error.status(), "<Error><Code>%s</Code></Error>".formatted(error.code()));
+    } else if (throttledKeys.contains(key) && exchange.getRequestMethod().matches("PUT|GET")) {
+      sendXml(exchange, 503, "<Error><Code>SlowDown</Code></Error>");
+      throttledReplies.release();
+    } else if (exchange.getRequestMethod().equals("PUT")
+        && !Md5Utils.md5AsBase64(body)
+            .equals(exchange.getRequestHeaders().getFirst("Content-MD5"))) {
+      sendXml(exchange, 400, "<Error><Code>InvalidRequest</Code></Error>");
+    } else if (unavailableReplyCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
       sendXml(exchange, 503, "<Error><Code>ServiceUnavailable</Code></Error>");
     } else if (query.containsKey("list-type")) {
       listObjects(exchange, query);
     } else if (query.containsKey("delete")) {
       deleteObjects(exchange, new String(body, StandardCharsets.UTF_8));
+    } else if (query.containsKey("uploads") && key.isEmpty()) {
+      sendXml(
+          exchange,
+          200,
+          uploads.keySet().stream()
+              .filter(uploadKey -> uploadKey.startsWith(query.get("prefix")))
+              .map("<Upload><Key>%s</Key><UploadId>1</UploadId></Upload>"::formatted)
+              .collect(
+                  Collectors.joining(
+                      "", "<ListMultipartUploadsResult>", "</ListMultipartUploadsResult>")));
     } else if (query.containsKey("uploads")) {
       uploads.put(key, new TreeMap<>());
       sendXml(
           exchange,
           200,
           "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
+    } else if (query.containsKey("uploadId") && !uploads.containsKey(key)) {
+      sendXml(exchange, 404, "<Error><Code>NoSuchUpload</Code></Error>");
     } else if (query.containsKey("uploadId")) {
       continueUpload(exchange, key, query, body);
     } else {
@@ -114,6 +156,10 @@ final class FakeS3Server implements AutoCloseable {
     if (exchange.getRequestMethod().equals("PUT")) {
       uploads.get(key).put(Integer.valueOf(query.get("partNumber")), body);
       exchange.sendResponseHeaders(200, -1);
+      return;
+    }
+    if (failingCompletionCount.getAndDecrement() > 0) {
+      sendXml(exchange, 200, "<Error><Code>InternalError</Code></Error>");
       return;
     }
     ByteArrayOutputStream object = new ByteArrayOutputStream();

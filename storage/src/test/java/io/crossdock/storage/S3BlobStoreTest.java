@@ -2,6 +2,7 @@ package io.crossdock.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -9,6 +10,8 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,7 +70,7 @@ class S3BlobStoreTest {
   void fitsFourTebibytesInTenThousandParts() {
     long position = 0;
     for (int part = 0; part < 10_000; part++) {
-      position += S3BlobStore.computePartBytes(position);
+      position += S3Upload.computePartBytes(position);
     }
     assertThat(position).isGreaterThan(4L << 40);
   }
@@ -142,5 +145,64 @@ class S3BlobStoreTest {
       assertThatThrownBy(reader::getSizeBytes).isInstanceOf(BlobChangedException.class);
       assertThat(bytes).containsExactly(1, 0);
     }
+  }
+
+  @Test
+  void retriesRequestTimeoutAndErrorInSuccessfulReply() throws IOException {
+    server.errorReplies.add(new FakeS3Server.ErrorReply(400, "RequestTimeout"));
+    store.writeAll("s3://bucket/small", new byte[] {1});
+    server.failingCompletionCount.set(1);
+    store.writeAll("s3://bucket/large", new byte[6 << 20]);
+    assertThat(server.failingCompletionCount).hasValue(-1);
+    assertThat(server.objects).containsOnlyKeys("small", "large");
+  }
+
+  @Test
+  void throttledUploadBlocksNoOtherWorkAndFinallySucceeds() throws Exception {
+    server.throttledKeys.add("large");
+    try (IoScheduler scheduler = new IoScheduler(1)) {
+      CompletableFuture<Void> upload = startBatchUpload(scheduler, "large", 12 << 20);
+      server.throttledReplies.acquire(3);
+      assertThat(scheduler.submit(IoClass.BATCH, () -> "disk").join()).isEqualTo("disk");
+      startBatchUpload(scheduler, "small", 1_000).join();
+      store.writeAll("s3://bucket/commit", new byte[1]);
+      assertThat(upload).isNotDone();
+      server.throttledKeys.clear();
+      upload.join();
+    }
+    assertThat(server.objects.get("large")).hasSize(12 << 20);
+  }
+
+  @Test
+  void cancellationEndsRetriesOfThrottledRead() throws Exception {
+    store.writeAll("s3://bucket/a", new byte[1]);
+    server.throttledKeys.add("a");
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    try (IoScheduler scheduler = new IoScheduler(1);
+        BlobReader reader = store.openReader("s3://bucket/a")) {
+      CompletableFuture<Boolean> read =
+          scheduler.submitRemote(
+              IoClass.QUERY,
+              "job",
+              () -> failure.complete(catchThrowable(() -> reader.readFully(0, new byte[1], 0, 1))));
+      server.throttledReplies.acquire(2);
+      read.cancel(false);
+      assertThat(failure.join()).isInstanceOf(IOException.class).hasMessageContaining("SlowDown");
+    }
+  }
+
+  @Test
+  void abortsAbandonedUploadsOfOneDirectory() throws IOException {
+    server.uploads.put("d/abandoned", new TreeMap<>());
+    server.uploads.put("d2/running", new TreeMap<>());
+    store.abortUploads("s3://bucket/d");
+    assertThat(server.uploads).containsOnlyKeys("d2/running");
+  }
+
+  private CompletableFuture<Void> startBatchUpload(
+      IoScheduler scheduler, String key, int byteCount) {
+    String location = "s3://bucket/" + key;
+    return scheduler.runForLocation(
+        location, IoClass.BATCH, key, () -> store.writeAll(location, new byte[byteCount]));
   }
 }

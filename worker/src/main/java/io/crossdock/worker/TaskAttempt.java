@@ -13,8 +13,6 @@ import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.storage.Counter;
-import io.crossdock.storage.IoClass;
-import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.worker.context.TaskContext;
 import io.crossdock.worker.context.TaskFailures;
@@ -131,15 +129,13 @@ final class TaskAttempt implements CooperativeTask {
    */
   StallDetector.Sample sampleProgress() {
     TaskHandle started = Objects.requireNonNull(handle);
-    IoScheduler io = worker.ioScheduler();
-    IoClass ioClass = context.getIoClass();
     return new StallDetector.Sample(
         getId(),
         getWorkloadClass(),
         started.isBlocked() && !worker.memoryPool().hasWaiters(),
         started.getCpuNanos()
             + worker.segmentStore().getTransferredBytes(getId().getOutputSegmentId())
-            + (io.hasQueuedOperations(ioClass) ? io.getFinishedCount(ioClass) : 0));
+            + worker.ioScheduler().getQueueProgress(context.getIoClass()));
   }
 
   private boolean isInputSegment(SegmentId id) {

@@ -32,7 +32,7 @@ public interface BlobCache {
 
         @Override
         public CompletableFuture<Boolean> loadRanges(
-            Section section, List<ByteRange> ranges, IoClass ioClass) {
+            Section section, List<ByteRange> ranges, IoClass ioClass, String jobId) {
           return CompletableFuture.completedFuture(false);
         }
 
@@ -58,7 +58,8 @@ public interface BlobCache {
    * Brings {@code ranges} to the local disk if they are admitted, and gives whether they are there.
    * The future fails only if the blob store does. Never blocks.
    */
-  CompletableFuture<Boolean> loadRanges(Section section, List<ByteRange> ranges, IoClass ioClass);
+  CompletableFuture<Boolean> loadRanges(
+      Section section, List<ByteRange> ranges, IoClass ioClass, String jobId);
 
   /** Reads from the local disk. Returns false if a part of the range is missing or corrupt. */
   boolean tryRead(Blob blob, long position, byte[] destination, int offset, int length);

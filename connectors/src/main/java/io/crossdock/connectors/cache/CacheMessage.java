@@ -9,7 +9,7 @@ sealed interface CacheMessage {
    *
    * @param mayFetch whether the receiver fetches the pages that it does not have
    */
-  record ReadPages(Section section, int[] pages, boolean mayFetch, IoClass ioClass)
+  record ReadPages(Section section, int[] pages, boolean mayFetch, IoClass ioClass, String jobId)
       implements CacheMessage {}
 
   /**

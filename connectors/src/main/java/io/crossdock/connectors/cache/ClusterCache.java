@@ -107,7 +107,7 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
 
   @Override
   public CompletableFuture<Boolean> loadRanges(
-      Section section, List<ByteRange> ranges, IoClass ioClass) {
+      Section section, List<ByteRange> ranges, IoClass ioClass, String jobId) {
     Blob blob = section.blob();
     boolean isSmall = blob.sizeBytes() <= SMALL_FILE_BYTES;
     RoaringBitmap pages =
@@ -129,7 +129,8 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
             section,
             pages,
             isAdmitted ? PageFetcher.Mode.THROUGH_OWNERS : PageFetcher.Mode.CACHED_ONLY,
-            ioClass)
+            ioClass,
+            jobId)
         .thenApply(_ -> disk.findMissingPages(blob, pages).isEmpty());
   }
 

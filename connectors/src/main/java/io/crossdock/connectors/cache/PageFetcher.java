@@ -60,17 +60,17 @@ final class PageFetcher {
 
   /** The future fails only if the blob store does. Pages can be missing when it completes. */
   CompletableFuture<Void> fetchPages(
-      Section section, RoaringBitmap pages, Mode mode, IoClass ioClass) {
+      Section section, RoaringBitmap pages, Mode mode, IoClass ioClass, String jobId) {
     return registry.fetchOnce(
         section.blob(),
         pages,
         ioClass,
         missingPages ->
-            fetchFromOwners(section, missingPages, mode, ioClass)
+            fetchFromOwners(section, missingPages, mode, ioClass, jobId)
                 .thenCompose(remainingPages ->
                     mode == Mode.CACHED_ONLY
                         ? CompletableFuture.allOf()
-                        : fetchFromStore(section.blob(), remainingPages, ioClass)));
+                        : fetchFromStore(section.blob(), remainingPages, ioClass, jobId)));
   }
 
   /** Copies the missing {@code pages} that {@code peer} has, at the lowest priority. */
@@ -81,12 +81,12 @@ final class PageFetcher {
         IoClass.REPLICATION,
         missingPages ->
             CompletableFuture.allOf(
-                peerReader.copyPages(peer, section, missingPages, false, IoClass.REPLICATION)));
+                peerReader.copyPages(peer, section, missingPages, false, IoClass.REPLICATION, "")));
   }
 
   /** Returns the pages that no owner supplied. Only an owner that precedes this worker fetches. */
   private CompletableFuture<RoaringBitmap> fetchFromOwners(
-      Section section, RoaringBitmap pages, Mode mode, IoClass ioClass) {
+      Section section, RoaringBitmap pages, Mode mode, IoClass ioClass, String jobId) {
     CacheMembers currentMembers = members.get();
     CompletableFuture<RoaringBitmap> result = CompletableFuture.completedFuture(pages);
     boolean precedesLocalWorker = true;
@@ -97,16 +97,20 @@ final class PageFetcher {
         boolean mayFetch = precedesLocalWorker && mode == Mode.THROUGH_OWNERS;
         result =
             result.thenCompose(remainingPages ->
-                peerReader.copyPages(owner.address(), section, remainingPages, mayFetch, ioClass));
+                peerReader.copyPages(
+                    owner.address(), section, remainingPages, mayFetch, ioClass, jobId));
       }
     }
     return result;
   }
 
-  private CompletableFuture<Void> fetchFromStore(Blob blob, RoaringBitmap pages, IoClass ioClass) {
+  private CompletableFuture<Void> fetchFromStore(
+      Blob blob, RoaringBitmap pages, IoClass ioClass, String jobId) {
     return CompletableFuture.allOf(
         Pages.listRanges(blob, pages, MAX_GAP_BYTES, MAX_REQUEST_BYTES).stream()
-            .map(range -> ioScheduler.run(ioClass, () -> downloadRange(blob, range)))
+            .map(range ->
+                ioScheduler.runForLocation(
+                    blob.location(), ioClass, jobId, () -> downloadRange(blob, range)))
             .toArray(CompletableFuture<?>[]::new));
   }
 

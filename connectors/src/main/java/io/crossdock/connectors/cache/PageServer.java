@@ -37,7 +37,8 @@ final class PageServer {
     }
     // After a failed fetch, the reader gets the error from its own request to the blob store.
     fetcher
-        .fetchPages(request.section(), pages, PageFetcher.Mode.FOR_PEER, request.ioClass())
+        .fetchPages(
+            request.section(), pages, PageFetcher.Mode.FOR_PEER, request.ioClass(), request.jobId())
         .handle((_, _) -> true)
         .completeOnTimeout(false, PENDING_REPLY_DELAY.toMillis(), TimeUnit.MILLISECONDS)
         .thenAccept(hasEnded -> {

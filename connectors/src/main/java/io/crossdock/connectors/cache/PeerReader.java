@@ -55,7 +55,12 @@ final class PeerReader {
    * @param mayFetch whether the peer fetches the pages that it does not have
    */
   CompletableFuture<RoaringBitmap> copyPages(
-      NodeAddress peer, Section section, RoaringBitmap pages, boolean mayFetch, IoClass ioClass) {
+      NodeAddress peer,
+      Section section,
+      RoaringBitmap pages,
+      boolean mayFetch,
+      IoClass ioClass,
+      String jobId) {
     boolean isBulk = ioClass.compareTo(IoClass.BATCH) >= 0;
     PeerLane peerLane = new PeerLane(peer, isBulk ? Lane.BULK : Lane.QUERY);
     if (pages.isEmpty() || suspectedLanes.getIfPresent(peerLane) != null) {
@@ -65,13 +70,13 @@ final class PeerReader {
         .getConnection(peer)
         .request(
             peerLane.lane(),
-            new ReadPages(section, pages.toArray(), mayFetch, ioClass),
+            new ReadPages(section, pages.toArray(), mayFetch, ioClass, jobId),
             PagesReply.class,
             isBulk ? BULK_TIMEOUT : QUERY_TIMEOUT)
         .thenCompose(response -> {
           if (response.payload().length == 0) {
             return response.message().isPending()
-                ? copyPages(peer, section, pages, mayFetch, ioClass)
+                ? copyPages(peer, section, pages, mayFetch, ioClass, jobId)
                 : CompletableFuture.completedFuture(pages);
           }
           RoaringBitmap received = RoaringBitmap.bitmapOf(response.message().pages());
@@ -81,7 +86,12 @@ final class PeerReader {
               .run(ioClass, () -> storePages(section.blob(), received, response.payload()))
               .thenCompose(_ ->
                   copyPages(
-                      peer, section, RoaringBitmap.andNot(pages, received), mayFetch, ioClass));
+                      peer,
+                      section,
+                      RoaringBitmap.andNot(pages, received),
+                      mayFetch,
+                      ioClass,
+                      jobId));
         })
         .exceptionally(failure -> {
           LOG.debug("Cannot read {} from the cache of {}", section, peer, failure);

@@ -32,16 +32,18 @@ public final class DataFileWriter implements AutoCloseable {
   private final BlobCache.@Nullable FileCopy cachedCopy;
   private final IoScheduler ioScheduler;
   private final IoClass ioClass;
+  private final String jobId;
 
   private final AtomicLong queuedBytes = new AtomicLong();
   private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> previousWrite = lastWrite;
+  private volatile CompletableFuture<Void> runningWrite = lastWrite;
   private volatile boolean isClosed;
 
   /** Null after {@link #finish}, so that a file that waits for its write holds only its bytes. */
   private @Nullable ParquetEncoder encoder;
 
-  /** Used only by the chain of writes. */
+  /** Used only on I/O threads, and guarded by this. */
   private @Nullable BlobWriter blobWriter;
 
   public DataFileWriter(
@@ -50,13 +52,15 @@ public final class DataFileWriter implements AutoCloseable {
       BlobStore blobStore,
       BlobCache diskCache,
       IoScheduler ioScheduler,
-      IoClass ioClass) {
+      IoClass ioClass,
+      String jobId) {
     this.path = target.directory() + "/" + UUID.randomUUID() + ".parquet";
     this.partitionValues = partitionValues;
     this.blobStore = blobStore;
     this.cachedCopy = diskCache.startWriteThrough(path, ioClass);
     this.ioScheduler = ioScheduler;
     this.ioClass = ioClass;
+    this.jobId = jobId;
     this.encoder = new ParquetEncoder(target.columns(), target.compression());
   }
 
@@ -141,16 +145,19 @@ public final class DataFileWriter implements AutoCloseable {
     queuedBytes.addAndGet(byteCount);
     previousWrite = lastWrite;
     lastWrite =
-        lastWrite.thenCompose(_ ->
-            ioScheduler.run(
-                ioClass,
-                () -> {
-                  writeParts(parts, isLast);
-                  queuedBytes.addAndGet(-byteCount);
-                }));
+        lastWrite
+            .thenCompose(_ -> startWrite(parts, isLast))
+            .thenRun(() -> queuedBytes.addAndGet(-byteCount));
   }
 
-  private void writeParts(List<ByteSink> parts, boolean isLast) {
+  private CompletableFuture<Void> startWrite(List<ByteSink> parts, boolean isLast) {
+    CompletableFuture<Void> write =
+        ioScheduler.runForLocation(path, ioClass, jobId, () -> writeParts(parts, isLast));
+    runningWrite = write;
+    return write;
+  }
+
+  private synchronized void writeParts(List<ByteSink> parts, boolean isLast) {
     try {
       if (isClosed) {
         throw new IOException("the writer was closed");
@@ -179,12 +186,17 @@ public final class DataFileWriter implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    lastWrite.whenComplete((_, _) -> {
-      BlobWriter unfinished = blobWriter;
-      blobWriter = null;
-      if (unfinished != null) {
-        ioScheduler.run(ioClass, unfinished::close);
-      }
-    });
+    runningWrite.cancel(false);
+    if (encoder != null || lastWrite.state() != CompletableFuture.State.SUCCESS) {
+      ioScheduler.runForLocation(path, ioClass, jobId, this::discardFile);
+    }
+  }
+
+  private synchronized void discardFile() throws IOException {
+    BlobWriter unfinished = blobWriter;
+    blobWriter = null;
+    if (unfinished != null) {
+      unfinished.close();
+    }
   }
 }

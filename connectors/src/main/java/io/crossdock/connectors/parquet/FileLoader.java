@@ -16,6 +16,7 @@ import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.rpc.Failures;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import java.io.IOException;
@@ -55,6 +56,7 @@ final class FileLoader {
   private final BlobCache diskCache;
   private final IoScheduler ioScheduler;
   private final IoClass ioClass;
+  private final String jobId;
   private final FileCache cache;
   private final LongAdder readBytes = new LongAdder();
   private volatile boolean isCancelled;
@@ -64,11 +66,13 @@ final class FileLoader {
       BlobCache diskCache,
       IoScheduler ioScheduler,
       IoClass ioClass,
+      String jobId,
       FileCache cache) {
     this.blobStore = blobStore;
     this.diskCache = diskCache;
     this.ioScheduler = ioScheduler;
     this.ioClass = ioClass;
+    this.jobId = jobId;
     this.cache = cache;
   }
 
@@ -97,7 +101,10 @@ final class FileLoader {
     return loadCached(
         location,
         RoaringBitmap.class,
-        () -> submitRead(() -> DeletionVectors.readVector(blobStore, location)),
+        () ->
+            submitRead(
+                BlobStores.isRemote(location.path()),
+                () -> DeletionVectors.readVector(blobStore, location)),
         RoaringBitmap::getLongSizeInBytes);
   }
 
@@ -166,7 +173,7 @@ final class FileLoader {
       return CompletableFuture.completedFuture(true);
     }
     return diskCache
-        .loadRanges(section, ranges, ioClass)
+        .loadRanges(section, ranges, ioClass, jobId)
         .exceptionallyCompose(failure ->
             CompletableFuture.failedFuture(
                 Failures.unwrap(failure) instanceof Exception cause
@@ -268,25 +275,29 @@ final class FileLoader {
   }
 
   private <T> CompletableFuture<T> submitRead(Blob file, boolean isLocal, ReadAction<T> action) {
-    return submitRead(() -> {
-      try (BlobReader reader = blobStore.openReader(file.location(), file.contentVersion())) {
-        return action.read(
-            isLocal && file.isRemote() ? new CachedReader(diskCache, file, reader) : reader);
-      } catch (IOException | RuntimeException failure) {
-        throw ParquetFormatException.describeFailure(file.location(), failure);
-      }
-    });
+    return submitRead(
+        !isLocal,
+        () -> {
+          try (BlobReader reader = blobStore.openReader(file.location(), file.contentVersion())) {
+            return action.read(
+                isLocal && file.isRemote() ? new CachedReader(diskCache, file, reader) : reader);
+          } catch (IOException | RuntimeException failure) {
+            throw ParquetFormatException.describeFailure(file.location(), failure);
+          }
+        });
   }
 
-  private <T> CompletableFuture<T> submitRead(Callable<T> read) {
-    return ioScheduler.submit(
-        ioClass,
+  private <T> CompletableFuture<T> submitRead(boolean isRemote, Callable<T> read) {
+    Callable<T> action =
         () -> {
           if (isCancelled) {
             throw new IOException("the scan was closed");
           }
           return read.call();
-        });
+        };
+    return isRemote
+        ? ioScheduler.submitRemote(ioClass, jobId, action)
+        : ioScheduler.submit(ioClass, action);
   }
 
   long getReadBytes() {

@@ -9,7 +9,6 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.storage.BlobStore;
-import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryPool;
@@ -66,7 +65,8 @@ public final class ParquetConnector {
         splits,
         runtimeFilters,
         context,
-        new FileLoader(blobStore, diskCache, ioScheduler, getIoClass(context), cache),
+        new FileLoader(
+            blobStore, diskCache, ioScheduler, context.getIoClass(), context.getJobId(), cache),
         cache,
         settings);
   }
@@ -77,12 +77,14 @@ public final class ParquetConnector {
     // The plan supplies the rows of each partition together.
     return new TableWriteOperator(
         write,
-        new TableWriter(write.target(), blobStore, diskCache, ioScheduler, getIoClass(context)),
+        new TableWriter(
+            write.target(),
+            blobStore,
+            diskCache,
+            ioScheduler,
+            context.getIoClass(),
+            context.getJobId()),
         context,
         resultConsumer);
-  }
-
-  private static IoClass getIoClass(OperatorContext context) {
-    return context.getWorkloadClass() == WorkloadClass.BATCH ? IoClass.BATCH : IoClass.QUERY;
   }
 }

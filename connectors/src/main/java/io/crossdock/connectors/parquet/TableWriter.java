@@ -45,6 +45,7 @@ public final class TableWriter implements AutoCloseable {
   private final BlobCache diskCache;
   private final IoScheduler ioScheduler;
   private final IoClass ioClass;
+  private final String jobId;
 
   private final List<FlatVector> partitionColumns;
   private final RowSelector selector;
@@ -66,12 +67,14 @@ public final class TableWriter implements AutoCloseable {
       BlobStore blobStore,
       BlobCache diskCache,
       IoScheduler ioScheduler,
-      IoClass ioClass) {
+      IoClass ioClass,
+      String jobId) {
     this.target = target;
     this.blobStore = blobStore;
     this.diskCache = diskCache;
     this.ioScheduler = ioScheduler;
     this.ioClass = ioClass;
+    this.jobId = jobId;
 
     this.partitionColumns =
         target.partitionFields().stream()
@@ -197,7 +200,8 @@ public final class TableWriter implements AutoCloseable {
     DataFileWriter writer = openFiles.get(partition);
     if (writer == null) {
 
-      writer = new DataFileWriter(target, partition, blobStore, diskCache, ioScheduler, ioClass);
+      writer =
+          new DataFileWriter(target, partition, blobStore, diskCache, ioScheduler, ioClass, jobId);
       openFiles.put(partition, writer);
     }
     writer.bufferBatch(rows);

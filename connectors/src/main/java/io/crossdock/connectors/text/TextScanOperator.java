@@ -14,6 +14,7 @@ import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.QueryException;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 public final class TextScanOperator implements SourceOperator {
   private final ScanSource.TextFiles source;
   private final BlobStore blobStore;
+  private final IoScheduler ioScheduler;
+  private final OperatorContext context;
   private final ZoneId zone;
   private final Iterator<FileSplit> files;
   private final List<TableColumn> columns;
@@ -53,9 +56,15 @@ public final class TextScanOperator implements SourceOperator {
   private Map<String, ScalarValue> partitionValues = Map.of();
 
   public TextScanOperator(
-      PlanNode.TableScan scan, List<Split> splits, BlobStore blobStore, OperatorContext context) {
+      PlanNode.TableScan scan,
+      List<Split> splits,
+      BlobStore blobStore,
+      IoScheduler ioScheduler,
+      OperatorContext context) {
     source = (ScanSource.TextFiles) scan.source();
     this.blobStore = blobStore;
+    this.ioScheduler = ioScheduler;
+    this.context = context;
     zone = TimeZones.parseZone(context.getEvaluationContext().timeZone());
     files = splits.stream().map(split -> ((Split.File) split).file()).iterator();
     columns = scan.columns().stream().map(PlanNode.ScanColumn::source).toList();
@@ -71,7 +80,8 @@ public final class TextScanOperator implements SourceOperator {
   @Override
   public @Nullable RowBatch pollOutput() {
     if (pendingBatch == null && !isFinished) {
-      pendingBatch = CompletableFuture.supplyAsync(this::readBatch, Thread::startVirtualThread);
+      pendingBatch =
+          ioScheduler.submitRemote(context.getIoClass(), context.getJobId(), this::readBatch);
     }
     if (pendingBatch == null || !isReady()) {
       return null;

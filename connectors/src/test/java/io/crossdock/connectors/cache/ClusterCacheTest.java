@@ -152,7 +152,7 @@ class ClusterCacheTest {
     int length = (int) section.endOffset() - start;
     node.cache().recordScan(section, ioClass);
     return node.cache()
-        .loadRanges(section, List.of(new ByteRange(start, length, 0)), ioClass)
+        .loadRanges(section, List.of(new ByteRange(start, length, 0)), ioClass, "job")
         .thenCompose(_ ->
             node.ioScheduler()
                 .run(
@@ -214,7 +214,7 @@ class ClusterCacheTest {
     Node node = startNode("worker");
     Blob small = new Blob(blob.location(), 300_000, 1);
     node.cache()
-        .loadRanges(Section.ofMetadata(small), List.of(small.getTailRange()), IoClass.QUERY)
+        .loadRanges(Section.ofMetadata(small), List.of(small.getTailRange()), IoClass.QUERY, "job")
         .join();
     scanFile(nodes, small, IoClass.QUERY);
     assertThat(storeRequestCount).hasValue(1);

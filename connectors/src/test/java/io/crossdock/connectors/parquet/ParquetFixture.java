@@ -135,7 +135,7 @@ final class ParquetFixture implements OperatorContext, AutoCloseable {
 
   List<WrittenFile> writeBatches(WriteTarget target, List<RowBatch> batches) {
     try (TableWriter writer =
-        new TableWriter(target, blobStore, BlobCache.DISABLED, ioScheduler, IoClass.BATCH)) {
+        new TableWriter(target, blobStore, BlobCache.DISABLED, ioScheduler, IoClass.BATCH, "job")) {
       for (RowBatch batch : batches) {
         RowBatch remainingRows = writer.appendInterleaved(batch, Long.MAX_VALUE);
         Preconditions.checkState(remainingRows.rowCount() == 0, "too many partitions for one pass");
@@ -153,7 +153,7 @@ final class ParquetFixture implements OperatorContext, AutoCloseable {
             directory.toString(), scan.columns().stream().map(ScanColumn::source).toList());
     try (DataFileWriter writer =
         new DataFileWriter(
-            target, List.of(), blobStore, BlobCache.DISABLED, ioScheduler, IoClass.BATCH)) {
+            target, List.of(), blobStore, BlobCache.DISABLED, ioScheduler, IoClass.BATCH, "job")) {
       runScan(scan, List.of(), writer::appendBatch);
       return Path.of(writer.finish().join().path());
     }

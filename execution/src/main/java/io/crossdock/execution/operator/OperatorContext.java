@@ -1,6 +1,7 @@
 package io.crossdock.execution.operator;
 
 import io.crossdock.plan.EvaluationContext;
+import io.crossdock.storage.IoClass;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryReservation;
@@ -11,6 +12,15 @@ public interface OperatorContext {
   EvaluationContext getEvaluationContext();
 
   WorkloadClass getWorkloadClass();
+
+  default IoClass getIoClass() {
+    return getWorkloadClass() == WorkloadClass.BATCH ? IoClass.BATCH : IoClass.QUERY;
+  }
+
+  /** Returns the id under which the task's blob store requests are counted. */
+  default String getJobId() {
+    return "";
+  }
 
   /** Returns an empty reservation in the task's memory class, which the caller closes. */
   MemoryReservation createReservation();

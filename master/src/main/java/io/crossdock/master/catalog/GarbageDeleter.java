@@ -13,9 +13,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Deletes the files of a {@link Garbage} entry that none of {@code pinnedVersions} contains. */
 record GarbageDeleter(BlobStore blobStore, List<Version> pinnedVersions) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GarbageDeleter.class);
+
   /**
    * Returns what remains of {@code garbage}. Only the last pass deletes the blob of a stored entry.
    */
@@ -37,7 +41,19 @@ record GarbageDeleter(BlobStore blobStore, List<Version> pinnedVersions) {
       return Optional.of(new Garbage(pinnedFiles, garbage.directories(), garbage.retainedFiles()));
     }
     deleteDirectories(garbage);
+    if (isLastPass) {
+      garbage.directories().forEach(this::abortUploads);
+    }
     return Optional.empty();
+  }
+
+  /** The credentials may lack the permission to list uploads, so a failure is not retried. */
+  private void abortUploads(String directory) {
+    try {
+      blobStore.abortUploads(directory);
+    } catch (IOException e) {
+      LOGGER.warn("Unfinished uploads can remain in {}: {}", directory, e.getMessage());
+    }
   }
 
   private boolean isPinned(String file) {

@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 public final class Connectors {
   private final ParquetConnector parquet;
   private final BlobStore blobStore;
+  private final IoScheduler ioScheduler;
   private final BlobCache diskCache;
 
   public Connectors(
@@ -33,6 +34,7 @@ public final class Connectors {
       MemoryPool memoryPool,
       boolean isColumnCacheEnabled) {
     this.blobStore = blobStore;
+    this.ioScheduler = ioScheduler;
     this.diskCache = diskCache;
     parquet =
         new ParquetConnector(blobStore, diskCache, ioScheduler, memoryPool, isColumnCacheEnabled);
@@ -58,7 +60,8 @@ public final class Connectors {
               splits.stream().map(split -> ((Split.File) split).file()).toList(),
               runtimeFilters,
               context);
-      case ScanSource.TextFiles _ -> new TextScanOperator(scan, splits, blobStore, context);
+      case ScanSource.TextFiles _ ->
+          new TextScanOperator(scan, splits, blobStore, ioScheduler, context);
       case ScanSource.Kafka _ ->
           new KafkaScanOperator(scan, splits, context.createSecretCipher(), context);
     };

@@ -6,7 +6,6 @@ import io.crossdock.execution.operator.SpillFile;
 import io.crossdock.execution.shuffle.SegmentSpillFile;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.SecretCipher;
-import io.crossdock.storage.IoClass;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryClass;
@@ -68,8 +67,9 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
     return new SecretCipher(worker.config().nodeSecret());
   }
 
-  public IoClass getIoClass() {
-    return workloadClass == WorkloadClass.BATCH ? IoClass.BATCH : IoClass.QUERY;
+  @Override
+  public String getJobId() {
+    return spillPrefix.jobId();
   }
 
   @Override

@@ -51,7 +51,8 @@ final class FileAppender implements AutoCloseable {
               worker.blobStore(),
               worker.connectors().getDiskCache(),
               worker.ioScheduler(),
-              IoClass.CHECKPOINT);
+              IoClass.CHECKPOINT,
+              "");
     }
     return writer;
   }

@@ -75,8 +75,10 @@ final class ViewWriter implements ViewSink {
   public CompletableFuture<BitSet> readDeletionVector(DeletionVectorLocation location) {
     return worker
         .ioScheduler()
-        .submit(
+        .submitForLocation(
+            location.path(),
             IoClass.CHECKPOINT,
+            "",
             () -> BitSetUtil.bitsetOf(DeletionVectors.readVector(worker.blobStore(), location)));
   }
 
@@ -93,7 +95,9 @@ final class ViewWriter implements ViewSink {
           updateChanges(table, changes -> changes.deletionVectors().addAll(vectors));
           return vectors;
         };
-    return worker.ioScheduler().submit(IoClass.CHECKPOINT, write);
+    return worker
+        .ioScheduler()
+        .submitForLocation(spec.table().directory(), IoClass.CHECKPOINT, "", write);
   }
 
   /**
@@ -143,7 +147,8 @@ final class ViewWriter implements ViewSink {
               worker.blobStore(),
               worker.connectors().getDiskCache(),
               worker.ioScheduler(),
-              IoClass.CHECKPOINT);
+              IoClass.CHECKPOINT,
+              "");
     }
 
     @Override

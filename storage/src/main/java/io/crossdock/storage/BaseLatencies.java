@@ -1,0 +1,27 @@
+package io.crossdock.storage;
+
+import java.time.Duration;
+
+/** Estimates the latency of an idle store by the fastest reply of each size class. Thread-safe. */
+final class BaseLatencies {
+  private static final int SMALLEST_CLASS_BYTES = 64 << 10;
+
+  /** An estimate doubles in this time, so that it follows a store that has become slower. */
+  private static final Duration AGING_PERIOD = Duration.ofHours(1);
+
+  private final long[] minLatencyNanos = new long[Long.SIZE];
+  private final long[] sampleTimeNanos = new long[Long.SIZE];
+
+  /** Adds a sample, and returns the estimate for requests of about {@code byteCount}. */
+  synchronized long updateEstimate(long byteCount, long latencyNanos, long nowNanos) {
+    int sizeClass = Long.SIZE - Long.numberOfLeadingZeros(byteCount / SMALLEST_CLASS_BYTES);
+    double age = (double) (nowNanos - sampleTimeNanos[sizeClass]) / AGING_PERIOD.toNanos();
+    long estimateNanos = (long) (minLatencyNanos[sizeClass] * (1 + age));
+    if (estimateNanos > 0 && estimateNanos <= latencyNanos) {
+      return estimateNanos;
+    }
+    minLatencyNanos[sizeClass] = latencyNanos;
+    sampleTimeNanos[sizeClass] = nowNanos;
+    return latencyNanos;
+  }
+}

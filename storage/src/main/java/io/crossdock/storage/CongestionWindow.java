@@ -1,0 +1,69 @@
+package io.crossdock.storage;
+
+import java.time.Duration;
+
+/**
+ * The bytes that one process may have in flight, adapted to the blob store's queueing delay. Every
+ * node observes the same queues, so the nodes divide the store without exchanging messages. Not
+ * thread-safe.
+ */
+final class CongestionWindow {
+  /** The initial size, at which the target delay applies unscaled. */
+  private static final int REFERENCE_BYTES = 5 << 20;
+
+  /** A whole window of replies changes the size by at most e to this power. */
+  private static final double GAIN = 0.4;
+
+  private static final double MAX_TARGET_SCALE = 2;
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(3);
+
+  private final long targetDelayNanos;
+  private final long minBytes;
+  private final long maxBytes;
+  private double sizeBytes;
+
+  CongestionWindow(long targetDelayNanos, long minBytes, long maxBytes) {
+    this.targetDelayNanos = targetDelayNanos;
+    this.minBytes = minBytes;
+    this.maxBytes = Math.max(minBytes, maxBytes);
+    resize(REFERENCE_BYTES);
+  }
+
+  long getSizeBytes() {
+    return (long) sizeBytes;
+  }
+
+  /**
+   * Adapts the size to one reply.
+   *
+   * @param baseNanos the latency of such a request on an idle store
+   * @param isLimiting whether requests wait for this window; an unused one does not grow
+   */
+  void recordReply(long costBytes, long latencyNanos, long baseNanos, boolean isLimiting) {
+    // A smaller window accepts more delay, so that the windows of all nodes converge.
+    double scale =
+        Math.clamp(Math.sqrt(REFERENCE_BYTES / sizeBytes), 1 / MAX_TARGET_SCALE, MAX_TARGET_SCALE);
+    double headroom = 1 - (latencyNanos - baseNanos) / (scale * targetDelayNanos + baseNanos / 2.0);
+    if (headroom < 0 || isLimiting) {
+      double weight = Math.min(1, costBytes / sizeBytes);
+      resize(sizeBytes * Math.exp(GAIN * weight * Math.max(-1, headroom)));
+    }
+  }
+
+  /** A whole window of throttled requests halves the size. */
+  void recordThrottling(long costBytes) {
+    resize(sizeBytes - Math.min((double) costBytes, sizeBytes) / 2);
+  }
+
+  /**
+   * Returns the pause after a request that exceeds the window, with which the mean of the bytes in
+   * flight equals the window.
+   */
+  long computePauseNanos(long costBytes, long latencyNanos) {
+    return Math.clamp((long) (latencyNanos * (costBytes / sizeBytes - 1)), 0, MAX_PAUSE.toNanos());
+  }
+
+  private void resize(double newSizeBytes) {
+    sizeBytes = Math.clamp(newSizeBytes, (double) minBytes, (double) maxBytes);
+  }
+}

@@ -1,0 +1,168 @@
+package io.crossdock.storage;
+
+import io.crossdock.storage.BlobReader.StreamConsumer;
+import io.crossdock.storage.RequestQueue.Permit;
+import io.crossdock.storage.S3Endpoints.Endpoint;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * Admits idempotent S3 requests by priority, and repeats them after transient failures. A throttled
+ * request is repeated until its operation is cancelled. Thread-safe; every method blocks.
+ */
+final class S3Requests implements AutoCloseable {
+  /** One request, including the reading of its response body. */
+  interface Request<T> {
+    T send(S3Client client) throws IOException;
+  }
+
+  private interface Attempt<T> {
+    T send(Endpoint endpoint) throws IOException;
+  }
+
+  /** A request fails once the store has answered no request of this process for this time. */
+  private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The limit for a request that keeps failing while the store answers others. */
+  private static final Duration FAILURE_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final long MIN_BACKOFF_MILLIS = 50;
+  private static final int MAX_BACKOFF_DOUBLINGS = 6;
+
+  /** S3 sends the first with status 400, and the others also with 200. */
+  private static final Set<String> TRANSIENT_ERROR_CODES =
+      Set.of("RequestTimeout", "InternalError", "ServiceUnavailable");
+
+  private static final Counter RETRY_COUNT = Counter.forName("store_retry_count");
+
+  private final RequestAdmission reads = new RequestAdmission("read", Duration.ofMillis(100));
+  private final RequestAdmission writes = new RequestAdmission("write", Duration.ofMillis(300));
+  private final S3Endpoints endpoints;
+  private volatile long lastReplyNanos = System.nanoTime();
+
+  S3Requests(S3Config config) {
+    endpoints = new S3Endpoints(config);
+  }
+
+  /** Passes a range to {@code consumer}, or returns false if the object ends within it. */
+  boolean readRange(
+      S3ObjectName name, long contentVersion, long position, int length, StreamConsumer consumer)
+      throws IOException {
+    return sendWithRetries(
+        name.toString(),
+        reads.acquirePermit(length),
+        endpoint -> endpoint.reader.readRange(name, contentVersion, position, length, consumer));
+  }
+
+  /** Sends a request whose reply is small, or of an unknown size. */
+  <T> T sendRead(String location, Request<T> request) throws IOException {
+    return send(location, reads.acquirePermit(0), request);
+  }
+
+  <T> T sendWrite(String location, long byteCount, Request<T> request) throws IOException {
+    return send(location, acquireWritePermit(byteCount), request);
+  }
+
+  Permit acquireWritePermit(long byteCount) throws IOException {
+    return writes.acquirePermit(byteCount);
+  }
+
+  /** Closes {@code permit}. */
+  <T> T send(String location, Permit permit, Request<T> request) throws IOException {
+    return sendWithRetries(location, permit, endpoint -> request.send(endpoint.client));
+  }
+
+  /** The permit is held during the backoff, so that failures lower the request rate. */
+  private <T> T sendWithRetries(String location, Permit permit, Attempt<T> request)
+      throws IOException {
+    try (permit) {
+      long startNanos = System.nanoTime();
+      for (int attempt = 1; ; attempt++) {
+        try {
+          T reply = sendOnce(request);
+          lastReplyNanos = System.nanoTime();
+          permit.recordSuccess();
+          return reply;
+        } catch (BlobChangedException failure) {
+          throw failure;
+        } catch (SdkException | IOException failure) {
+          if (failure instanceof S3Exception reply && reply.statusCode() == 404) {
+            throw new NoSuchFileException(location, null, reply.getMessage());
+          }
+          if (isThrottling(failure)) {
+            permit.recordThrottling();
+            startNanos = System.nanoTime();
+            lastReplyNanos = startNanos;
+          }
+          if (!(isThrottling(failure) || isTransient(failure))
+              || permit.isCancelled()
+              || hasTimedOut(startNanos)) {
+            throw new IOException(
+                "S3 request for %s failed after %d attempts: %s"
+                    .formatted(location, attempt, failure.getMessage()),
+                failure);
+          }
+        }
+        RETRY_COUNT.add(1);
+        sleepBeforeRetry(attempt);
+      }
+    }
+  }
+
+  private <T> T sendOnce(Attempt<T> request) throws IOException {
+    Endpoint endpoint = endpoints.acquireEndpoint();
+    long startNanos = System.nanoTime();
+    boolean hasFailed = false;
+    try {
+      return request.send(endpoint);
+    } catch (SdkException | IOException failure) {
+      hasFailed = isTransient(failure) && !isThrottling(failure);
+      throw failure;
+    } finally {
+      endpoints.releaseEndpoint(endpoint, startNanos, hasFailed);
+    }
+  }
+
+  private boolean hasTimedOut(long startNanos) {
+    long nowNanos = System.nanoTime();
+    return Math.min(nowNanos - startNanos, nowNanos - lastReplyNanos) > OUTAGE_TIMEOUT.toNanos()
+        || nowNanos - startNanos > FAILURE_TIMEOUT.toNanos();
+  }
+
+  private static boolean isThrottling(Exception failure) {
+    return failure instanceof S3Exception reply && reply.isThrottlingException();
+  }
+
+  private static boolean isTransient(Exception failure) {
+    if (failure instanceof S3Exception reply) {
+      return reply.statusCode() >= 500
+          || (reply.awsErrorDetails() != null
+              && TRANSIENT_ERROR_CODES.contains(
+                  String.valueOf(reply.awsErrorDetails().errorCode())));
+    }
+    return !(failure instanceof BlobChangedException) && !Thread.currentThread().isInterrupted();
+  }
+
+  /** Exponential backoff with full jitter. */
+  private static void sleepBeforeRetry(int attempt) throws IOException {
+    long maxMillis = MIN_BACKOFF_MILLIS << Math.min(attempt - 1, MAX_BACKOFF_DOUBLINGS);
+    try {
+      Thread.sleep(ThreadLocalRandom.current().nextLong(maxMillis));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted between S3 attempts");
+    }
+  }
+
+  @Override
+  public void close() {
+    endpoints.close();
+  }
+}

@@ -1,0 +1,203 @@
+package io.crossdock.storage;
+
+import io.crossdock.storage.RequestQueue.Permit;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.UploadPartRequest;
+
+/**
+ * Writes one S3 object. Above {@link #MIN_PART_BYTES} it is a multipart upload, with as many
+ * concurrent parts as the congestion window admits. Not thread-safe.
+ */
+final class S3Upload extends BlobWriter {
+  /** S3 requires at least 5 MiB in each part but the last, and allows 10,000 parts. */
+  private static final int MIN_PART_BYTES = 5 << 20;
+
+  private static final int MAX_PART_BYTES = 1 << 30;
+
+  private static final Counter WRITTEN_BYTES = Counter.forName("store_written_bytes");
+
+  private record RunningPart(Thread thread, Future<CompletedPart> result) {}
+
+  private final BlobStore store;
+  private final S3Requests requests;
+  private final String location;
+  private final S3ObjectName name;
+  private final List<CompletedPart> completedParts = new ArrayList<>();
+  private final Queue<RunningPart> runningParts = new ArrayDeque<>();
+  private UploadBuffer buffer = new UploadBuffer();
+  private int partBytes = MIN_PART_BYTES;
+  private long position;
+  private @Nullable String uploadId;
+
+  S3Upload(BlobStore store, S3Requests requests, String location) {
+    this.store = store;
+    this.requests = requests;
+    this.location = location;
+    this.name = S3ObjectName.parse(location);
+  }
+
+  /**
+   * Returns the size of the part that starts at {@code position}: a whole number of pages, which
+   * grows with the object so that 10,000 parts hold 4 TiB.
+   */
+  static int computePartBytes(long position) {
+    return Math.clamp(
+        position / 1024 / UploadBuffer.PAGE_BYTES * UploadBuffer.PAGE_BYTES,
+        MIN_PART_BYTES,
+        MAX_PART_BYTES);
+  }
+
+  @Override
+  public long getPosition() {
+    return position;
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    for (int done = 0; done < length; ) {
+      if (buffer.getSizeBytes() == partBytes) {
+        startPart();
+        partBytes = computePartBytes(position + done);
+      }
+      done += buffer.appendBytes(bytes, offset + done, length - done);
+    }
+    position += length;
+    WRITTEN_BYTES.add(length);
+  }
+
+  private void startPart() throws IOException {
+    if (uploadId == null) {
+      uploadId =
+          requests
+              .sendWrite(
+                  location,
+                  0,
+                  client ->
+                      client.createMultipartUpload(
+                          request -> request.bucket(name.bucket()).key(name.key())))
+              .uploadId();
+    }
+    while (!runningParts.isEmpty() && runningParts.element().result().isDone()) {
+      awaitOldestPart();
+    }
+    UploadBuffer body = buffer;
+    buffer = new UploadBuffer();
+    UploadPartRequest request =
+        UploadPartRequest.builder()
+            .bucket(name.bucket())
+            .key(name.key())
+            .uploadId(uploadId)
+            .partNumber(completedParts.size() + runningParts.size() + 1)
+            .contentMD5(body.computeMd5())
+            .overrideConfiguration(body::setTimeout)
+            .build();
+    Permit permit = requests.acquireWritePermit(body.getSizeBytes());
+    FutureTask<CompletedPart> task =
+        new FutureTask<>(() ->
+            CompletedPart.builder()
+                .eTag(
+                    requests
+                        .send(
+                            location,
+                            permit,
+                            client -> client.uploadPart(request, body.createBody()))
+                        .eTag())
+                .partNumber(request.partNumber())
+                .build());
+    runningParts.add(new RunningPart(RemoteOperation.getCurrent().startThread(task), task));
+  }
+
+  private void awaitOldestPart() throws IOException {
+    RunningPart part = runningParts.element();
+    // An earlier operation may have started the part, which then does not see this one's
+    // cancellation.
+    RemoteOperation.getCurrent().result().whenComplete((_, _) -> part.thread().interrupt());
+    try {
+      completedParts.add(part.result().get());
+      runningParts.remove();
+    } catch (ExecutionException failure) {
+      throw new IOException(failure.getMessage(), failure);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted during the upload of " + location);
+    }
+  }
+
+  @Override
+  public void commit() throws IOException {
+    if (uploadId == null) {
+      String md5 = buffer.computeMd5();
+      requests.sendWrite(
+          location,
+          buffer.getSizeBytes(),
+          client ->
+              client.putObject(
+                  request ->
+                      request
+                          .bucket(name.bucket())
+                          .key(name.key())
+                          .contentMD5(md5)
+                          .overrideConfiguration(buffer::setTimeout),
+                  buffer.createBody()));
+      return;
+    }
+    startPart();
+    while (!runningParts.isEmpty()) {
+      awaitOldestPart();
+    }
+    try {
+      requests.sendWrite(
+          location,
+          0,
+          client ->
+              client.completeMultipartUpload(request ->
+                  request
+                      .bucket(name.bucket())
+                      .key(name.key())
+                      .uploadId(uploadId)
+                      .multipartUpload(upload -> upload.parts(completedParts))));
+    } catch (NoSuchFileException unknownUpload) {
+      // A retry reports an unknown upload if the first attempt completed it and lost the reply.
+      if (store.findInfo(location).filter(info -> info.sizeBytes() == position).isEmpty()) {
+        throw unknownUpload;
+      }
+    }
+    uploadId = null;
+  }
+
+  @Override
+  public void close() throws IOException {
+    runningParts.forEach(part -> part.thread().interrupt());
+    runningParts.clear();
+    String abortedId = uploadId;
+    uploadId = null;
+    if (abortedId != null) {
+      abortUpload(requests, name, abortedId);
+    }
+  }
+
+  static void abortUpload(S3Requests requests, S3ObjectName name, String uploadId)
+      throws IOException {
+    try {
+      requests.sendWrite(
+          name.toString(),
+          0,
+          client ->
+              client.abortMultipartUpload(
+                  request -> request.bucket(name.bucket()).key(name.key()).uploadId(uploadId)));
+    } catch (NoSuchFileException e) {
+      // The upload has already ended.
+    }
+  }
+}
