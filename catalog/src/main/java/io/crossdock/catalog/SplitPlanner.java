@@ -10,13 +10,22 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.PropertyUtil;
 
 /** Cuts the files that one scan of an Iceberg table reads into splits. */
 final class SplitPlanner {
+  /** Up to this size, which is 32,768 full row groups, a table has a split for each row group. */
+  private static final long MAX_ROWS_FOR_SINGLE_ROW_GROUPS = 1L << 32;
+
   /**
-   * A split is one row group, or several of a file if the scan would have more splits than this.
+   * Each step moves most row groups of a growing table to other cache owners, so steps are rare.
    */
-  private static final int TARGET_SPLIT_COUNT = 1 << 15;
+  private static final int SPLIT_GROWTH_FACTOR = 8;
+
+  private static final int MAX_ROW_GROUPS_PER_SPLIT = 512;
 
   private final IcebergTable table;
   private final PlanNode.TableScan scan;
@@ -26,10 +35,27 @@ final class SplitPlanner {
     this.scan = scan;
   }
 
+  /**
+   * Depends on the table and not on the scan, because a split's offset selects its cache owners.
+   */
+  static int getRowGroupsPerSplit(TableMetadata metadata) {
+    Snapshot snapshot = metadata.currentSnapshot();
+    long rowCount =
+        snapshot == null || snapshot.summary() == null
+            ? 0
+            : PropertyUtil.propertyAsLong(
+                snapshot.summary(), SnapshotSummary.TOTAL_RECORDS_PROP, 0);
+    int rowGroupCount = 1;
+    while (rowGroupCount < MAX_ROW_GROUPS_PER_SPLIT
+        && rowCount > MAX_ROWS_FOR_SINGLE_ROW_GROUPS * rowGroupCount) {
+      rowGroupCount *= SPLIT_GROWTH_FACTOR;
+    }
+    return rowGroupCount;
+  }
+
   List<Split> planSplits() {
     List<DataFile> files = new FileSelector(table, scan).selectFiles();
-    long rowGroupCount = files.stream().mapToLong(file -> getSplitOffsets(file).size()).sum();
-    int rowGroupsPerSplit = (int) Math.ceilDiv(rowGroupCount, TARGET_SPLIT_COUNT);
+    int rowGroupsPerSplit = getRowGroupsPerSplit(table.getMetadata());
     List<Split> splits = new ArrayList<>();
     for (DataFile file : files) {
       if (file.format() != FileFormat.PARQUET) {

@@ -265,6 +265,12 @@ final class TableOptions {
         metadata.propertyAsLong(
             TableProperties.WRITE_TARGET_FILE_SIZE_BYTES, WriteTarget.DEFAULT_FILE_SIZE_BYTES);
     return new WriteTarget(
-        directory, columns, List.copyOf(partitionFields), sortFields, compression, fileSizeBytes);
+        directory,
+        columns,
+        List.copyOf(partitionFields),
+        sortFields,
+        compression,
+        fileSizeBytes,
+        SplitPlanner.getRowGroupsPerSplit(metadata));
   }
 }

@@ -89,9 +89,7 @@ class ClusterCommandsTest {
 
   @Test
   void keepsTablesOnGarageWhenItsNodesAreLost() throws Exception {
-    Prerequisites.requireProgram(
-        "command -v garage || command -v micromamba || command -v mamba || command -v conda",
-        "micromamba or Garage");
+    Prerequisites.requireGarage();
     try (TestCluster cluster =
         TestCluster.start("garage", "--blob-store=garage", "--masters=1", "--column-cache=false")) {
       assertSecretsAreProtected(cluster);

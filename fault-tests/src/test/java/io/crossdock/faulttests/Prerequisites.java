@@ -9,6 +9,13 @@ import io.crossdock.bench.cluster.CommandResult;
 public final class Prerequisites {
   private Prerequisites() {}
 
+  /** Requires Garage, or a package manager from which a local cluster installs it. */
+  public static void requireGarage() {
+    requireProgram(
+        "command -v garage || command -v micromamba || command -v mamba || command -v conda",
+        "micromamba or Garage");
+  }
+
   /**
    * Requires that the shell command {@code probe} succeeds. For a {@code @TestFactory}, call it in
    * {@code @BeforeAll}: Surefire does not report an aborted factory as skipped.

@@ -145,7 +145,7 @@ public final class MasterServer implements AutoCloseable {
         new StatementServices(
             context,
             masters,
-            new JobRegistry(admission, scheduler, recentQueries, transport),
+            new JobRegistry(admission, workers, scheduler, recentQueries, transport),
             systemCatalog,
             streams,
             segments);

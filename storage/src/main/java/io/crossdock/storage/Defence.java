@@ -41,6 +41,9 @@ public enum Defence {
   /** Each user has an admission queue, instead of one queue for all. */
   FAIR_QUEUES,
 
+  /** Large queries wait while others need the cluster's memory or blob store bandwidth. */
+  DEMAND_ADMISSION,
+
   /** A join partition that is far larger than the others is divided between several tasks. */
   PARTITION_SPLITTING,
 

@@ -16,7 +16,7 @@ public interface BlobCache {
     void appendBytes(byte[] bytes, int offset, int length);
 
     /** Called once the file is durable in the blob store. */
-    void finishFile(List<Long> splitOffsets);
+    void finishFile(List<Long> rowGroupOffsets);
   }
 
   /** A cache that stores nothing. */
@@ -43,7 +43,8 @@ public interface BlobCache {
         }
 
         @Override
-        public @Nullable FileCopy startWriteThrough(String location, IoClass ioClass) {
+        public @Nullable FileCopy startWriteThrough(
+            String location, int rowGroupsPerSplit, IoClass ioClass) {
           return null;
         }
       };
@@ -65,5 +66,5 @@ public interface BlobCache {
   boolean tryRead(Blob blob, long position, byte[] destination, int offset, int length);
 
   /** Returns null if the new file at the unique {@code location} is not worth caching. */
-  @Nullable FileCopy startWriteThrough(String location, IoClass ioClass);
+  @Nullable FileCopy startWriteThrough(String location, int rowGroupsPerSplit, IoClass ioClass);
 }

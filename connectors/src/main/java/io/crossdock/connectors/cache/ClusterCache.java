@@ -1,5 +1,6 @@
 package io.crossdock.connectors.cache;
 
+import com.google.common.collect.Lists;
 import io.crossdock.connectors.cache.CacheMembers.Member;
 import io.crossdock.connectors.cache.CacheMessage.OfferPages;
 import io.crossdock.connectors.cache.CacheMessage.OfferReason;
@@ -144,26 +145,29 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
    * is active, because its copies would take network and disk bandwidth from the queries.
    */
   @Override
-  public @Nullable FileCopy startWriteThrough(String location, IoClass ioClass) {
+  public @Nullable FileCopy startWriteThrough(
+      String location, int rowGroupsPerSplit, IoClass ioClass) {
     if (!BlobStores.isRemote(location) || !disk.canAdmit(0) || !Defence.WRITE_THROUGH.isEnabled()) {
       return null;
     }
     if (history.isInQueriedTable(location)) {
-      return new WrittenFileCopy(location, OfferReason.WRITTEN_TO_QUERIED_TABLE);
+      return new WrittenFileCopy(location, rowGroupsPerSplit, OfferReason.WRITTEN_TO_QUERIED_TABLE);
     }
     return ioClass == IoClass.BATCH && !history.hasActiveQueries()
-        ? new WrittenFileCopy(location, OfferReason.WRITTEN)
+        ? new WrittenFileCopy(location, rowGroupsPerSplit, OfferReason.WRITTEN)
         : null;
   }
 
   /** Stores a file on the local disk, from which its owners then copy it at their own rate. */
   private final class WrittenFileCopy implements FileCopy {
     private final String location;
+    private final int rowGroupsPerSplit;
     private final OfferReason reason;
     private final PageWriter writer;
 
-    WrittenFileCopy(String location, OfferReason reason) {
+    WrittenFileCopy(String location, int rowGroupsPerSplit, OfferReason reason) {
       this.location = location;
+      this.rowGroupsPerSplit = rowGroupsPerSplit;
       this.reason = reason;
       writer = new PageWriter(disk, new Blob(location, Long.MAX_VALUE, 0), 0);
     }
@@ -175,7 +179,9 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
 
     /** Only the first owner gets an offer. It makes one to the second when a section is reused. */
     @Override
-    public void finishFile(List<Long> splitOffsets) {
+    public void finishFile(List<Long> rowGroupOffsets) {
+      List<Long> splitOffsets =
+          Lists.partition(rowGroupOffsets, rowGroupsPerSplit).stream().map(List::getFirst).toList();
       writer.storeBuffer();
       Blob blob = new Blob(location, writer.getPosition(), 0);
       for (int i = 0; i < splitOffsets.size(); i++) {

@@ -8,8 +8,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -83,6 +85,10 @@ record ExtentFile(ExtentKey key, Path path) {
     ByteBuffer pages = ByteBuffer.wrap(source).slice(offset, length);
     for (int start = 0; start < length; start += PAGE_BYTES) {
       checksums.putInt(computeChecksum(position, pages, start));
+    }
+    Path directory = Objects.requireNonNull(path.getParent());
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectories(directory);
     }
     try (FileChannel channel =
         FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {

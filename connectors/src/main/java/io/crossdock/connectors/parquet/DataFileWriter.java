@@ -57,7 +57,8 @@ public final class DataFileWriter implements AutoCloseable {
     this.path = target.directory() + "/" + UUID.randomUUID() + ".parquet";
     this.partitionValues = partitionValues;
     this.blobStore = blobStore;
-    this.cachedCopy = diskCache.startWriteThrough(path, ioClass);
+    this.cachedCopy =
+        diskCache.startWriteThrough(path, Math.max(1, target.rowGroupsPerSplit()), ioClass);
     this.ioScheduler = ioScheduler;
     this.ioClass = ioClass;
     this.jobId = jobId;

@@ -331,7 +331,7 @@ class ClusterCacheTest {
 
   private void writeFile(Node node, Blob file) {
     BlobCache.FileCopy copy =
-        Objects.requireNonNull(node.cache().startWriteThrough(file.location(), IoClass.BATCH));
+        Objects.requireNonNull(node.cache().startWriteThrough(file.location(), 1, IoClass.BATCH));
     copy.appendBytes(contents, 0, 4);
     copy.appendBytes(contents, 4, FILE_BYTES - 4);
     copy.finishFile(listSections(file).stream().map(Section::startOffset).toList());
@@ -346,10 +346,10 @@ class ClusterCacheTest {
     }
     assertThat(queryOnAllNodes()).isZero();
     ClusterCache cache = nodes.getFirst().cache();
-    assertThat(cache.startWriteThrough(blob.location() + "-2", IoClass.CHECKPOINT)).isNotNull();
-    assertThat(cache.startWriteThrough(createBlob("b").location(), IoClass.CHECKPOINT)).isNull();
+    assertThat(cache.startWriteThrough(blob.location() + "-2", 1, IoClass.CHECKPOINT)).isNotNull();
+    assertThat(cache.startWriteThrough(createBlob("b").location(), 1, IoClass.CHECKPOINT)).isNull();
     cache.recordScan(listSections(blob).getFirst(), IoClass.QUERY);
-    assertThat(cache.startWriteThrough(createBlob("b").location(), IoClass.BATCH)).isNull();
+    assertThat(cache.startWriteThrough(createBlob("b").location(), 1, IoClass.BATCH)).isNull();
   }
 
   @Test

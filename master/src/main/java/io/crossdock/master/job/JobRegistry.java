@@ -1,5 +1,6 @@
 package io.crossdock.master.job;
 
+import io.crossdock.master.cluster.Membership;
 import io.crossdock.master.query.JobPlan;
 import io.crossdock.master.query.JobSpec;
 import io.crossdock.master.query.QueryScheduler;
@@ -18,8 +19,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +55,7 @@ public final class JobRegistry {
     private final Cancellation cancellation;
     private volatile @Nullable Instant startedAt;
     private volatile @Nullable RunningJob running;
+    private volatile DemandQueue.@Nullable Permit permit;
     private @Nullable JobPlan plan;
 
     private TrackedJob(
@@ -73,15 +78,38 @@ public final class JobRegistry {
     /** Blocks until the job is admitted, then starts its tasks. */
     public RunningJob start(JobPlan plan) {
       cancellation.waitFor(ticket.getAdmission());
+      if (workloadClass == WorkloadClass.INTERACTIVE) {
+        waitForPermit(plan);
+      }
       startedAt = Instant.now();
       RunningJob job = scheduler.submitJob(new JobSpec(jobId, workloadClass, plan, null));
       running = job;
       this.plan = plan;
       cancellation.addListener(job::cancel);
       // A client that reads its result slowly, or not at all, does not keep other jobs queued.
-      job.getCompletion().whenComplete((_, _) -> ticket.close());
-      job.getFirstClientWait().thenRun(ticket::close);
+      job.getCompletion().whenComplete((_, _) -> releasePermits());
+      job.getFirstClientWait().thenRun(this::releasePermits);
       return job;
+    }
+
+    private void waitForPermit(JobPlan plan) {
+      DemandQueue.Permit requested =
+          demandQueue.requestPermit(userName, demandEstimator.estimateDemand(plan));
+      permit = requested;
+      cancellation.waitFor(requested.getAdmission());
+      CompletableFuture.delayedExecutor(
+              DemandQueue.MAX_PERMIT_DURATION.toSeconds(), TimeUnit.SECONDS)
+          .execute(requested::close);
+    }
+
+    private void releasePermits() {
+      ticket.close();
+      Optional.ofNullable(permit).ifPresent(DemandQueue.Permit::close);
+    }
+
+    private @Nullable String getQueueReason() {
+      DemandQueue.Permit requested = permit;
+      return requested == null ? ticket.getQueueReason() : requested.describeWait();
     }
 
     /** Releases the job and records its outcome: success if {@code error} is null. Idempotent. */
@@ -93,7 +121,7 @@ public final class JobRegistry {
       if (job != null) {
         job.release();
       }
-      ticket.close();
+      releasePermits();
       JobSummary summary = buildSummary(JobState.ofOutcome(error), error);
       if (error != null) {
         LOGGER.info(
@@ -107,6 +135,7 @@ public final class JobRegistry {
         LOGGER.info(
             "Job {} of user {} succeeded after {} ms", jobId, userName, summary.elapsedMs());
       } else if (plan != null) {
+        demandEstimator.recordScans(plan);
         recentQueries.addQuery(plan, summary.counters().cpuMs());
       }
       synchronized (history) {
@@ -129,7 +158,7 @@ public final class JobRegistry {
           userName,
           sql,
           error == null ? null : error.getMessage(),
-          state == JobState.QUEUED ? ticket.getQueueReason() : null,
+          state == JobState.QUEUED ? getQueueReason() : null,
           submittedAt,
           Duration.between(submittedAt, Objects.requireNonNullElse(startedAt, now)).toMillis(),
           Duration.between(submittedAt, now).toMillis(),
@@ -138,6 +167,8 @@ public final class JobRegistry {
   }
 
   private final AdmissionController admission;
+  private final DemandEstimator demandEstimator = new DemandEstimator();
+  private final DemandQueue demandQueue;
   private final QueryScheduler scheduler;
   private final RecentQueries recentQueries;
   private final Map<String, TrackedJob> activeJobs = new ConcurrentHashMap<>();
@@ -145,11 +176,13 @@ public final class JobRegistry {
 
   public JobRegistry(
       AdmissionController admission,
+      Membership membership,
       QueryScheduler scheduler,
       RecentQueries recentQueries,
       Transport transport) {
     this.recentQueries = recentQueries;
     this.admission = admission;
+    demandQueue = new DemandQueue(() -> DemandQueue.computeBudget(membership.getLiveWorkers()));
     this.scheduler = scheduler;
     transport.registerHandler(
         CancelSessionJob.class,

@@ -8,6 +8,7 @@ import java.util.List;
  * @param directory holds the files of this write only, so that an aborted write is one prefix
  *     delete
  * @param sortFields the order in which the plan supplies rows; the writer does not sort
+ * @param rowGroupsPerSplit how scans will divide the files, for write-through; 0 means 1
  */
 public record WriteTarget(
     String directory,
@@ -15,7 +16,8 @@ public record WriteTarget(
     List<PartitionField> partitionFields,
     List<SortField> sortFields,
     Compression compression,
-    long targetFileSizeBytes) {
+    long targetFileSizeBytes,
+    int rowGroupsPerSplit) {
   public static final long DEFAULT_FILE_SIZE_BYTES = 256L << 20;
 
   /** An Iceberg partition transform. */
@@ -49,6 +51,17 @@ public record WriteTarget(
   /** One component of the table's sort order. */
   public record SortField(int columnIndex, boolean descending, boolean nullsFirst) {}
 
+  /** Creates a target in a table that has a split for each row group. */
+  public WriteTarget(
+      String directory,
+      List<TableColumn> columns,
+      List<PartitionField> partitionFields,
+      List<SortField> sortFields,
+      Compression compression,
+      long targetFileSizeBytes) {
+    this(directory, columns, partitionFields, sortFields, compression, targetFileSizeBytes, 1);
+  }
+
   /** Returns an unpartitioned, unsorted target with the default codec and file size. */
   public static WriteTarget of(String directory, List<TableColumn> columns) {
     return new WriteTarget(
@@ -63,11 +76,18 @@ public record WriteTarget(
         partitionFields,
         sortFields,
         compression,
-        targetFileSizeBytes);
+        targetFileSizeBytes,
+        rowGroupsPerSplit);
   }
 
   public WriteTarget withDirectory(String newDirectory) {
     return new WriteTarget(
-        newDirectory, columns, partitionFields, sortFields, compression, targetFileSizeBytes);
+        newDirectory,
+        columns,
+        partitionFields,
+        sortFields,
+        compression,
+        targetFileSizeBytes,
+        rowGroupsPerSplit);
   }
 }

@@ -1,0 +1,100 @@
+package io.crossdock.faulttests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Faults of the disk caches of real workers. Without the column cache, every scan reads them. */
+@Timeout(600)
+class CacheRecoveryTest {
+  private static final List<String> WORKERS = List.of("worker-1", "worker-2", "worker-3");
+  private static final String ROWS =
+      "SELECT x, x::bigint * x % 1000003 AS y FROM generate_series(1, 3000000) g(x)";
+  private static final String SUMMARY = "SELECT count(*), sum(x), sum(y), sum(x % 7 * y) FROM ";
+
+  @AutoClose private TestCluster cluster;
+  private List<String> expectedSummary = List.of();
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    Prerequisites.requireGarage();
+    cluster =
+        TestCluster.start(
+            "cache", "--blob-store=garage", "--masters=1", "--workers=3", "--column-cache=false");
+    cluster.executeSql("CREATE TABLE numbers AS " + ROWS);
+    expectedSummary = cluster.queryRows(SUMMARY + "(" + ROWS + ") r");
+  }
+
+  @Test
+  void keepsAnswersWhenCachesAreRestartedCorruptedFrozenOrLost() throws Exception {
+    checkSummary();
+    checkSummary();
+
+    for (String worker : WORKERS) {
+      cluster.killNode(worker);
+    }
+    cluster.startNodes(WORKERS.toArray(String[]::new));
+    checkSummary();
+    waitForCounter("disk_cache_read_bytes");
+    assertThat(readCounter("store_read_bytes")).isZero();
+
+    for (String worker : WORKERS) {
+      cluster.killNode(worker);
+      discardWrittenPages(worker);
+    }
+    cluster.startNodes(WORKERS.toArray(String[]::new));
+    checkSummary();
+    waitForCounter("disk_cache_failure_count");
+
+    // The frozen worker has the only copies of its pages.
+    MoreFiles.deleteRecursively(getCacheDirectory("worker-2"));
+    MoreFiles.deleteRecursively(getCacheDirectory("worker-3"));
+    cluster.signalNode("worker-1", "STOP");
+    checkSummary();
+    cluster.signalNode("worker-1", "CONT");
+    checkSummary();
+
+    cluster.destroyNode("worker-2");
+    checkSummary();
+    cluster.startNodes("worker-2");
+    checkSummary();
+  }
+
+  private void checkSummary() throws SQLException {
+    assertThat(cluster.queryRows(SUMMARY + "numbers")).isEqualTo(expectedSummary);
+  }
+
+  /** Leaves what a power loss can leave: the header and the length of a file, but not its data. */
+  private void discardWrittenPages(String worker) throws IOException {
+    for (Path file : MoreFiles.listFiles(getCacheDirectory(worker))) {
+      byte[] bytes = Files.readAllBytes(file);
+      Arrays.fill(bytes, Math.min(4096, bytes.length), bytes.length, (byte) 0);
+      Files.write(file, bytes);
+    }
+  }
+
+  private Path getCacheDirectory(String worker) {
+    return Path.of(cluster.getCommands().getNode(worker).dataDirectory(), "cache");
+  }
+
+  private void waitForCounter(String name) throws Exception {
+    TestCluster.waitUntil(name + " is positive", () -> readCounter(name) > 0);
+  }
+
+  private long readCounter(String name) throws SQLException {
+    String sql =
+        "SELECT coalesce(sum(total), 0) FROM system.worker_counters WHERE name = '%s'"
+            .formatted(name);
+    return Long.parseLong(cluster.queryRows(sql).getFirst());
+  }
+}
