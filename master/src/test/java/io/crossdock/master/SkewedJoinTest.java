@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.master.session.Session;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -85,5 +89,38 @@ class SkewedJoinTest {
       })
   void splittingDoesNotChangeTheAnswer(String sql) {
     assertThat(runSql(distributed, sql)).isEqualTo(runSql(singleTask, sql));
+  }
+
+  @Test
+  void severalTasksWriteALargeTablePartitionButNotASmallOne() throws IOException {
+    String options =
+        " WITH (partitioning = 'is_hot', sorted_by = 'id') AS SELECT id, id % 100 > 0 AS is_hot";
+    runSql(distributed, "CREATE TABLE narrow" + options + " FROM events");
+    runSql(
+        distributed,
+        "CREATE TABLE wide"
+            + options
+            + ", ("
+            + IntStream.range(0, 64)
+                .mapToObj("md5((id * 64 + %d)::text)"::formatted)
+                .collect(Collectors.joining(" || "))
+            + ") AS padding FROM events");
+    assertThat(countFiles("narrow")).isEqualTo(2);
+    assertThat(countFiles("wide")).isGreaterThan(3);
+    assertThat(runSql(singleTask, "SELECT count(*), sum(id) FROM wide"))
+        .isEqualTo(runSql(singleTask, "SELECT count(*), sum(id) FROM events"));
+  }
+
+  private static long countFiles(String tableName) throws IOException {
+    Path metadata =
+        Path.of(
+            runSql(
+                    singleTask,
+                    "SELECT metadata_location FROM system.tables WHERE name = '%s'"
+                        .formatted(tableName))
+                .getFirst());
+    try (Stream<Path> files = Files.walk(metadata.resolveSibling("../data"))) {
+      return files.filter(file -> file.toString().endsWith(".parquet")).count();
+    }
   }
 }

@@ -17,6 +17,7 @@ import io.crossdock.vector.ScalarValue.LongValue;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -107,6 +108,21 @@ record RandomTable(List<TableColumn> columns, List<RowBatch> batches) {
             .mapToObj(i -> TableColumn.of("c" + i, types.get(i)))
             .toList(),
         batches);
+  }
+
+  /** Returns one column of random timestamps, each repeated {@code runLength} times. */
+  static RandomTable createRuns(Random random, int runLength, int batchCount) {
+    List<RowBatch> batches = new ArrayList<>();
+    for (int i = 0; i < batchCount; i++) {
+      FlatVector values = FlatVector.create(DataType.TIMESTAMP);
+      random
+          .longs(RowBatch.MAX_ROW_COUNT / runLength, 0, 1L << 56)
+          .forEach(micros ->
+              Collections.nCopies(runLength, new LongValue(micros))
+                  .forEach(value -> value.appendTo(values)));
+      batches.add(RowBatch.of(values.getSize(), values));
+    }
+    return new RandomTable(List.of(TableColumn.of("c0", DataType.TIMESTAMP)), batches);
   }
 
   private static ColumnVector encodeVector(

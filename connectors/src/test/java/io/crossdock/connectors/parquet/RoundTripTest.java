@@ -139,4 +139,18 @@ class RoundTripTest {
           .isTrue();
     }
   }
+
+  @Test
+  void compressesShortRunsOfRandomIntegers() throws SQLException {
+    RandomTable table = RandomTable.createRuns(new Random(1), 8, 10);
+    checkRoundTrip(Compression.ZSTD.ordinal(), table);
+    try (ParquetFixture fixture = new ParquetFixture(false)) {
+      WrittenFile file =
+          fixture
+              .writeBatches(WriteTarget.of(directory.toString(), table.columns()), table.batches())
+              .getFirst();
+      // Each run of 8 rows has 7 random bytes.
+      assertThat((double) file.sizeBytes() / file.rowCount()).isLessThan(1.2);
+    }
+  }
 }

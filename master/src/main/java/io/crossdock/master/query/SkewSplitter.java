@@ -20,7 +20,18 @@ final class SkewSplitter {
    */
   private static final double HOT_FACTOR = 1.5;
 
+  /** Each piece of a table partition is a file of its own. */
+  private static final long MIN_WRITTEN_PIECE_BYTES = 32 << 20;
+
   private SkewSplitter() {}
+
+  /** Reduces {@code taskCount} where the pieces of a partitioned write would be small files. */
+  static long limitTaskCount(Stage stage, long taskCount, long inputBytes) {
+    return stage.root() instanceof PlanNode.TableWrite write
+            && !write.target().partitionFields().isEmpty()
+        ? Math.min(taskCount, inputBytes / MIN_WRITTEN_PIECE_BYTES)
+        : taskCount;
+  }
 
   /**
    * Returns the input stage whose rows can be divided among tasks in any way. Between its read and
@@ -42,6 +53,10 @@ final class SkewSplitter {
   }
 
   private static Optional<PlanNode.ExchangeRead> findProbeRead(PlanNode node) {
+    if (node instanceof PlanNode.TableWrite write && write.input() instanceof PlanNode.Sort sort) {
+      // This sort orders only the rows of each file.
+      return findProbeRead(sort.input());
+    }
     boolean isDivisible =
         switch (node) {
           case PlanNode.Filter _,

@@ -234,12 +234,15 @@ final class StageRun {
             .max(Map.Entry.comparingByValue())
             .map(Map.Entry::getKey)
             .orElse(null);
-    long taskCount =
-        sizer.choosePartitionTaskCount(Arrays.stream(partitionBytes).sum(), bytesByWorker.size());
+    long inputBytes = Arrays.stream(partitionBytes).sum();
+    long taskCount = sizer.choosePartitionTaskCount(inputBytes, bytesByWorker.size());
     return SkewSplitter.findProbeStageId(stage)
         .flatMap(stageId ->
             SkewSplitter.splitHotPartitions(
-                stageId, getInput(stageId).outputSizes, partitionBytes, taskCount))
+                stageId,
+                getInput(stageId).outputSizes,
+                partitionBytes,
+                SkewSplitter.limitTaskCount(stage, taskCount, inputBytes)))
         .orElseGet(() -> TaskSizer.dividePartitions(partitionBytes, taskCount, inputHolder));
   }
 

@@ -39,7 +39,8 @@ final class LeafWriter {
     this.path = path;
     this.buffers = buffers;
     this.codec = codec;
-    this.encoder = ValueEncoder.create(leaf, buffers, sketches);
+    this.encoder =
+        ValueEncoder.create(leaf, buffers, sketches, codec != CompressionCodec.UNCOMPRESSED);
     this.chunk = new ChunkBuilder(leaf, buffers, codec);
   }
 

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes 32-bit and 64-bit numbers, all buffered as longs. Integers are delta-encoded, which needs
- * no general-purpose codec, unless a dictionary is clearly smaller.
+ * no general-purpose codec, unless a dictionary is clearly smaller. Short runs of many different
+ * values are left to the codec.
  */
 final class NumberEncoder implements ValueEncoder {
   private static final int MAX_FIRST_PAGE_DICTIONARY_SIZE = 1024;
@@ -29,9 +30,17 @@ final class NumberEncoder implements ValueEncoder {
   /** In a narrower range, a row group holds most values anyway. */
   private static final long MIN_BLOOM_RANGE = 1 << 20;
 
+  /**
+   * Deltas cannot exploit runs of these mean lengths, and the dictionary encoding only longer ones.
+   */
+  private static final int MIN_SHORT_RUN_LENGTH = 3;
+
+  private static final int MAX_SHORT_RUN_LENGTH = 64;
+
   private final LeafColumn leaf;
   private final PageBuffers buffers;
   private final ValueSketches sketches;
+  private final boolean isCompressed;
   private final boolean is32Bits;
   private final boolean isFloatingPoint;
   private final LongDictionary dictionary = new LongDictionary();
@@ -39,8 +48,11 @@ final class NumberEncoder implements ValueEncoder {
   private int pendingCount;
   private boolean isFirstPage = true;
   private boolean usesDictionary;
+  private boolean isPlain;
 
-  NumberEncoder(LeafColumn leaf, PageBuffers buffers, ValueSketches sketches) {
+  NumberEncoder(
+      LeafColumn leaf, PageBuffers buffers, ValueSketches sketches, boolean isCompressed) {
+    this.isCompressed = isCompressed;
     this.leaf = leaf;
     this.buffers = buffers;
     this.sketches = sketches;
@@ -113,10 +125,22 @@ final class NumberEncoder implements ValueEncoder {
 
   private Encoding encodeValues(int count, ByteSink sink) {
     int start = sink.getSize();
+    if (isFirstPage) {
+      isPlain = isFloatingPoint;
+    }
     if (!usesDictionary) {
       Encoding encoding = encodeWithoutDictionary(count, sink);
-      if (!isFirstPage
-          || (sink.getSize() - start) * (long) Byte.SIZE <= (long) count * COMPACT_BITS_PER_VALUE) {
+      double bitsPerValue = (sink.getSize() - start) * (double) Byte.SIZE / count;
+      if (isFirstPage
+          && !isPlain
+          && isCompressed
+          && bitsPerValue > Byte.SIZE
+          && hasShortRuns(count)) {
+        isPlain = true;
+        sink.setSize(start);
+        return encodeWithoutDictionary(count, sink);
+      }
+      if (!isFirstPage || bitsPerValue <= COMPACT_BITS_PER_VALUE) {
         return encoding;
       }
     }
@@ -136,12 +160,20 @@ final class NumberEncoder implements ValueEncoder {
     return encodeWithoutDictionary(count, sink);
   }
 
+  private boolean hasShortRuns(int count) {
+    int runCount = 1;
+    for (int i = 1; i < count; i++) {
+      runCount += pending[i] != pending[i - 1] ? 1 : 0;
+    }
+    return count >= runCount * MIN_SHORT_RUN_LENGTH && count <= runCount * MAX_SHORT_RUN_LENGTH;
+  }
+
   private Encoding getDirectEncoding() {
-    return isFloatingPoint ? Encoding.PLAIN : Encoding.DELTA_BINARY_PACKED;
+    return isPlain ? Encoding.PLAIN : Encoding.DELTA_BINARY_PACKED;
   }
 
   private Encoding encodeWithoutDictionary(int count, ByteSink sink) {
-    if (isFloatingPoint) {
+    if (isPlain) {
       writePlainValues(pending, count, sink);
     } else {
       buffers.deltaEncoder.encodeValues(pending, count, is32Bits, sink);

@@ -16,9 +16,10 @@ sealed interface ValueEncoder permits NumberEncoder, BytesEncoder, PlainEncoder 
    */
   record EncodedValues(Encoding encoding, ScalarValue min, ScalarValue max, int nanCount) {}
 
-  static ValueEncoder create(LeafColumn leaf, PageBuffers buffers, ValueSketches sketches) {
+  static ValueEncoder create(
+      LeafColumn leaf, PageBuffers buffers, ValueSketches sketches, boolean isCompressed) {
     return switch (leaf.storageType()) {
-      case INT32, INT64, FLOAT, DOUBLE -> new NumberEncoder(leaf, buffers, sketches);
+      case INT32, INT64, FLOAT, DOUBLE -> new NumberEncoder(leaf, buffers, sketches, isCompressed);
       case BYTE_ARRAY -> new BytesEncoder(leaf, buffers, sketches);
       case BOOLEAN, FIXED_LEN_BYTE_ARRAY, INT96 -> new PlainEncoder(leaf, buffers, sketches);
     };

@@ -156,7 +156,10 @@ final class StagePlanner {
                 sort,
                 partitionKeys.isEmpty() ? input : groupBy(input, sort.input(), partitionKeys)));
       }
-      case TableWrite write -> applyNode(write, planNode(write.input()));
+      case TableWrite write ->
+          applyNode(
+              write,
+              new WriteClustering(estimator, settings).sortInput(write, planNode(write.input())));
     };
   }
 

@@ -12,6 +12,7 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.TableStatistics.ColumnStatistics;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Relation;
 import io.crossdock.sql.RelationResolver;
@@ -24,6 +25,7 @@ import io.crossdock.vector.ScalarValue.LongValue;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -101,6 +103,26 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
 
   /** Returns the {@code EXPLAIN} text of a query. */
   static String explainQuery(String sql) {
+    return explainPlan(sql, plan -> plan);
+  }
+
+  /** Returns the {@code EXPLAIN} text of a write of a query's rows to {@code directory}. */
+  static String explainWrite(String directory, String sql) {
+    return explainPlan(
+        sql,
+        plan ->
+            new PlanNode.TableWrite(
+                plan,
+                WriteTarget.of(
+                    directory,
+                    plan.getOutputColumns().stream()
+                        .map(column -> TableColumn.of(column.name(), column.type()))
+                        .toList()),
+                plan.getOutputColumns(),
+                null));
+  }
+
+  private static String explainPlan(String sql, UnaryOperator<PlanNode> addRoot) {
     FreightSchema schema = new FreightSchema();
     IdAllocator idAllocator = new IdAllocator();
     EvaluationContext context = new EvaluationContext(0, 0, "UTC", "analyst");
@@ -110,7 +132,7 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
             .root();
     DistributedPlan stages =
         new Optimizer(schema, idAllocator, context, new OptimizerSettings(4, 16, 8L << 30))
-            .optimize(plan);
+            .optimize(addRoot.apply(plan));
     return String.join("\n", PlanPrinter.formatPlan(stages)) + "\n";
   }
 

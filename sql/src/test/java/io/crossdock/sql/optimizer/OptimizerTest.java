@@ -197,4 +197,16 @@ final class OptimizerTest {
                 "SELECT name FROM shipment_events JOIN hubs USING (hub_id) WHERE customer_id = 7"))
         .startsWith("Stage 0\n");
   }
+
+  @Test
+  void sortsAWriteByTheJoinKeyOnlyIfRowsRepeatAndTheStoreIsRemote() {
+    String join =
+        "SELECT e.shipment_id, event_id, event_time, consignee, promised_time, service_level, quoted_charge FROM shipment_events e JOIN route_plans p ON ";
+    assertThat(FreightSchema.explainWrite("s3://lake/t", join + "e.shipment_id = p.shipment_id"))
+        .containsPattern("Sort .*shipment_id");
+    assertThat(FreightSchema.explainWrite("/lake/t", join + "e.shipment_id = p.shipment_id"))
+        .doesNotContain("Sort");
+    assertThat(FreightSchema.explainWrite("s3://lake/t", join + "e.event_id = p.shipment_id"))
+        .doesNotContain("Sort");
+  }
 }
