@@ -10,5 +10,9 @@
   <description>Types, vectors, encodings, kernels and the memory pool</description>
 
   <dependencies>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
   </dependencies>
 </project>

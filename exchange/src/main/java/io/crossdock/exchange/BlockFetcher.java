@@ -153,7 +153,7 @@ final class BlockFetcher {
               options.ioClass());
       requestedBytes += request.maxBytes();
       unrequestedQueueCount = Math.max(0, unrequestedQueueCount - 1);
-      CompletableFuture<BlockPage> page = source.readPage(request);
+      CompletableFuture<BlockPage> page = source.readPage(request, options.lane());
       if (page.state() == Future.State.SUCCESS) {
         finishRequest(request, queue, cursors, page.resultNow(), null);
       } else if (page.state() == Future.State.FAILED) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored form of a block: {@code crc32c:int length:int partition:int block}, little-endian. */
 final class BlockFrames {
-  private static final int HEADER_BYTES = 12;
+  static final int HEADER_BYTES = 12;
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 

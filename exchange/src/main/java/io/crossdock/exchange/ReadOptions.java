@@ -1,5 +1,6 @@
 package io.crossdock.exchange;
 
+import io.crossdock.rpc.Lane;
 import io.crossdock.storage.IoClass;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param prefetchBytes the bound on fetched blocks that the consumer has not yet taken
  * @param blockNumbers the ascending numbers, within the partitions, of the blocks to read; null for
  *     all
+ * @param lane the network priority of remote reads
  */
 public record ReadOptions(
     int firstPartition,
@@ -19,10 +21,33 @@ public record ReadOptions(
     IoClass ioClass,
     boolean isOrdered,
     int prefetchBytes,
-    int @Nullable [] blockNumbers) {
+    int @Nullable [] blockNumbers,
+    Lane lane) {
+  public ReadOptions(
+      int firstPartition,
+      int endPartition,
+      IoClass ioClass,
+      boolean isOrdered,
+      int prefetchBytes,
+      int @Nullable [] blockNumbers) {
+    this(
+        firstPartition,
+        endPartition,
+        ioClass,
+        isOrdered,
+        prefetchBytes,
+        blockNumbers,
+        Lanes.getLane(ioClass));
+  }
+
   public ReadOptions(
       int firstPartition, int endPartition, IoClass ioClass, boolean isOrdered, int prefetchBytes) {
     this(firstPartition, endPartition, ioClass, isOrdered, prefetchBytes, null);
+  }
+
+  public ReadOptions withLane(Lane newLane) {
+    return new ReadOptions(
+        firstPartition, endPartition, ioClass, isOrdered, prefetchBytes, blockNumbers, newLane);
   }
 
   /** Reads all partitions of all segments in order. */

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
  * The result of {@link SegmentWriter#seal}.
  *
  * @param ref readable at once
+ * @param partitionBytes the sizes before compression, on which a reader's work and memory depend
  * @param completion completes when the segment meets its policy: a snapshot is in the blob store,
  *     an AWAITED replica exists or no peer accepted it, and otherwise at once
  */

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentClient {
   /** One location from which pages can be read. Sources that are equal can share a request. */
   interface BlockSource {
-    CompletableFuture<BlockPage> readPage(ReadBlocks request);
+    CompletableFuture<BlockPage> readPage(ReadBlocks request, Lane lane);
   }
 
   /**
@@ -133,7 +133,7 @@ public final class SegmentClient {
         sources.add(new DirectSource(localSegments, ioScheduler));
       }
       SegmentContents.Blob blob = new SegmentContents.Blob(blobStore, segment.blobLocation());
-      sources.add(request -> BlockPage.readBlob(request, blob, ioScheduler));
+      sources.add((request, _) -> BlockPage.readBlob(request, blob, ioScheduler));
     }
     return sources;
   }
@@ -141,7 +141,7 @@ public final class SegmentClient {
   private record DirectSource(BlockPage.SegmentLookup lookup, IoScheduler ioScheduler)
       implements BlockSource {
     @Override
-    public CompletableFuture<BlockPage> readPage(ReadBlocks request) {
+    public CompletableFuture<BlockPage> readPage(ReadBlocks request, Lane lane) {
       return BlockPage.read(request, lookup, ioScheduler)
           .orTimeout(2 * READ_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
@@ -149,7 +149,7 @@ public final class SegmentClient {
 
   private record RemoteSource(SegmentClient client, NodeAddress address) implements BlockSource {
     @Override
-    public CompletableFuture<BlockPage> readPage(ReadBlocks request) {
+    public CompletableFuture<BlockPage> readPage(ReadBlocks request, Lane lane) {
       if (client.isUnavailable(address)) {
         return CompletableFuture.failedFuture(
             new IOException("worker %s is lost".formatted(address)));
@@ -157,12 +157,11 @@ public final class SegmentClient {
       return client
           .transport
           .getConnection(address)
-          .request(
-              SegmentMessage.getLane(request.ioClass()), request, PageHeader.class, READ_TIMEOUT)
+          .request(lane, request, PageHeader.class, READ_TIMEOUT)
           .thenApply(response -> {
-            Counter.forName(
-                    request.ioClass().name().toLowerCase(Locale.ROOT) + "_shuffle_received_bytes")
-                .add(response.payload().length);
+            String prefix = request.ioClass().name().toLowerCase(Locale.ROOT) + "_shuffle_";
+            Counter.forName(prefix + "received_bytes").add(response.payload().length);
+            Counter.forName(prefix + "requests").add(1);
             return new BlockPage(response.message(), List.of(ByteBuffer.wrap(response.payload())));
           });
     }

@@ -1,6 +1,5 @@
 package io.crossdock.exchange;
 
-import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.IoClass;
 import java.util.List;
@@ -48,9 +47,4 @@ sealed interface SegmentMessage {
 
   /** Deletes the replicas of segments that their writer has deleted. */
   record DeleteReplicas(List<SegmentId> segments) implements SegmentMessage {}
-
-  /** Returns the lane that carries segment bytes of {@code ioClass}. */
-  static Lane getLane(IoClass ioClass) {
-    return ioClass == IoClass.CHECKPOINT || ioClass == IoClass.QUERY ? Lane.QUERY : Lane.BULK;
-  }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.exchange;
 
+import io.crossdock.storage.Defence;
 import io.crossdock.storage.IoClass;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +24,23 @@ public record SegmentOptions(
     int inlineLimitBytes) {
   private static final Duration SHUFFLE_WRITE_DELAY = Duration.ofMillis(500);
 
+  /**
+   * Precedes both the disk write and the replica. Most queries end sooner, and recomputing one
+   * worker's share of such a query after a loss costs less than copying the output of every one.
+   */
+  private static final Duration QUERY_COPY_DELAY = Duration.ofMillis(1500);
+
   /** Most spills are read back and deleted sooner, and then need no replica. */
   private static final Duration SPILL_REPLICATION_DELAY = Duration.ofSeconds(5);
 
   public static SegmentOptions forShuffle(
       IoClass ioClass, Replication replication, int inlineLimitBytes) {
+    if (ioClass == IoClass.QUERY
+        && replication != Replication.AWAITED
+        && Defence.QUERY_REPLICA_DELAY.isEnabled()) {
+      return new SegmentOptions(
+          ioClass, replication, QUERY_COPY_DELAY, QUERY_COPY_DELAY, null, inlineLimitBytes);
+    }
     Duration writeDelay = replication == Replication.AWAITED ? Duration.ZERO : SHUFFLE_WRITE_DELAY;
     return new SegmentOptions(
         ioClass, replication, writeDelay, Duration.ZERO, null, inlineLimitBytes);

@@ -161,11 +161,7 @@ final class SegmentReplicator {
           ByteBuffer[] payload = chunks.stream().map(ByteBuffer::wrap).toArray(ByteBuffer[]::new);
           return connection
               .request(
-                  SegmentMessage.getLane(ioClass),
-                  message,
-                  Acknowledgement.class,
-                  PIECE_TIMEOUT,
-                  payload)
+                  Lanes.getLane(ioClass), message, Acknowledgement.class, PIECE_TIMEOUT, payload)
               .thenCompose(reply ->
                   CompletableFuture.supplyAsync(
                       () -> end, getPacingExecutor(ioClass, reply.message().writeNanos())));

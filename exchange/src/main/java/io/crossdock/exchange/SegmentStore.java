@@ -10,6 +10,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobWriter;
+import io.crossdock.storage.Defence;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.DataType;
@@ -54,6 +55,7 @@ public final class SegmentStore implements AutoCloseable {
   /** By job id, then by name. Guarded by this. */
   private final Map<String, Map<String, StoredSegment>> segments = new HashMap<>();
 
+  private volatile boolean hasRemotePeers;
   private volatile BiConsumer<SegmentId, NodeAddress> replicaListener = (_, _) -> {};
   private volatile BiConsumer<SegmentId, NodeAddress> orphanListener = (_, _) -> {};
 
@@ -152,9 +154,18 @@ public final class SegmentStore implements AutoCloseable {
     }
   }
 
+  /**
+   * Compresses later shuffle output and spills if one of {@code readers} is on another host. Within
+   * a host, a byte costs less to send than to compress.
+   */
+  public void chooseCompression(Collection<NodeAddress> readers) {
+    hasRemotePeers = readers.stream().anyMatch(transport.getLocalAddress()::isRemoteFrom);
+  }
+
   /** Sets the workers that may hold replicas, and rebuilds the replicas that are on any other. */
   public void setPeers(Collection<NodeAddress> addresses) {
     peers.setCandidates(addresses);
+    chooseCompression(addresses);
     for (StoredSegment segment : listReplicatedSegments()) {
       NodeAddress holder = segment.getReplicaHolder();
       if ((holder == null || !addresses.contains(holder)) && segment.getWrittenFuture().isDone()) {
@@ -191,7 +202,10 @@ public final class SegmentStore implements AutoCloseable {
 
   public SegmentWriter createWriter(
       SegmentId id, List<DataType> types, int partitionCount, SegmentOptions options) {
-    return new SegmentWriter(this, addSegment(id, options, null), types, partitionCount);
+    boolean isCompressed =
+        hasRemotePeers && options.blobLocation() == null && Defence.SHUFFLE_COMPRESSION.isEnabled();
+    return new SegmentWriter(
+        this, addSegment(id, options, null), types, partitionCount, isCompressed);
   }
 
   private synchronized StoredSegment addSegment(

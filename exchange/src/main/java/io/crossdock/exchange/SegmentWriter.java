@@ -25,22 +25,28 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
   private final ByteSink chunk = new ByteSink();
   private final long[] partitionBytes;
   private final long[] partitionRowCounts;
+  private final boolean isCompressed;
   private BlockEncoder encoder;
   private long chunkPosition;
   private boolean isSealed;
 
   SegmentWriter(
-      SegmentStore store, StoredSegment segment, List<DataType> types, int partitionCount) {
+      SegmentStore store,
+      StoredSegment segment,
+      List<DataType> types,
+      int partitionCount,
+      boolean isCompressed) {
     this.store = store;
     this.segment = segment;
-    encoder = new BlockEncoder(types);
+    this.isCompressed = isCompressed;
+    encoder = new BlockEncoder(types, isCompressed);
     partitionBytes = new long[partitionCount];
     partitionRowCounts = new long[partitionCount];
   }
 
   /** Sets the column types of later rows, for a segment whose partitions differ in them. */
   public void setTypes(List<DataType> types) {
-    encoder = new BlockEncoder(types);
+    encoder = new BlockEncoder(types, isCompressed);
   }
 
   public long getPartitionBytes(int partition) {
@@ -75,7 +81,7 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
   private void finishBlock(int partition, int start, int rowCount) {
     int frameLength = BlockFrames.finishFrame(chunk, start, partition);
     indexBuilder.addFrame(partition, chunkPosition + start, frameLength);
-    partitionBytes[partition] += frameLength;
+    partitionBytes[partition] += BlockFrames.HEADER_BYTES + encoder.getUncompressedBytes();
     partitionRowCounts[partition] += rowCount;
     if (chunk.getSize() >= CHUNK_BYTES) {
       padChunk(0);

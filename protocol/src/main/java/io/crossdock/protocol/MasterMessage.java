@@ -51,6 +51,7 @@ public sealed interface MasterMessage {
    * @param isDurable false if the worker releases the job when this connection closes
    * @param replicatedSplits by scan id, all splits of each replicated scan
    * @param inputs by input stage id, the committed outputs
+   * @param hasSmallInputs true if the reads of {@code inputs} precede those of other queries
    * @param replication with AWAITED, a task is reported only after its replica exists or no peer
    *     took it
    * @param inlineLimitBytes an output up to this size is returned in {@code TaskFinished} and not
@@ -65,6 +66,7 @@ public sealed interface MasterMessage {
       EvaluationContext context,
       Map<Integer, List<Split>> replicatedSplits,
       Map<Integer, List<SegmentRef>> inputs,
+      boolean hasSmallInputs,
       Replication replication,
       int inlineLimitBytes)
       implements MasterMessage {}

@@ -17,7 +17,8 @@ record Envelope(Kind kind, long requestId, String typeName, byte[] body) {
     REQUEST,
     RESPONSE,
     FAILURE,
-    COMPRESSED_ONE_WAY
+    COMPRESSED_ONE_WAY,
+    FLOW_CONTROL
   }
 
   private static final int HEADER_BYTES = 11;

@@ -22,22 +22,33 @@ final class FrameWriter {
   static final int MAX_FRAME_BYTES = 64 * 1024;
   static final int MAX_MESSAGE_BYTES = 1 << 30;
 
-  /** After this many consecutive frames of earlier lanes, the last waiting lane sends one frame. */
+  /** After this many consecutive frames of earlier lanes, a later lane sends one frame, in turn. */
   private static final int MAX_CONSECUTIVE_PREEMPTIONS = 16;
 
   private final List<Queue<ByteBuf>> queues =
       Arrays.stream(Lane.values()).<Queue<ByteBuf>>map(_ -> new ConcurrentLinkedQueue<>()).toList();
   private int preemptionCount;
+  private int lastPromotedLane;
 
-  /** Queues a message. Thread-safe. */
-  void enqueue(Lane lane, Envelope envelope, ByteBuffer[] payload) {
-    byte[] envelopeBytes = envelope.encode();
-    long payloadLength = 0;
-    ByteBuffer[] parts = new ByteBuffer[payload.length + 2];
-    for (int index = 0; index < payload.length; index++) {
-      payloadLength += payload[index].remaining();
-      parts[index + 2] = payload[index];
+  static long countBytes(ByteBuffer[] payload) {
+    long byteCount = 0;
+    for (ByteBuffer buffer : payload) {
+      byteCount += buffer.remaining();
     }
+    return byteCount;
+  }
+
+  /** Queues the result of {@link #encodeMessage}. Thread-safe. */
+  void enqueue(Lane lane, ByteBuf message) {
+    queues.get(lane.ordinal()).add(message);
+  }
+
+  /** Returns a view of the message, which shares the bytes of {@code payload}. */
+  static ByteBuf encodeMessage(Envelope envelope, ByteBuffer[] payload) {
+    byte[] envelopeBytes = envelope.encode();
+    long payloadLength = countBytes(payload);
+    ByteBuffer[] parts = new ByteBuffer[payload.length + 2];
+    System.arraycopy(payload, 0, parts, 2, payload.length);
     if (payloadLength + envelopeBytes.length > MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
           "message %s of %d bytes exceeds the limit of %d bytes"
@@ -47,7 +58,7 @@ final class FrameWriter {
     parts[0] =
         ByteBuffer.allocate(8).putInt(envelopeBytes.length).putInt((int) payloadLength).flip();
     parts[1] = ByteBuffer.wrap(envelopeBytes);
-    queues.get(lane.ordinal()).add(Unpooled.wrappedBuffer(parts));
+    return Unpooled.wrappedBuffer(parts);
   }
 
   /** Writes frames until none is queued or {@code channel} is not writable. Event loop only. */
@@ -81,16 +92,24 @@ final class FrameWriter {
 
   private int selectLane() {
     int firstWaiting = -1;
-    int lastWaiting = -1;
+    int nextPromoted = -1;
     for (int index = 0; index < queues.size(); index++) {
-      if (!queues.get(index).isEmpty()) {
-        firstWaiting = firstWaiting < 0 ? index : firstWaiting;
-        lastWaiting = index;
+      if (queues.get(index).isEmpty()) {
+        continue;
+      }
+      if (firstWaiting < 0) {
+        firstWaiting = index;
+      } else if (nextPromoted < 0
+          || (nextPromoted <= lastPromotedLane && index > lastPromotedLane)) {
+        nextPromoted = index;
       }
     }
-    if (firstWaiting == lastWaiting || ++preemptionCount > MAX_CONSECUTIVE_PREEMPTIONS) {
+    if (nextPromoted < 0) {
       preemptionCount = 0;
-      return lastWaiting;
+    } else if (++preemptionCount > MAX_CONSECUTIVE_PREEMPTIONS) {
+      preemptionCount = 0;
+      lastPromotedLane = nextPromoted;
+      return nextPromoted;
     }
     return firstWaiting;
   }

@@ -1,13 +1,31 @@
 package io.crossdock.rpc;
 
-/** A FIFO queue within a connection. A message never waits for the messages of a later lane. */
+/**
+ * The classes of network traffic, in descending priority. Within a connection, a lane is a FIFO
+ * queue whose messages never wait for those of a later lane.
+ *
+ * <p>From {@link #SHORT_QUERY} on, a request or reply with a large payload to another host also
+ * passes {@link FlowControl}, and other messages may overtake it.
+ */
 public enum Lane {
   /** Messages between masters and workers. */
   CONTROL,
-  /** Stream channels, credits and snapshot replicas. */
+  /** Stream channels and their credits. */
   STREAM,
-  /** Segment reads of interactive queries. */
+  /** Reads of query stages with little input, and of snapshots. */
+  SHORT_QUERY,
+  /** Other reads of interactive queries. */
   QUERY,
-  /** Segment reads of batch jobs, and shuffle replicas. */
-  BULK
+  /** Reads of batch jobs. */
+  BATCH,
+  /** Copies for which no job waits, such as replicas. */
+  BULK;
+
+  boolean isWindowed() {
+    return compareTo(SHORT_QUERY) >= 0;
+  }
+
+  boolean needsGrant() {
+    return compareTo(BATCH) >= 0;
+  }
 }

@@ -33,6 +33,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
 
   private final EventLoop eventLoop;
+  private final NodeAddress localAddress;
+  private final FlowControl flowControl;
   private final Handshake handshake;
   private final HandlerRegistry handlers;
   private final Consumer<NettyConnection> authenticationListener;
@@ -54,11 +56,19 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
    */
   NettyConnection(
       EventLoop eventLoop,
+      NodeAddress localAddress,
+      FlowControl.Windows windows,
       Handshake handshake,
       HandlerRegistry handlers,
       @Nullable NodeAddress remoteAddress,
       Consumer<NettyConnection> authenticationListener) {
     this.eventLoop = eventLoop;
+    this.localAddress = localAddress;
+    flowControl =
+        new FlowControl(
+            windows,
+            (lane, signal) ->
+                enqueue(lane, new Envelope(Kind.FLOW_CONTROL, 0, "", RecordCodec.encode(signal))));
     this.handshake = handshake;
     this.handlers = handlers;
     this.remoteAddress = remoteAddress;
@@ -123,17 +133,39 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     if (isClosed()) {
       return;
     }
-    frameWriter.enqueue(lane, envelope, payload);
-    scheduleWrite();
+    ByteBuf message = FrameWriter.encodeMessage(envelope, payload);
+    Runnable sendMessage =
+        () -> {
+          frameWriter.enqueue(lane, message);
+          scheduleWrite();
+        };
+    long payloadBytes = FrameWriter.countBytes(payload);
+    // One-way messages keep their order, so they bypass the windows.
+    if (payloadBytes >= FlowControl.MIN_PAYLOAD_BYTES
+        && lane.isWindowed()
+        && (envelope.kind() == Kind.REQUEST || envelope.kind() == Kind.RESPONSE)
+        && localAddress.isRemoteFrom(getRemoteAddress())) {
+      runOnEventLoop(() -> {
+        if (!isClosed()) {
+          flowControl.offerMessage(lane, getRemoteAddress(), payloadBytes, sendMessage);
+        }
+      });
+    } else {
+      sendMessage.run();
+    }
   }
 
   private void scheduleWrite() {
     if (writeScheduled.compareAndSet(false, true)) {
-      try {
-        eventLoop.execute(this::writeFrames);
-      } catch (RejectedExecutionException e) {
-        close("the transport is closed");
-      }
+      runOnEventLoop(this::writeFrames);
+    }
+  }
+
+  private void runOnEventLoop(Runnable action) {
+    try {
+      eventLoop.execute(action);
+    } catch (RejectedExecutionException e) {
+      close("the transport is closed");
     }
   }
 
@@ -181,6 +213,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     if (currentChannel != null && currentChannel.isOpen()) {
       currentChannel.close();
     }
+    flowControl.cancelTransfers();
     frameWriter.clear();
     pendingRequests.values().forEach(reply -> reply.completeExceptionally(createClosedException()));
     closeFuture.complete(null);
@@ -263,6 +296,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
         }
       }
       case RESPONSE, FAILURE -> completeRequest(envelope, payload);
+      case FLOW_CONTROL ->
+          flowControl.handleSignal(
+              getRemoteAddress(), RecordCodec.decode(envelope.body(), FlowControl.Signal.class));
     }
   }
 

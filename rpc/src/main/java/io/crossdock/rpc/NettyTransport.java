@@ -24,6 +24,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
@@ -53,6 +54,9 @@ public final class NettyTransport implements Transport {
   private final EventLoopGroup eventLoops;
   private final HandlerRegistry handlers = new HandlerRegistry();
   private final Map<NodeAddress, NettyConnection> connections = new ConcurrentHashMap<>();
+  private final FlowControl.Windows windows =
+      new FlowControl.Windows(
+          new TransferWindow(System::nanoTime), new TransferWindow(System::nanoTime));
   private final Channel serverChannel;
   private final NodeAddress localAddress;
 
@@ -77,6 +81,8 @@ public final class NettyTransport implements Transport {
                     channel ->
                         new NettyConnection(
                             channel.eventLoop(),
+                            getLocalAddress(),
+                            windows,
                             createHandshake(false),
                             handlers,
                             null,
@@ -92,6 +98,10 @@ public final class NettyTransport implements Transport {
     localAddress =
         new NodeAddress(
             config.address().host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
+    for (TransferWindow window : List.of(windows.send(), windows.receive())) {
+      eventLoops.scheduleWithFixedDelay(
+          window::admitTransfers, 0, TransferWindow.TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
 
   /** Binds the port. Connections wait in the listen queue until {@link #startAccepting}. */
@@ -122,7 +132,8 @@ public final class NettyTransport implements Transport {
     }
     EventLoop eventLoop = eventLoops.next();
     NettyConnection created =
-        new NettyConnection(eventLoop, createHandshake(true), handlers, address, _ -> {});
+        new NettyConnection(
+            eventLoop, localAddress, windows, createHandshake(true), handlers, address, _ -> {});
     NettyConnection selected = addIfAbsent(created);
     if (selected == created) {
       try {

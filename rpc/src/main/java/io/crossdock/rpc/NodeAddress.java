@@ -12,6 +12,11 @@ public record NodeAddress(String host, int port) {
         text.substring(0, separatorIndex), Integer.parseInt(text.substring(separatorIndex + 1)));
   }
 
+  /** Returns whether traffic to {@code other} passes a network, where each byte has a cost. */
+  public boolean isRemoteFrom(NodeAddress other) {
+    return !host.equals(other.host);
+  }
+
   @Override
   public String toString() {
     return host + ":" + port;

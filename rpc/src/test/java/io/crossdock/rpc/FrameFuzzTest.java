@@ -44,8 +44,9 @@ class FrameFuzzTest {
     messages.forEach(message ->
         writer.enqueue(
             message.lane(),
-            new Envelope(Envelope.Kind.REQUEST, message.requestId(), "type", new byte[3]),
-            new ByteBuffer[] {message.payload()}));
+            FrameWriter.encodeMessage(
+                new Envelope(Envelope.Kind.REQUEST, message.requestId(), "type", new byte[3]),
+                new ByteBuffer[] {message.payload()})));
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(0, Integer.MAX_VALUE));
     writer.writeFrames(channel);

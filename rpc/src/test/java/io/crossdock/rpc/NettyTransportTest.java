@@ -36,8 +36,12 @@ class NettyTransportTest {
   }
 
   private NettyTransport startTransport(String secret) throws IOException {
+    return startTransport(secret, "127.0.0.1");
+  }
+
+  private NettyTransport startTransport(String secret, String host) throws IOException {
     NettyTransport transport =
-        NettyTransport.bind(new TransportConfig(new NodeAddress("127.0.0.1", 0), secret, 1));
+        NettyTransport.bind(new TransportConfig(new NodeAddress(host, 0), secret, 1));
     transports.add(transport);
     transport.registerHandler(
         Message.class,
@@ -80,6 +84,29 @@ class NettyTransportTest {
             .join();
     assertThat(response.message()).isEqualTo(new Echo(7));
     assertThat(response.payload()).isEqualTo(bytes);
+  }
+
+  @Test
+  void deliversLargeMessagesOfAllLanesBetweenHosts() throws IOException {
+    // Different host names enable flow control.
+    NettyTransport client = startTransport("secret", "localhost");
+    Connection surviving = client.getConnection(startTransport("secret").getLocalAddress());
+    Connection failing = client.getConnection(startTransport("secret").getLocalAddress());
+    byte[] bytes = new byte[300_000];
+    new Random(2).nextBytes(bytes);
+    List<CompletableFuture<Response<Echo>>> replies = new ArrayList<>();
+    for (int sequence = 0; sequence < 120; sequence++) {
+      Lane lane = Lane.values()[sequence % Lane.values().length];
+      Echo echo = new Echo(sequence);
+      failing.request(lane, echo, Echo.class, TIMEOUT, ByteBuffer.wrap(bytes));
+      replies.add(surviving.request(lane, echo, Echo.class, TIMEOUT, ByteBuffer.wrap(bytes)));
+    }
+    replies.getFirst().join();
+    transports.getLast().close();
+    for (int sequence = 0; sequence < replies.size(); sequence++) {
+      assertThat(replies.get(sequence).join().message()).isEqualTo(new Echo(sequence));
+      assertThat(replies.get(sequence).join().payload()).isEqualTo(bytes);
+    }
   }
 
   @Test

@@ -68,6 +68,12 @@ public enum Defence {
   /** A scan moves splits from its most loaded workers to their second owners. */
   SCAN_BALANCING,
 
+  /** Shuffle output and spills are compressed if the cluster has workers on other hosts. */
+  SHUFFLE_COMPRESSION,
+
+  /** A query's shuffle output waits longer for its disk write and replica than a batch job's. */
+  QUERY_REPLICA_DELAY,
+
   /** Shuffle output is copied to a peer in the background. */
   SHUFFLE_REPLICATION,
 

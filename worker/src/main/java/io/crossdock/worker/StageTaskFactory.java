@@ -20,6 +20,7 @@ import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskAssignment.ProducerRange;
+import io.crossdock.rpc.Lane;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.worker.context.TaskContext;
@@ -111,7 +112,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
             worker.segmentStore().getClient(),
             segments,
             read.getOutputTypes(),
-            options,
+            stage.hasSmallInputs() ? options.withLane(Lane.SHORT_QUERY) : options,
             context.createReservation()),
         inputRowCount);
   }

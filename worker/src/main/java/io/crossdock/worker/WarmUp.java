@@ -120,6 +120,7 @@ final class WarmUp {
             new EvaluationContext(0, 0, "UTC", JOB_ID),
             Map.of(),
             Map.of(0, inputs),
+            false,
             Replication.NONE,
             16 * 1024);
     Map<Integer, List<Split>> scanSplits =

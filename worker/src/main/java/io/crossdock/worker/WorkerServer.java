@@ -142,6 +142,8 @@ public final class WorkerServer implements AutoCloseable {
         config.masters().stream()
             .map(master -> new MasterLink(transport, master, info, timer, this::removeMaster))
             .toList();
+    // The warm-up precedes the first list of peers, and must compile the same code.
+    store.chooseCompression(config.masters());
     store.setOrphanListener(this::reportOrphanCopy);
     transport.registerHandler(MasterMessage.class, this::handleMessage);
     HeapGuard.addPool(memoryPool);

@@ -135,6 +135,7 @@ class WorkerServerTest {
             new EvaluationContext(0, 0, "UTC", "user"),
             Map.of(),
             Map.of(0, inputs),
+            false,
             replication,
             0));
     worker.send(

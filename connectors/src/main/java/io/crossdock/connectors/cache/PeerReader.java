@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crossdock.connectors.cache.CacheMessage.PagesReply;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
+import io.crossdock.exchange.Lanes;
 import io.crossdock.parquet.pruning.ByteRange;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
@@ -62,7 +63,7 @@ final class PeerReader {
       IoClass ioClass,
       String jobId) {
     boolean isBulk = ioClass.compareTo(IoClass.BATCH) >= 0;
-    PeerLane peerLane = new PeerLane(peer, isBulk ? Lane.BULK : Lane.QUERY);
+    PeerLane peerLane = new PeerLane(peer, Lanes.getLane(ioClass));
     if (pages.isEmpty() || suspectedLanes.getIfPresent(peerLane) != null) {
       return CompletableFuture.completedFuture(pages);
     }

@@ -22,6 +22,7 @@ import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.Defence;
+import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -49,6 +50,7 @@ final class StageRun {
   /** An output with one reader passes the master once, and saves that reader a request. */
   private static final int MIN_INLINE_BYTES_FOR_ONE_READER = 16 << 10;
 
+  private static final long MAX_SMALL_INPUT_BYTES_PER_TASK = 1 << 20;
   private static final int MIN_TASK_COUNT_FOR_COMPRESSION = 64;
 
   /** About the time that a task loses by reading its columns from a busy blob store. */
@@ -548,6 +550,7 @@ final class StageRun {
             job.plan().plan().context(),
             replicatedSplits,
             commitLists,
+            hasSmallInputs(),
             chooseReplication(),
             getInlineLimitBytes());
     startMessageVersion = inputVersion;
@@ -556,6 +559,13 @@ final class StageRun {
             ? EncodedMessage.compressMessage(message)
             : EncodedMessage.of(message);
     return startMessage;
+  }
+
+  private boolean hasSmallInputs() {
+    long inputBytes =
+        inputs.stream().mapToLong(input -> input.getMeanOutputBytes() * input.tasks.size()).sum();
+    return job.workloadClass() == WorkloadClass.INTERACTIVE
+        && inputBytes <= MAX_SMALL_INPUT_BYTES_PER_TASK * tasks.size();
   }
 
   private Replication chooseReplication() {

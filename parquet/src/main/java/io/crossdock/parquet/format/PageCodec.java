@@ -1,10 +1,8 @@
 package io.crossdock.parquet.format;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.encoding.ByteSink;
+import io.crossdock.vector.encoding.ZstdCodec;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,12 +19,7 @@ import org.xerial.snappy.Snappy;
 
 /** Page compression. Thread-safe. */
 public final class PageCodec {
-  private static final int ZSTD_LEVEL = 1;
   private static final int HADOOP_FRAME_HEADER_BYTES = 8;
-  private static final ThreadLocal<ZstdDecompressCtx> ZSTD_DECOMPRESSOR =
-      ThreadLocal.withInitial(ZstdDecompressCtx::new);
-  private static final ThreadLocal<ZstdCompressCtx> ZSTD_COMPRESSOR =
-      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(ZSTD_LEVEL));
 
   private PageCodec() {}
 
@@ -45,10 +38,7 @@ public final class PageCodec {
     try {
       actualLength =
           switch (codec) {
-            case ZSTD ->
-                ZSTD_DECOMPRESSOR
-                    .get()
-                    .decompressByteArray(output, 0, outputLength, input, offset, length);
+            case ZSTD -> ZstdCodec.decompressBytes(input, offset, length, output, 0, outputLength);
             case LZ4_RAW -> decompressLz4(input, offset, length, output, 0, outputLength);
             case LZ4 -> decompressHadoopLz4(input, offset, length, output, outputLength);
             case SNAPPY -> {
@@ -118,13 +108,7 @@ public final class PageCodec {
     output.clear();
     try {
       switch (codec) {
-        case ZSTD -> {
-          int bound = Math.toIntExact(Zstd.compressBound(length));
-          output.setSize(
-              ZSTD_COMPRESSOR
-                  .get()
-                  .compressByteArray(output.reserve(bound), 0, bound, input.getBytes(), 0, length));
-        }
+        case ZSTD -> ZstdCodec.compressBytes(input.getBytes(), 0, length, output);
         case LZ4_RAW -> {
           LZ4Compressor compressor = LZ4Factory.fastestInstance().fastCompressor();
           output.setSize(

@@ -10,17 +10,21 @@ import java.util.List;
 /** Decodes the blocks of a {@link BlockEncoder} with the same types into reused vectors. */
 public final class BlockDecoder {
   private final List<ColumnDecoder> decoders;
+  private final BlockDecompressor decompressor = new BlockDecompressor();
 
   public BlockDecoder(List<DataType> types) {
     decoders = types.stream().map(ColumnDecoder::new).toList();
   }
 
-  public static int getRowCount(byte[] bytes, int offset) {
+  private static int getRowCount(byte[] bytes, int offset) {
     return (int) ByteSink.INTS.get(bytes, offset + 1);
   }
 
   /** Returns a batch that is valid until the next call and while {@code bytes} is unchanged. */
   public RowBatch decode(byte[] bytes, int offset) {
+    if (bytes[offset] == BlockCompressor.FORMAT_VERSION) {
+      return decode(decompressor.decompressBlock(bytes, offset), 0);
+    }
     if (bytes[offset] != BlockEncoder.FORMAT_VERSION) {
       throw new QueryException(
           SqlState.DATA_CORRUPTED,

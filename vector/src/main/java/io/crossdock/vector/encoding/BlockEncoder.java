@@ -3,6 +3,7 @@ package io.crossdock.vector.encoding;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes rows as a block: {@code version:byte rowCount:int} and one {@link ColumnEncoder} column
@@ -13,29 +14,56 @@ public final class BlockEncoder {
   static final int HEADER_BYTES = 5;
 
   private final List<ColumnEncoder> encoders;
+  private final @Nullable BlockCompressor compressor;
+  private int uncompressedBytes;
 
   public BlockEncoder(List<DataType> types) {
-    encoders = types.stream().map(ColumnEncoder::new).toList();
+    this(types, false);
+  }
+
+  /** {@code isCompressed} spends CPU time on smaller blocks; see {@link BlockCompressor}. */
+  public BlockEncoder(List<DataType> types, boolean isCompressed) {
+    compressor = isCompressed ? new BlockCompressor() : null;
+    encoders = types.stream().map(type -> new ColumnEncoder(type, compressor)).toList();
+  }
+
+  /** Returns the size of the last block before compression. */
+  public int getUncompressedBytes() {
+    return uncompressedBytes;
   }
 
   /** Appends a block of {@code count} consecutive rows of {@code batch} to {@code sink}. */
   public void encodeRange(RowBatch batch, int offset, int count, ByteSink sink) {
-    writeHeader(count, sink);
+    int start = startBlock(count, sink);
     for (int column = 0; column < encoders.size(); column++) {
       encoders.get(column).encodeRange(batch.getColumn(column), offset, count, sink);
     }
+    finishBlock(start, sink);
   }
 
   /** Appends a block of the rows {@code rows[offset]} to {@code rows[offset + count - 1]}. */
   public void encodeRows(RowBatch batch, int[] rows, int offset, int count, ByteSink sink) {
-    writeHeader(count, sink);
+    int start = startBlock(count, sink);
     for (int column = 0; column < encoders.size(); column++) {
       encoders.get(column).encodeRows(batch.getColumn(column), rows, offset, count, sink);
     }
+    finishBlock(start, sink);
   }
 
-  private static void writeHeader(int rowCount, ByteSink sink) {
+  private int startBlock(int rowCount, ByteSink sink) {
+    int start = sink.getSize();
+    if (compressor != null) {
+      compressor.startBlock(sink);
+    }
     sink.write(FORMAT_VERSION);
     sink.writeInt(rowCount);
+    return start;
+  }
+
+  private void finishBlock(int start, ByteSink sink) {
+    uncompressedBytes = sink.getSize() - start;
+    if (compressor != null) {
+      compressor.finishBlock(sink);
+    }
   }
 }

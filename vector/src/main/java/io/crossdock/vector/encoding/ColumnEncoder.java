@@ -36,11 +36,18 @@ public final class ColumnEncoder {
   private long[] words = new long[0];
   private @Nullable StringDictionaryBuilder dictionaryBuilder;
   private final FlatVector dictionary;
+  private final @Nullable SectionListener listener;
 
   public ColumnEncoder(DataType type) {
+    this(type, null);
+  }
+
+  ColumnEncoder(DataType type, @Nullable SectionListener listener) {
+    this.listener = listener;
     gathered = FlatVector.create(type);
     dictionary = FlatVector.create(type);
-    childEncoders = type.fields().stream().map(field -> new ColumnEncoder(field.type())).toList();
+    childEncoders =
+        type.fields().stream().map(field -> new ColumnEncoder(field.type(), listener)).toList();
   }
 
   /** Appends the encoding of {@code count} consecutive rows to {@code sink}. */
@@ -172,7 +179,7 @@ public final class ColumnEncoder {
       int count,
       ByteSink sink) {
     if (nulls == null) {
-      PackedIntegers.write(values, valueOffset, count, sink);
+      writeIntegers(values, valueOffset, count, sink);
       return;
     }
     int firstNonNull = 0;
@@ -184,7 +191,15 @@ public final class ColumnEncoder {
     for (int i = 0; i < count; i++) {
       scratch[i] = nulls[nullOffset + i] ? filler : values[valueOffset + i];
     }
-    PackedIntegers.write(scratch, 0, count, sink);
+    writeIntegers(scratch, 0, count, sink);
+  }
+
+  private void writeIntegers(long[] values, int offset, int count, ByteSink sink) {
+    int start = sink.getSize();
+    PackedIntegers.write(values, offset, count, sink);
+    if (listener != null) {
+      listener.addIntegers(sink.getBytes(), start, count);
+    }
   }
 
   /** Writes the prefix sums of the lengths and returns their total. */
@@ -197,12 +212,13 @@ public final class ColumnEncoder {
       total += lengths[offset + i];
     }
     offsets[count] = total;
-    PackedIntegers.write(offsets, 0, count + 1, sink);
+    writeIntegers(offsets, 0, count + 1, sink);
     return total;
   }
 
   private void encodeStrings(BytesVector strings, int offset, int count, ByteSink sink) {
-    int position = sink.allocate(encodeOffsets(strings, offset, count, sink));
+    int start = sink.allocate(encodeOffsets(strings, offset, count, sink));
+    int position = start;
     byte[] output = sink.getBytes();
     byte[] data = strings.getData();
     int[] starts = strings.getStarts();
@@ -221,6 +237,9 @@ public final class ColumnEncoder {
       }
       position += runLength;
     }
+    if (listener != null) {
+      listener.addStrings(output, start, position, count);
+    }
   }
 
   private boolean tryEncodeDictionary(BytesVector strings, int offset, int count, ByteSink sink) {
@@ -238,7 +257,7 @@ public final class ColumnEncoder {
   /** Writes the indexes in {@link #words}, and the rows of {@code strings} that are entries. */
   private void writeDictionary(BytesVector strings, int entryCount, int count, ByteSink sink) {
     sink.write(DICTIONARY_FLAG);
-    PackedIntegers.write(words, 0, count, sink);
+    writeIntegers(words, 0, count, sink);
     dictionary.clear();
     dictionary.appendRows(strings, getDictionaryBuilder().getEntryRows(), 0, entryCount);
     encodeFlat(dictionary, 0, entryCount, false, sink);

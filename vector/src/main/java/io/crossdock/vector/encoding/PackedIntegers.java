@@ -62,6 +62,11 @@ final class PackedIntegers {
     return vectorCount * laneCount;
   }
 
+  /** Returns the bytes per value of the run at {@code offset}. */
+  static int getWidth(byte[] bytes, int offset) {
+    return bytes[offset];
+  }
+
   /** Returns the offset that follows the {@code count} values encoded at {@code offset}. */
   static int getEnd(byte[] bytes, int offset, int count) {
     return offset + HEADER_BYTES + bytes[offset] * count;

@@ -13,6 +13,8 @@ import io.crossdock.vector.ScalarValue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +99,86 @@ class ColumnEncodingTest {
         }
       }
     }
+  }
+
+  /** Returns the size of the compressed block, after checking that it restores {@code input}. */
+  private static int roundTripCompressed(
+      FlatVector input, BlockEncoder encoder, BlockDecoder decoder) {
+    ByteSink sink = new ByteSink();
+    sink.write(0);
+    encoder.encodeRange(RowBatch.of(input.getSize(), input), 0, input.getSize(), sink);
+    assertThat(readValues(decoder.decode(sink.toByteArray(), 1).getColumn(0)))
+        .isEqualTo(readValues(input));
+    assertThat(sink.getSize() - 1).isLessThanOrEqualTo(encoder.getUncompressedBytes());
+    return sink.getSize() - 1;
+  }
+
+  private static double measureBitsPerRow(DataType type, IntFunction<ScalarValue> generator) {
+    FlatVector input = FlatVector.create(type);
+    IntStream.range(0, 2_001).forEach(row -> generator.apply(row).appendTo(input));
+    List<DataType> types = List.of(type);
+    return roundTripCompressed(input, new BlockEncoder(types, true), new BlockDecoder(types))
+        * 8.0
+        / input.getSize();
+  }
+
+  private static double measureIntegerBits(IntToLongFunction generator) {
+    return measureBitsPerRow(
+        DataType.BIGINT, row -> new ScalarValue.LongValue(generator.applyAsLong(row)));
+  }
+
+  private static double measureStringBits(IntFunction<String> generator) {
+    return measureBitsPerRow(DataType.TEXT, row -> ScalarValue.ofText(generator.apply(row)));
+  }
+
+  @Test
+  void compressedBlocksRoundTripEveryTypeWidthAndNullFraction() {
+    Random random = new Random(2);
+    for (DataType type : TYPES) {
+      BlockEncoder encoder = new BlockEncoder(List.of(type), true);
+      BlockDecoder decoder = new BlockDecoder(List.of(type));
+      for (int bitCount = 0; bitCount <= 64; bitCount++) {
+        for (double nullFraction : new double[] {0, 0.3}) {
+          FlatVector input = FlatVector.create(type);
+          for (int row = random.nextInt(400); row > 0; row--) {
+            createValue(type, bitCount, nullFraction, random).appendTo(input);
+          }
+          roundTripCompressed(input, encoder, decoder);
+        }
+      }
+    }
+  }
+
+  @Test
+  void compressesMultiplesAscendingValuesAndOutliers() {
+    Random random = new Random(3);
+    for (long divisor : new long[] {1, 2, 3, 4_096, 1_000_000, 86_400_000_000L, (1L << 45) - 1}) {
+      for (long base : new long[] {Long.MIN_VALUE, -5, Long.MAX_VALUE - 1_023 * divisor}) {
+        assertThat(measureIntegerBits(_ -> base + random.nextInt(1_024) * divisor)).isLessThan(11);
+      }
+    }
+    assertThat(measureIntegerBits(row -> row == 2_000 ? 10 : random.nextInt(100) * 100))
+        .isLessThan(11);
+    assertThat(measureIntegerBits(row -> row * 1_000L + random.nextInt(4))).isLessThan(4);
+    assertThat(measureIntegerBits(row -> row * 7L)).isLessThan(1);
+    assertThat(measureIntegerBits(row -> row == 77 ? 1L << 55 : row % 2)).isLessThan(3);
+  }
+
+  @Test
+  void compressesFixedAndVariableLengthStrings() {
+    Random random = new Random(4);
+    for (int prefixLength = 0; prefixLength < 16; prefixLength++) {
+      String format = "x".repeat(prefixLength) + "%06d";
+      assertThat(measureStringBits(_ -> format.formatted(random.nextInt(1_000_000))))
+          .isLessThan(25);
+    }
+    assertThat(measureStringBits(_ -> "https://example.com/item/" + random.nextInt(1_000_000)))
+        .isLessThan(64);
+  }
+
+  @Test
+  void leavesOversizedBlockUncompressed() {
+    assertThat(measureStringBits(row -> "x".repeat(3_000) + row)).isGreaterThan(24_000);
   }
 
   @Test

@@ -1,0 +1,43 @@
+package io.crossdock.vector.encoding;
+
+import static io.crossdock.vector.encoding.ByteSink.LONGS;
+
+/** Unsigned values of equal bit width, least significant bit first, padded to a whole byte. */
+final class BitPacking {
+  /** A value and the unfinished byte before it fit in one word. */
+  static final int MAX_BIT_WIDTH = 56;
+
+  private BitPacking() {}
+
+  /** Returns the position after the values. Overwrites up to 8 bytes beyond it. */
+  static int packValues(
+      long[] values, int first, int end, int bitWidth, byte[] output, int position) {
+    long pendingBits = 0;
+    int pendingCount = 0;
+    for (int i = first; i < end; i++) {
+      pendingBits |= values[i] << pendingCount;
+      pendingCount += bitWidth;
+      LONGS.set(output, position, pendingBits);
+      position += pendingCount >>> 3;
+      pendingBits >>>= pendingCount & ~7;
+      pendingCount &= 7;
+    }
+    return pendingCount == 0 ? position : position + 1;
+  }
+
+  /**
+   * Returns the position after the values. Loads the 8 bytes that end with each value, so {@code
+   * position} must be at least 8.
+   */
+  static int unpackValues(
+      byte[] input, int position, int bitWidth, long[] values, int first, int end) {
+    long mask = (1L << bitWidth) - 1;
+    int endBit = 0;
+    for (int i = first; i < end; i++) {
+      endBit += bitWidth;
+      long word = (long) LONGS.get(input, position + ((endBit + 7) >>> 3) - Long.BYTES);
+      values[i] = (word >>> (Long.SIZE - bitWidth - (-endBit & 7))) & mask;
+    }
+    return position + ((endBit + 7) >>> 3);
+  }
+}
