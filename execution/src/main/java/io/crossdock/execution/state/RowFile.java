@@ -18,7 +18,7 @@ final class RowFile {
   /** Null while the deletion vector is not in memory. */
   private @Nullable BitSet deletedRows;
 
-  private boolean hasUnwrittenDeletions;
+  private @Nullable CompletableFuture<BitSet> pendingRead; private boolean hasUnwrittenDeletions;
 
   RowFile(StateFileManifest.RowFile manifest) {
     this.manifest = manifest;
@@ -37,17 +37,26 @@ final class RowFile {
     return manifest.path();
   }
 
+  /** Starts to read the deletion vector, unless it is in memory or being read. */
+  void prefetchDeletionVector(ViewSink sink) {
+    if (deletedRows == null && (pendingRead == null || pendingRead.isCompletedExceptionally())) {
+      pendingRead = sink.readDeletionVector(requireNonNull(manifest.deletionVector()));
+    }
+  }
+
   /** Adds the steps that read the deletion vector, unless it is in memory. */
   void addLoadSteps(ViewSink sink, StepQueue steps) {
     if (deletedRows == null) {
-      CompletableFuture<BitSet> positions =
-          sink.readDeletionVector(requireNonNull(manifest.deletionVector()));
+      prefetchDeletionVector(sink);
+      CompletableFuture<BitSet> positions = requireNonNull(pendingRead);
+      pendingRead = null;
       steps.addStep(Step.ofFuture(positions));
       steps.addAction(() -> deletedRows = positions.resultNow());
     }
   }
 
   void unloadDeletionVector() {
+    pendingRead = null;
     if (!hasUnwrittenDeletions && manifest.deletionVector() != null) {
       deletedRows = null;
     }

@@ -1,4 +1,5 @@
 package io.crossdock.execution.state;
+import java.util.Comparator;
 
 import static java.util.Objects.requireNonNull;
 
@@ -25,7 +26,9 @@ final class StateFileCache {
   /** A request to the blob store takes about as long as the transfer of this much. */
   private static final long BYTES_PER_REQUEST = 1 << 20;
 
-  private static final class Entry {
+  private static final long MAX_PREFETCH_BYTES = 16 << 20;
+
+ private static final class Entry {
     @Nullable KeyVector blockIndex;
     long lastUseMicros;
     long requestCount;
@@ -52,7 +55,23 @@ final class StateFileCache {
     }
   }
 
-  /** Returns the first key of each block, or null if they are not in memory. */
+  /**
+ * Starts to fetch the restored files that new input most likely needs. A flush reads one run after
+ * another, and would wait for up to three requests in each.
+ */
+void prefetchNewestFiles(List<StateFile> files) {
+  Comparator<StateFile> byRecency = Comparator.comparingLong((StateFile file) -> file.getSegment().lastKey().window()).thenComparingLong(StateFile::getRunNumber);
+  long remainingBytes = MAX_PREFETCH_BYTES;
+  for (StateFile file : files.stream().sorted(byRecency.reversed()).toList()) {
+    remainingBytes -= Math.max(BYTES_PER_REQUEST, file.getSegment().sizeBytes());
+    if (remainingBytes < 0) { return; }
+    useEntry(file);
+    context.segmentStore().downloadSegment(context.getSegmentId(file), file.getSegment().blobLocation());
+    file.getRowFiles().forEach(rows -> rows.prefetchDeletionVector(context.sink()));
+  }
+}
+
+/** Returns the first key of each block, or null if they are not in memory. */
   @Nullable KeyVector findBlockIndex(StateFile file) {
     return useEntry(file).blockIndex;
   }
