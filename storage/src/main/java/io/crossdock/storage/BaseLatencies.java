@@ -33,6 +33,8 @@ final class BaseLatencies {
       estimateNanos = latencyNanos;
     }
     long ordinaryNanos = ORDINARY_LATENCY.toNanos() + byteCount * ORDINARY_NANOS_PER_BYTE;
-    return Math.min(estimateNanos, (long) (ordinaryNanos * (1 + LIMIT_GROWTH_PER_SAMPLE * sampleCounts[sizeClass]++)));
+    return Math.min(
+        estimateNanos,
+        (long) (ordinaryNanos * (1 + LIMIT_GROWTH_PER_SAMPLE * sampleCounts[sizeClass]++)));
   }
 }

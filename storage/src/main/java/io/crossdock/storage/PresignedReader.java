@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
@@ -29,11 +30,17 @@ final class PresignedReader implements AutoCloseable {
   private static final int PARTIAL_CONTENT = 206;
   private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w+)</Code>");
 
-  private final S3Presigner presigner;
-  private final SdkHttpClient httpClient;
-  private final LoadingCache<S3ObjectName, SdkHttpRequest> signedRequests;
+  /** A signature expires with its temporary credentials, whose successors have another key id. */
+  private record SignatureKey(S3ObjectName name, String accessKeyId) {}
 
-  PresignedReader(S3Presigner presigner, SdkHttpClient httpClient) {
+  private final S3Presigner presigner;
+  private final AwsCredentialsProvider credentials;
+  private final SdkHttpClient httpClient;
+  private final LoadingCache<SignatureKey, SdkHttpRequest> signedRequests;
+
+  PresignedReader(
+      S3Presigner presigner, AwsCredentialsProvider credentials, SdkHttpClient httpClient) {
+    this.credentials = credentials;
     this.presigner = presigner;
     this.httpClient = httpClient;
     signedRequests =
@@ -41,7 +48,7 @@ final class PresignedReader implements AutoCloseable {
             .executor(Runnable::run)
             .maximumSize(MAX_CACHED_REQUESTS)
             .expireAfterWrite(SIGNATURE_DURATION.dividedBy(2))
-            .build(this::signRequest);
+            .build(key -> signRequest(key.name()));
   }
 
   private SdkHttpRequest signRequest(S3ObjectName name) {
@@ -61,7 +68,9 @@ final class PresignedReader implements AutoCloseable {
       S3ObjectName name, long contentVersion, long position, int length, StreamConsumer consumer)
       throws IOException {
     SdkHttpRequest.Builder request =
-        signedRequests.get(name).toBuilder()
+        signedRequests
+            .get(new SignatureKey(name, credentials.resolveCredentials().accessKeyId()))
+            .toBuilder()
             .putHeader("Range", "bytes=" + position + "-" + (position + length - 1));
     if (length <= MAX_SMALL_READ_BYTES && request.protocol().equals("http")) {
       // Garage leaves Nagle's algorithm on, so on a reused connection a small body waits 40 ms for

@@ -7,9 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -104,9 +102,7 @@ final class S3Endpoints implements AutoCloseable {
   }
 
   private Endpoint createEndpoint(S3Config config, @Nullable URI url) {
-    AwsCredentialsProvider credentials =
-        StaticCredentialsProvider.create(
-            AwsBasicCredentials.create(config.accessKeyId(), config.secretAccessKey()));
+    AwsCredentialsProvider credentials = config.credentials();
     // Garage rejects the SDK's default trailing checksums and chunked payload signatures.
     S3Configuration service =
         S3Configuration.builder()
@@ -132,7 +128,8 @@ final class S3Endpoints implements AutoCloseable {
       client.endpointOverride(url);
       presigner.endpointOverride(url);
     }
-    return new Endpoint(client.build(), new PresignedReader(presigner.build(), httpClient));
+    return new Endpoint(
+        client.build(), new PresignedReader(presigner.build(), credentials, httpClient));
   }
 
   @Override

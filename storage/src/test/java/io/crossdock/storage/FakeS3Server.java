@@ -30,6 +30,7 @@ import software.amazon.awssdk.utils.Md5Utils;
  */
 final class FakeS3Server implements AutoCloseable {
   private static final String PATH_PREFIX = "/bucket";
+  private static final String TOKEN_NAME = "X-Amz-Security-Token";
 
   record ErrorReply(int status, String code) {}
 
@@ -43,6 +44,7 @@ final class FakeS3Server implements AutoCloseable {
   /** Every part and range of such a key receives SlowDown. */
   final Set<String> throttledKeys = ConcurrentHashMap.newKeySet();
 
+  final Queue<String> sessionTokens = new ConcurrentLinkedQueue<>();
   final Semaphore throttledReplies = new Semaphore(0);
   final AtomicInteger failingCompletionCount = new AtomicInteger();
   final AtomicInteger batchDeletionCount = new AtomicInteger();
@@ -68,6 +70,9 @@ final class FakeS3Server implements AutoCloseable {
       query.put(
           parts[0], parts.length == 2 ? URLDecoder.decode(parts[1], StandardCharsets.UTF_8) : "");
     }
+    sessionTokens.add(
+        Objects.requireNonNullElse(
+            exchange.getRequestHeaders().getFirst(TOKEN_NAME), query.getOrDefault(TOKEN_NAME, "")));
     ErrorReply error = errorReplies.poll();
     if (error != null) {
       sendXml(exchange, error.status(), "<Error><Code>%s</Code></Error>".formatted(error.code()));

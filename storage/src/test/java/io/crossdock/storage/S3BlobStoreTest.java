@@ -12,11 +12,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 
 @Timeout(60)
 class S3BlobStoreTest {
@@ -197,6 +200,23 @@ class S3BlobStoreTest {
     server.uploads.put("d2/running", new TreeMap<>());
     store.abortUploads("s3://bucket/d");
     assertThat(server.uploads).containsOnlyKeys("d2/running");
+  }
+
+  @Test
+  void signsWithTheCurrentTemporaryCredentials() throws IOException {
+    AtomicInteger generation = new AtomicInteger(1);
+    AwsCredentialsProvider credentials =
+        () -> AwsSessionCredentials.create("key-" + generation, "secret", "token-" + generation);
+    try (BlobStore roleStore =
+            BlobStores.create(
+                new S3Config(List.of(server.getEndpoint()), "us-east-1", credentials));
+        BlobReader reader = roleStore.openReader("s3://bucket/a")) {
+      roleStore.writeAll("s3://bucket/a", new byte[1]);
+      reader.readFully(0, new byte[1], 0, 1);
+      generation.set(2);
+      reader.readFully(0, new byte[1], 0, 1);
+    }
+    assertThat(server.sessionTokens).containsExactly("token-1", "token-1", "token-2");
   }
 
   private CompletableFuture<Void> startBatchUpload(

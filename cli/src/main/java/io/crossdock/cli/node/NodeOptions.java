@@ -82,6 +82,12 @@ final class NodeOptions {
   private @Nullable Path s3SecretAccessKeyFile;
 
   @Option(
+      names = "--s3-default-credentials",
+      description =
+          "Enables s3:// locations with the AWS SDK's credential providers, such as an IAM role.")
+  private boolean usesDefaultS3Credentials;
+
+  @Option(
       names = "--allow-plaintext",
       description = "Permit an address beyond loopback, although traffic is not encrypted.")
   private boolean allowsPlaintext;
@@ -117,12 +123,19 @@ final class NodeOptions {
   }
 
   @Nullable S3Config readS3Config() throws IOException {
+    if (usesDefaultS3Credentials) {
+      if (s3AccessKeyIdFile != null || s3SecretAccessKeyFile != null) {
+        throw new CommandException(
+            "--s3-default-credentials excludes --s3-access-key-id-file and --s3-secret-access-key-file");
+      }
+      return S3Config.withDefaultCredentials(requireNonNullElse(s3Endpoints, List.of()), s3Region);
+    }
     if (s3AccessKeyIdFile == null && s3SecretAccessKeyFile == null && s3Endpoints == null) {
       return null;
     }
     if (s3AccessKeyIdFile == null || s3SecretAccessKeyFile == null) {
       throw new CommandException(
-          "S3 needs both --s3-access-key-id-file and --s3-secret-access-key-file");
+          "S3 needs both --s3-access-key-id-file and --s3-secret-access-key-file, or --s3-default-credentials");
     }
     return new S3Config(
         requireNonNullElse(s3Endpoints, List.of()),

@@ -18,7 +18,8 @@ final class RowFile {
   /** Null while the deletion vector is not in memory. */
   private @Nullable BitSet deletedRows;
 
-  private @Nullable CompletableFuture<BitSet> pendingRead; private boolean hasUnwrittenDeletions;
+  private @Nullable CompletableFuture<BitSet> pendingRead;
+  private boolean hasUnwrittenDeletions;
 
   RowFile(StateFileManifest.RowFile manifest) {
     this.manifest = manifest;

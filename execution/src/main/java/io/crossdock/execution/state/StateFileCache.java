@@ -1,10 +1,10 @@
 package io.crossdock.execution.state;
-import java.util.Comparator;
 
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.execution.stream.Step;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,7 @@ final class StateFileCache {
 
   private static final long MAX_PREFETCH_BYTES = 16 << 20;
 
- private static final class Entry {
+  private static final class Entry {
     @Nullable KeyVector blockIndex;
     long lastUseMicros;
     long requestCount;
@@ -56,22 +56,28 @@ final class StateFileCache {
   }
 
   /**
- * Starts to fetch the restored files that new input most likely needs. A flush reads one run after
- * another, and would wait for up to three requests in each.
- */
-void prefetchNewestFiles(List<StateFile> files) {
-  Comparator<StateFile> byRecency = Comparator.comparingLong((StateFile file) -> file.getSegment().lastKey().window()).thenComparingLong(StateFile::getRunNumber);
-  long remainingBytes = MAX_PREFETCH_BYTES;
-  for (StateFile file : files.stream().sorted(byRecency.reversed()).toList()) {
-    remainingBytes -= Math.max(BYTES_PER_REQUEST, file.getSegment().sizeBytes());
-    if (remainingBytes < 0) { return; }
-    useEntry(file);
-    context.segmentStore().downloadSegment(context.getSegmentId(file), file.getSegment().blobLocation());
-    file.getRowFiles().forEach(rows -> rows.prefetchDeletionVector(context.sink()));
+   * Starts to fetch the restored files that new input most likely needs. A flush reads one run
+   * after another, and would wait for up to three requests in each.
+   */
+  void prefetchNewestFiles(List<StateFile> files) {
+    Comparator<StateFile> byRecency =
+        Comparator.comparingLong((StateFile file) -> file.getSegment().lastKey().window())
+            .thenComparingLong(StateFile::getRunNumber);
+    long remainingBytes = MAX_PREFETCH_BYTES;
+    for (StateFile file : files.stream().sorted(byRecency.reversed()).toList()) {
+      remainingBytes -= Math.max(BYTES_PER_REQUEST, file.getSegment().sizeBytes());
+      if (remainingBytes < 0) {
+        return;
+      }
+      useEntry(file);
+      context
+          .segmentStore()
+          .downloadSegment(context.getSegmentId(file), file.getSegment().blobLocation());
+      file.getRowFiles().forEach(rows -> rows.prefetchDeletionVector(context.sink()));
+    }
   }
-}
 
-/** Returns the first key of each block, or null if they are not in memory. */
+  /** Returns the first key of each block, or null if they are not in memory. */
   @Nullable KeyVector findBlockIndex(StateFile file) {
     return useEntry(file).blockIndex;
   }

@@ -98,7 +98,10 @@ final class StateStore implements AutoCloseable {
       shared.cache().addRestoredFile(file);
       if (!context.ownsHash(file.getSegment().minHash())
           || !context.ownsHash(file.getSegment().maxHash())) {
-        rewriter.addRewriteSteps(file); } } shared.cache().prefetchNewestFiles(runs.listFiles());
+        rewriter.addRewriteSteps(file);
+      }
+    }
+    shared.cache().prefetchNewestFiles(runs.listFiles());
   }
 
   /** Returns the table for input, which a step can replace. */
