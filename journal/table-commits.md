@@ -14,7 +14,7 @@ A row-level change rewrites the manifests of the files that it touches, so their
 With up to 6,000 files, the median commit then varies between 12 and 40 ms, fsync included. Targets of 64 KB and 32 KB
 gave 23-43 ms against 23-54 ms in one run each on an overloaded machine: no clear difference, so we left it.
 
-Expiry does not use Iceberg's file cleanup. It is a set difference of paths over the cached manifests, which also keeps
+Expiry does not use Iceberg's file cleanup. It is a set difference of paths over the manifests that differ, which also keeps
 a Puffin file until the last of its deletion vectors is gone.
 
 ## Distinct counts

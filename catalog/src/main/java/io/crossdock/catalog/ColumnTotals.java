@@ -58,6 +58,7 @@ record ColumnTotals(long countedRowCount, Map<NestedField, ColumnSummary> summar
   }
 
   static void recomputeTotals(StagedTable staged) {
+    staged.removeProperties(name -> name.startsWith(PROPERTY_PREFIX));
     staged.setProperties(
         readManifests(staged.current(), staged.toVersion().getDataManifests()).formatProperties());
   }

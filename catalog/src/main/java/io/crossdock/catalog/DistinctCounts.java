@@ -13,7 +13,7 @@ import java.util.Map;
  * a sketch; only an overwrite resets it.
  */
 final class DistinctCounts {
-  private static final String PROPERTY_PREFIX = "crossdock.distinct-sketch.v1.";
+  static final String PROPERTY_PREFIX = "crossdock.distinct-sketch.v1.";
 
   private DistinctCounts() {}
 

@@ -5,6 +5,7 @@ import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.plan.table.WrittenFile.ColumnMetrics;
 import io.crossdock.vector.ScalarValue;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,15 +46,21 @@ final class FileMetrics {
         encodeBounds(columns, ColumnMetrics::upperBound));
   }
 
-  /** Returns a map that equals {@code bounds}, in a fifth of the memory. */
+  /** Like {@link #compactMap}, without a buffer object per value. */
   Map<Integer, ByteBuffer> compactBounds(Map<Integer, ByteBuffer> bounds) {
+    return Maps.transformValues(
+        compactMap(Maps.transformValues(bounds, ByteBuffers::toByteArray)), ByteBuffer::wrap);
+  }
+
+  /** Returns an equal map that has only a list of its own. */
+  <T> Map<Integer, T> compactMap(Map<Integer, T> valuesByFieldId) {
     Map<Integer, Integer> index = new HashMap<>();
-    byte[][] values = new byte[bounds.size()][];
-    bounds.forEach((fieldId, bound) -> {
-      values[index.size()] = ByteBuffers.toByteArray(bound);
-      index.put(fieldId, index.size());
+    List<T> values = new ArrayList<>(valuesByFieldId.size());
+    valuesByFieldId.forEach((fieldId, value) -> {
+      index.put(fieldId, values.size());
+      values.add(value);
     });
-    return Maps.transformValues(shareIndex(index), position -> ByteBuffer.wrap(values[position]));
+    return Maps.transformValues(shareIndex(index), values::get);
   }
 
   private Map<Integer, ByteBuffer> encodeBounds(

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.transforms.Transform;
@@ -167,14 +168,11 @@ final class FileSelector {
     return bucketFilters;
   }
 
-  @SuppressWarnings("unchecked") // The values are converted to the transform's source type.
   private static Set<Object> computeBuckets(
       Transform<?, ?> transform, Type type, EqualityConstraint constraint) {
-    Function<Object, ?> function = ((Transform<Object, ?>) transform).bind(type);
-    Set<Object> buckets = new HashSet<>();
-    constraint
-        .values()
-        .forEach(value -> buckets.add(function.apply(IcebergTypes.toIcebergValue(type, value))));
-    return buckets;
+    return constraint.values().stream()
+        .map(value ->
+            IcebergTypes.applyTransform(transform, type, IcebergTypes.toIcebergValue(type, value)))
+        .collect(Collectors.toSet());
   }
 }

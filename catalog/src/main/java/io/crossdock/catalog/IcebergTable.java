@@ -9,6 +9,7 @@ import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.TableStatistics.ColumnStatistics;
 import io.crossdock.plan.table.DeletionVectorLocation;
@@ -21,9 +22,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -67,8 +70,32 @@ public final class IcebergTable {
     return columns;
   }
 
-  public int getSnapshotCount() {
-    return metadata.snapshots().size();
+  public Optional<TableColumn> findColumn(String name) {
+    return columns.stream().filter(column -> column.name().equals(name)).findFirst();
+  }
+
+  public TableHistory getHistory() {
+    return new TableHistory(metadata);
+  }
+
+  /**
+   * Returns whether {@code scan} of an earlier version, with {@code splits}, would read the same
+   * rows of this one.
+   */
+  public boolean hasSameScanInput(PlanNode.TableScan scan, List<Split> splits) {
+    return scan.columns().stream()
+            .map(PlanNode.ScanColumn::source)
+            .allMatch(scanned ->
+                columns.stream()
+                    .noneMatch(
+                        column -> column.fieldId() == scanned.fieldId() && !column.equals(scanned)))
+        && listPaths(new SplitPlanner(this, scan).planSplits()).equals(listPaths(splits));
+  }
+
+  private static Set<String> listPaths(List<Split> splits) {
+    return splits.stream()
+        .map(split -> ((Split.File) split).file().path())
+        .collect(Collectors.toSet());
   }
 
   public TableStatistics getStatistics() {
@@ -250,7 +277,7 @@ public final class IcebergTable {
     return getDataManifests().stream().mapToLong(Manifest::countRows).sum();
   }
 
-  long countRows() {
+  public long countRows() {
     return countStoredRows() - selectManifests(false).stream().mapToLong(Manifest::countRows).sum();
   }
 

@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.Table;
+import org.apache.iceberg.transforms.Transform;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
@@ -74,26 +74,15 @@ final class IcebergTypes {
     return schema;
   }
 
-  /** Adds a nullable column to {@code table}, and returns the properties that it needs. */
-  static Map<String, String> addColumn(Table table, TableColumn column) {
-    if (table.schema().asStruct().field(column.name()) != null) {
-      throw new QueryException(
-          SqlState.DUPLICATE_COLUMN, "column \"%s\" already exists".formatted(column.name()));
-    }
-    // A scan matches the columns of files without field ids by name, in any letter case.
-    if (NameMappings.containsName(table.properties(), column.name())) {
-      throw new QueryException(
-          SqlState.DUPLICATE_COLUMN,
-          "column \"%s\" has, ignoring letter case, the name of a column of the table's added files"
-              .formatted(column.name()));
-    }
-    table
-        .updateSchema()
-        .addColumn(null, column.name(), toIcebergType(column, new AtomicInteger()))
-        .commit();
+  /** Records the SQL type of {@code column} for the column of that name in {@code staged}. */
+  static void recordSqlType(StagedTable staged, TableColumn column) {
+    NestedField field = staged.current().schema().asStruct().field(column.name());
+    staged.removeProperties(
+        Set.of(TYPE_PROPERTY_PREFIX + field.fieldId(), MODIFIER_PROPERTY_PREFIX + field.fieldId())
+            ::contains);
     Map<String, String> properties = new HashMap<>();
-    recordSqlTypes(List.of(column), List.of(table.schema().columns().getLast()), properties);
-    return properties;
+    recordSqlTypes(List.of(column), List.of(field), properties);
+    staged.setProperties(properties);
   }
 
   private static List<NestedField> toFields(List<TableColumn> columns, AtomicInteger lastId) {
@@ -113,6 +102,10 @@ final class IcebergTypes {
               : NestedField.required(id, column.name(), type));
     }
     return fields;
+  }
+
+  static Type toIcebergType(TableColumn column) {
+    return toIcebergType(column, new AtomicInteger());
   }
 
   private static Type toIcebergType(TableColumn column, AtomicInteger lastId) {
@@ -292,6 +285,12 @@ final class IcebergTypes {
    */
   static boolean hasPortableBounds(Type type) {
     return type.typeId() != Type.TypeID.FIXED && type.typeId() != Type.TypeID.UUID;
+  }
+
+  /** {@code value} is in Iceberg's internal representation of {@code type}, as is the result. */
+  @SuppressWarnings("unchecked") // The transform is bound to the value's type.
+  static Object applyTransform(Transform<?, ?> transform, Type type, @Nullable Object value) {
+    return ((Transform<Object, ?>) transform).bind(type).apply(value);
   }
 
   static ByteBuffer encodeBound(Type type, ScalarValue value) {

@@ -14,7 +14,7 @@ import org.apache.iceberg.DataFile;
  * table is truncated or overwritten.
  */
 final class ImportedFiles {
-  private static final String REPLACED_PROPERTY = "crossdock.replaced-imports.v1";
+  static final String REPLACED_PROPERTY = "crossdock.replaced-imports.v1";
 
   private final Set<String> currentLocations = new HashSet<>();
   private final Set<String> replacedFingerprints;

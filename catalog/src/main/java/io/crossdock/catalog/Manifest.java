@@ -239,4 +239,14 @@ final class Manifest {
           failure);
     }
   }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Manifest manifest && file.path().equals(manifest.file.path());
+  }
+
+  @Override
+  public int hashCode() {
+    return file.path().hashCode();
+  }
 }

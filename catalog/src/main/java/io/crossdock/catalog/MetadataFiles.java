@@ -2,10 +2,12 @@ package io.crossdock.catalog;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 
 /** Reads and writes immutable metadata files through a cache of their bytes. Thread-safe. */
@@ -44,6 +46,15 @@ final class MetadataFiles {
       cache.put(location, bytes);
     }
     return bytes;
+  }
+
+  List<String> listFiles(String directory) {
+    try {
+      return blobStore.list(directory).stream().map(BlobInfo::location).toList();
+    } catch (IOException failure) {
+      throw new QueryException(
+          SqlState.IO_ERROR, "could not list %s: %s".formatted(directory, failure), failure);
+    }
   }
 
   void invalidateFile(String location) {

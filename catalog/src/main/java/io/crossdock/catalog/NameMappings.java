@@ -32,8 +32,9 @@ final class NameMappings {
         : mapping;
   }
 
-  static boolean containsName(Map<String, String> properties, String name) {
+  static boolean mapsToOtherField(Map<String, String> properties, String name, int fieldId) {
     return readMapping(properties).stream()
+        .filter(field -> field.fieldId() != fieldId)
         .flatMap(field -> field.names().stream())
         .anyMatch(name::equalsIgnoreCase);
   }

@@ -1,12 +1,13 @@
 package io.crossdock.catalog;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.Snapshot;
@@ -53,6 +54,16 @@ final class StagedTable implements TableOperations {
     metadata = TableMetadata.buildFrom(metadata).setProperties(properties).build();
   }
 
+  void removeProperties(Predicate<String> nameFilter) {
+    metadata =
+        TableMetadata.buildFrom(metadata)
+            .removeProperties(
+                metadata.properties().keySet().stream()
+                    .filter(nameFilter)
+                    .collect(Collectors.toSet()))
+            .build();
+  }
+
   /** Returns the current state, whose new manifests are readable before they are written. */
   IcebergTable toVersion() {
     return new IcebergTable(metadata, fileIo);
@@ -64,17 +75,16 @@ final class StagedTable implements TableOperations {
 
   /** Like {@link #writeVersion}, for the first version of a table. Returns its location. */
   String writeMetadata() {
-    return writeVersion(List.of()).metadataLocation();
+    return writeVersion().metadataLocation();
   }
 
   /** Makes the staged files and the new metadata durable. */
-  TableStore.PreparedVersion writeVersion(Collection<String> unreferencedFiles) {
+  TableStore.PreparedVersion writeVersion() {
     String location =
         metadataFileLocation(
             String.format(Locale.ROOT, "%05d-%s.metadata.json", version, UUID.randomUUID()));
     TableMetadataParser.write(metadata, fileIo.newOutputFile(location));
-    return new TableStore.PreparedVersion(
-        location, fileIo.flushFiles(), List.copyOf(unreferencedFiles));
+    return new TableStore.PreparedVersion(location, fileIo.flushFiles(), List.of());
   }
 
   @Override

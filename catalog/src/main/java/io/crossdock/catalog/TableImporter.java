@@ -7,7 +7,6 @@ import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
-import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,15 +21,11 @@ import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
-import org.apache.iceberg.PartitionField;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Type;
-import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Stages metadata that refers to files of other programs. It refuses what a scan would misread. */
@@ -73,6 +68,7 @@ final class TableImporter {
                 .setProperties(TableOptions.MAINTENANCE_PROPERTIES)
                 .discardChanges()
                 .build());
+    staged.removeProperties(name -> name.startsWith(TableHistory.PROPERTY_PREFIX));
     PositionDeletes.convertFiles(foreign, staged, blobStore);
     ColumnTotals.recomputeTotals(staged);
     return staged;
@@ -134,41 +130,9 @@ final class TableImporter {
                 current.findField(entry.getKey()), current.findField(entry.getValue())));
   }
 
-  /**
-   * Returns a spec that has only {@code identityColumns}, because a file may span the table's own
-   * partitions. Readers take the values of these columns from the manifest.
-   */
-  private static PartitionSpec stageSpec(StagedTable staged, List<String> identityColumns) {
-    TableMetadata metadata = staged.current();
-    List<PartitionField> existingFields =
-        metadata.specs().stream().flatMap(spec -> spec.fields().stream()).toList();
-    int lastFieldId = metadata.lastAssignedPartitionId();
-    // Only the JSON form of a spec lets a caller choose the ids of its fields.
-    List<Map<String, Object>> fields = new ArrayList<>();
-    for (String name : identityColumns) {
-      int sourceId = metadata.schema().asStruct().field(name).fieldId();
-      PartitionField existing =
-          existingFields.stream()
-              .filter(field -> field.sourceId() == sourceId && field.transform().isIdentity())
-              .findFirst()
-              .orElse(null);
-      int fieldId = existing == null ? ++lastFieldId : existing.fieldId();
-      fields.add(
-          Map.of(
-              "name", name, "transform", "identity", "source-id", sourceId, "field-id", fieldId));
-    }
-    PartitionSpec spec =
-        PartitionSpecParser.fromJson(
-            metadata.schema(),
-            JsonUtil.mapper().valueToTree(Map.of("spec-id", 0, "fields", fields)).toString());
-    staged.commit(metadata, TableMetadata.buildFrom(metadata).addPartitionSpec(spec).build());
-    return staged.current().specs().stream().filter(spec::compatibleWith).findFirst().orElseThrow();
-  }
-
-  static StagedTable stageAddFiles(
-      IcebergTable base, ParquetFileSet files, MetadataFiles metadataFiles) {
-    StagedTable staged = new StagedTable(metadataFiles, base.getMetadata());
-    Map<List<String>, PartitionSpec> specs = new HashMap<>();
+  static void stageAddFiles(IcebergTable base, ParquetFileSet files, StagedTable staged) {
+    ImportPartitioner partitioner = new ImportPartitioner(staged);
+    FileMetrics compactor = new FileMetrics(base.getMetadata().schema());
     List<DataFile> dataFiles = new ArrayList<>();
     ImportedFiles importedFiles = new ImportedFiles(base);
     Iterator<ParquetFooter> footers = files.mapFooters((_, footer) -> footer).iterator();
@@ -179,7 +143,7 @@ final class TableImporter {
             SqlState.DUPLICATE_OBJECT,
             "file %s is already in the table".formatted(file.info().location()));
       }
-      Metrics metrics = readMetrics(base, file, footer);
+      Metrics metrics = readMetrics(base, file, footer, compactor);
       // ADD COLUMN must give NULL, but a scan would match such a field by its name or id.
       List<ParquetField> extraFields = ParquetFileSet.findUnmatchedFields(file, base.getColumns());
       if (!extraFields.isEmpty()) {
@@ -187,16 +151,12 @@ final class TableImporter {
         throw createMismatch(
             file, TableColumn.of(field.name(), field.type()), "is not in the table");
       }
-      Map<String, ScalarValue> partitionValues =
-          ParquetFileSet.getPartitionValues(file, base.getColumns());
-      PartitionSpec spec =
-          specs.computeIfAbsent(
-              List.copyOf(partitionValues.keySet()), names -> stageSpec(staged, names));
       dataFiles.add(
-          SnapshotWriter.createFileBuilder(spec, List.copyOf(partitionValues.values()))
+          partitioner
+              .createFileBuilder(
+                  metrics, ParquetFileSet.getPartitionValues(file, base.getColumns()))
               .withPath(file.info().location())
               .withFileSizeInBytes(file.info().sizeBytes())
-              .withMetrics(metrics)
               .withSplitOffsets(
                   footer.rowGroups().stream()
                       .map(RowGroupMetadata::startOffset)
@@ -218,11 +178,11 @@ final class TableImporter {
     ManifestClustering.sortFiles(staged.current(), dataFiles).forEach(append::appendFile);
     SnapshotWriter.commitUpdate(append);
     ColumnTotals.updateTotals(staged, dataFiles, false);
-    return staged;
   }
 
   private static Metrics readMetrics(
-      IcebergTable table, ParquetFileSet.File file, ParquetFooter footer) {
+      IcebergTable table, ParquetFileSet.File file, ParquetFooter footer, FileMetrics compactor) {
+    Map<Integer, Long> nullCounts = new HashMap<>();
     Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
     Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
     for (TableColumn column : table.getColumns()) {
@@ -239,6 +199,9 @@ final class TableImporter {
           && file.rowCount() > 0) {
         throw createMismatch(file, column, "can contain NULL");
       }
+      if (!bounds.mayHaveNulls() && !column.type().isNested()) {
+        nullCounts.put(column.fieldId(), 0L);
+      }
       Type type = table.getMetadata().schema().findType(column.fieldId());
       // Iceberg's bounds of floating-point columns need NaN counts, which footers lack.
       if (!column.type().isFloatingPoint()
@@ -249,7 +212,14 @@ final class TableImporter {
         upperBounds.put(column.fieldId(), IcebergTypes.encodeBound(type, bounds.max()));
       }
     }
-    return new Metrics(file.rowCount(), null, null, null, null, lowerBounds, upperBounds);
+    return new Metrics(
+        file.rowCount(),
+        null,
+        null,
+        compactor.compactMap(nullCounts),
+        null,
+        compactor.compactBounds(lowerBounds),
+        compactor.compactBounds(upperBounds));
   }
 
   private static void checkColumn(ParquetFileSet.File file, TableColumn column) {

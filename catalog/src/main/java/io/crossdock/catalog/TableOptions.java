@@ -6,8 +6,12 @@ import io.crossdock.plan.table.WriteTarget.Compression;
 import io.crossdock.plan.table.WriteTarget.PartitionField;
 import io.crossdock.plan.table.WriteTarget.SortField;
 import io.crossdock.plan.table.WriteTarget.Transform;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.ValueText;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +34,7 @@ import org.apache.iceberg.types.Types.NestedField;
 /** Converts the {@code WITH} options of a table to Iceberg metadata, and that to a write target. */
 final class TableOptions {
   private static final String IDENTIFIER = "\"(?:[^\"]|\"\")++\"|[\\p{L}_][\\p{L}\\d_$]*+";
+  private static final String RETENTION_OPTION = "snapshot_retention";
   private static final String SEPARATOR = "\\s*(?:,|$)";
   private static final Pattern PARTITION_TERM =
       Pattern.compile(
@@ -88,9 +93,10 @@ final class TableOptions {
               properties.put(TableProperties.PARQUET_COMPRESSION, parseCodec(value));
           case "target_file_size_bytes" ->
               properties.put(TableProperties.WRITE_TARGET_FILE_SIZE_BYTES, parseSize(value));
+          case RETENTION_OPTION -> properties.putAll(parseChangedOptions(Map.ofEntries(option)));
           default ->
               throw new IllegalArgumentException(
-                  "the table options are partitioning, sorted_by, compression and target_file_size_bytes");
+                  "the table options are partitioning, sorted_by, compression, target_file_size_bytes and snapshot_retention");
         }
       } catch (IllegalArgumentException | ValidationException failure) {
         throw new QueryException(
@@ -101,6 +107,27 @@ final class TableOptions {
       }
     }
     return TableMetadata.newTableMetadata(schema, spec, sortOrder, rootDirectory, properties);
+  }
+
+  /** Returns the properties for the options of ALTER TABLE SET. */
+  static Map<String, String> parseChangedOptions(Map<String, String> options) {
+    Map<String, String> properties = new HashMap<>();
+    options.forEach((name, value) -> {
+      if (!name.equalsIgnoreCase(RETENTION_OPTION)) {
+        throw QueryException.createUnsupported("changing the table option " + name);
+      }
+      long micros =
+          Durations.toMicros(
+              (ScalarValue.Int128Value) ValueText.parse(DataType.INTERVAL, value, ZoneOffset.UTC));
+      if (micros < 0) {
+        throw new QueryException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "invalid table option %s = '%s': expected an interval that is not negative and has no months"
+                .formatted(name, value));
+      }
+      properties.put(TableProperties.MAX_SNAPSHOT_AGE_MS, Long.toString(micros / 1000));
+    });
+    return properties;
   }
 
   /** The inverse of {@link #createMetadata}, without the options that are not set. */
@@ -130,6 +157,10 @@ final class TableOptions {
     options.put(
         "target_file_size_bytes",
         metadata.property(TableProperties.WRITE_TARGET_FILE_SIZE_BYTES, ""));
+    if (metadata.properties().containsKey(TableProperties.MAX_SNAPSHOT_AGE_MS)) {
+      options.put(
+          RETENTION_OPTION, new TableHistory(metadata).getRetention().toMillis() + " milliseconds");
+    }
     options.values().removeIf(String::isEmpty);
     return options;
   }

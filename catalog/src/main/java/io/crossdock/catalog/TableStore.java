@@ -12,18 +12,13 @@ import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.Objects;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
-import org.apache.iceberg.util.SnapshotUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Iceberg tables and Parquet files on the blob store. Thread-safe; every method can block.
@@ -46,11 +41,7 @@ public final class TableStore implements ScanPlanner {
    *     reads an expired snapshot
    */
   public record PreparedVersion(
-      String metadataLocation, List<String> writtenFiles, List<String> unreferencedFiles) {
-    static PreparedVersion ofUnchanged(String metadataLocation) {
-      return new PreparedVersion(metadataLocation, List.of(), List.of());
-    }
-  }
+      String metadataLocation, List<String> writtenFiles, List<String> unreferencedFiles) {}
 
   private final BlobStore blobStore;
   private final MetadataFiles metadataFiles;
@@ -87,14 +78,6 @@ public final class TableStore implements ScanPlanner {
         .writeMetadata();
   }
 
-  /** Writes a version with one more column, which is NULL in existing rows. */
-  public PreparedVersion addColumn(String baseLocation, TableColumn column) {
-    IcebergTable base = loadTable(baseLocation);
-    StagedTable staged = new StagedTable(metadataFiles, base.getMetadata());
-    staged.setProperties(IcebergTypes.addColumn(staged.getTable(), column));
-    return writeOnlyNewSnapshot(base, staged);
-  }
-
   public IcebergTable loadTable(String metadataLocation) {
     IcebergTable table = tables.getIfPresent(metadataLocation);
     if (table == null) {
@@ -127,84 +110,34 @@ public final class TableStore implements ScanPlanner {
   }
 
   /**
-   * Writes the version that follows {@code baseLocation} and returns its location, or returns
-   * {@code baseLocation} for an empty append. Fails with 40001 if the change names a data file that
-   * the base does not have.
+   * Writes the version that a statement makes of {@code baseLocation}. It keeps the base as a
+   * restore point, and expires every snapshot that is not one. Fails with 40001 if the edit names a
+   * data file that the base does not have.
+   *
+   * @param isBaseCommitted false if the base has rows or columns that only its transaction sees
+   */
+  public PreparedVersion prepareEdit(String baseLocation, TableEdit edit, boolean isBaseCommitted) {
+    return edit instanceof TableEdit.WriteFiles(TableChange change) && change.isEmpty()
+        ? new PreparedVersion(baseLocation, List.of(), List.of())
+        : startVersion(baseLocation).writeEdit(edit, isBaseCommitted);
+  }
+
+  /**
+   * Writes the version that a stream makes of {@code baseLocation} and returns its location, or
+   * returns {@code baseLocation} for an empty append.
    */
   public String prepareCommit(String baseLocation, TableChange change) {
     return change.isEmpty()
         ? baseLocation
-        : stageChange(loadTable(baseLocation), change).writeMetadata();
+        : startVersion(baseLocation).stageStreamChange(change).writeMetadata();
   }
 
-  /**
-   * Like {@link #prepareCommit}, but the new version has only the new snapshot. It takes one round
-   * of writes and no listing, which keeps the interval short in which a commit can conflict.
-   */
-  public PreparedVersion prepareCommitAndExpire(String baseLocation, TableChange change) {
-    if (change.isEmpty()) {
-      return PreparedVersion.ofUnchanged(baseLocation);
-    }
-    IcebergTable base = loadTable(baseLocation);
-    return writeOnlyNewSnapshot(base, stageChange(base, change));
-  }
-
-  private PreparedVersion writeOnlyNewSnapshot(IcebergTable base, StagedTable staged) {
-    List<String> unreferencedFiles = new ArrayList<>(stageExpiry(staged, 1));
-    // The metadata log of the new version holds only the base.
-    base.getMetadata().previousFiles().stream()
-        .map(TableMetadata.MetadataLogEntry::file)
-        .filter(staged::ownsFile)
-        .forEach(unreferencedFiles::add);
-    return staged.writeVersion(unreferencedFiles);
-  }
-
-  private static Set<String> stageExpiry(StagedTable staged, int retainedSnapshotCount) {
-    ManifestClustering.clusterManifests(staged);
-    return SnapshotExpiry.expireSnapshots(
-        staged,
-        SnapshotUtil.currentAncestorIds(staged.getTable()).stream()
-            .limit(retainedSnapshotCount)
-            .collect(Collectors.toSet()));
-  }
-
-  private StagedTable stageChange(IcebergTable base, TableChange change) {
-    StagedTable staged = new StagedTable(metadataFiles, base.getMetadata());
-    new SnapshotWriter(base).applyChange(staged, change);
-    staged.setProperties(
-        DistinctCounts.mergeSketches(base.getMetadata().properties(), base.getColumns(), change));
-    staged.setProperties(ImportedFiles.recordReplacements(base, change));
-    return staged;
-  }
-
-  /** Returns the directory of the table for which this store wrote {@code metadataLocation}. */
-  public static String getRootDirectory(String metadataLocation) {
-    return metadataLocation.substring(0, metadataLocation.lastIndexOf("/metadata/"));
-  }
-
-  /**
-   * Writes a version that has only the newest snapshots, and deletes nothing. Returns {@code
-   * baseLocation} and no files if there are no more than {@code retainedSnapshotCount}.
-   */
-  public PreparedVersion expireSnapshots(String baseLocation, int retainedSnapshotCount) {
-    IcebergTable base = loadTable(baseLocation);
-    if (base.getSnapshotCount() <= retainedSnapshotCount) {
-      return PreparedVersion.ofUnchanged(baseLocation);
-    }
-    return writeExpiry(
-        baseLocation, new StagedTable(metadataFiles, base.getMetadata()), retainedSnapshotCount);
-  }
-
-  /**
-   * Has the effect of {@link #prepareCommit} and then {@link #expireSnapshots}, with one round of
-   * blob store requests instead of three.
-   */
+  /** Like {@link #prepareCommit}, but keeps only the restore points and the newest snapshots. */
   public PreparedVersion prepareCommitAndExpire(
       String baseLocation, TableChange change, int retainedSnapshotCount) {
-    return change.isEmpty()
-        ? expireSnapshots(baseLocation, retainedSnapshotCount)
-        : writeExpiry(
-            baseLocation, stageChange(loadTable(baseLocation), change), retainedSnapshotCount);
+    return startVersion(baseLocation)
+        .stageStreamChange(change)
+        .writeAndExpire(retainedSnapshotCount);
   }
 
   /**
@@ -213,43 +146,29 @@ public final class TableStore implements ScanPlanner {
    */
   public PreparedVersion prepareCompaction(
       String baseLocation, TableChange change, TableChange compaction, int retainedSnapshotCount) {
-    IcebergTable base = loadTable(baseLocation);
-    StagedTable staged =
-        change.isEmpty()
-            ? new StagedTable(metadataFiles, base.getMetadata())
-            : stageChange(base, change);
-    // The append can have merged the manifests of the compacted files.
-    new SnapshotWriter(staged.toVersion()).applyCompaction(staged.getTable(), compaction);
-    return writeExpiry(baseLocation, staged, retainedSnapshotCount);
+    return startVersion(baseLocation)
+        .stageStreamChange(change)
+        .stageCompaction(compaction)
+        .writeAndExpire(retainedSnapshotCount);
   }
 
-  private PreparedVersion writeExpiry(
-      String baseLocation, StagedTable staged, int retainedSnapshotCount) {
-    String directory = staged.current().location() + "/metadata";
-    CompletableFuture<List<BlobInfo>> listing =
-        CompletableFuture.supplyAsync(() -> listDirectory(directory), Thread::startVirtualThread);
-    Set<String> unreferencedFiles = new TreeSet<>(stageExpiry(staged, retainedSnapshotCount));
-    PreparedVersion written = staged.writeVersion(List.of());
-    // Each retained snapshot had a version of its own, and perhaps one more from an expiry.
-    long oldestRetainedVersion =
-        StagedTable.parseVersion(baseLocation) - 2L * retainedSnapshotCount;
-    for (BlobInfo file : listing.join()) {
-      long version = StagedTable.parseVersion(file.location());
-      if (version >= 0 && version < oldestRetainedVersion) {
-        unreferencedFiles.add(file.location());
-      }
-    }
-    return new PreparedVersion(
-        written.metadataLocation(), written.writtenFiles(), new ArrayList<>(unreferencedFiles));
+  /**
+   * Returns whether two versions of a relation have the same rows and columns; null is no table.
+   */
+  public boolean hasSameContent(@Nullable String earlierLocation, @Nullable String location) {
+    return Objects.equals(earlierLocation, location)
+        || (earlierLocation != null
+            && location != null
+            && loadTable(location).getHistory().hasSameContentAs(earlierLocation));
   }
 
-  private List<BlobInfo> listDirectory(String directory) {
-    try {
-      return blobStore.list(directory);
-    } catch (IOException failure) {
-      throw new QueryException(
-          SqlState.IO_ERROR, "could not list %s: %s".formatted(directory, failure), failure);
-    }
+  private VersionWriter startVersion(String baseLocation) {
+    return new VersionWriter(this, metadataFiles, baseLocation);
+  }
+
+  /** Returns the directory of the table for which this store wrote {@code metadataLocation}. */
+  public static String getRootDirectory(String metadataLocation) {
+    return metadataLocation.substring(0, metadataLocation.lastIndexOf("/metadata/"));
   }
 
   /**
@@ -285,14 +204,6 @@ public final class TableStore implements ScanPlanner {
   private void invalidateMetadata(String metadataLocation) {
     tables.invalidate(metadataLocation);
     metadataFiles.invalidateFile(metadataLocation);
-  }
-
-  /**
-   * Like {@link #prepareCommitAndExpire}, for an append of Parquet files that stay where they are.
-   */
-  public PreparedVersion prepareAddFiles(String baseLocation, ParquetFileSet files) {
-    IcebergTable base = loadTable(baseLocation);
-    return writeOnlyNewSnapshot(base, TableImporter.stageAddFiles(base, files, metadataFiles));
   }
 
   /** Lists the files that match a path, a directory or a glob, and reads their footers. */

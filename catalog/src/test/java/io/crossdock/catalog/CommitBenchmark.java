@@ -55,7 +55,8 @@ public final class CommitBenchmark {
       reloadNanos.add(System.nanoTime() - startNanos);
       if (commit % 10 == 0) {
         startNanos = System.nanoTime();
-        TableStore.PreparedVersion expiry = store.expireSnapshots(location, 3);
+        TableStore.PreparedVersion expiry =
+            store.prepareCommitAndExpire(location, TableChange.ofAppend(List.of()), 3);
         expiryNanos.add(System.nanoTime() - startNanos);
         location = expiry.metadataLocation();
         for (String path : expiry.unreferencedFiles()) {

@@ -222,7 +222,7 @@ class TableStoreTest {
         store.prepareCommit(
             createTable(Map.of()), TableChange.ofAppend(List.of(createFile("a", 0))));
     TableStore.PreparedVersion prepared =
-        store.prepareCommitAndExpire(first, TableChange.ofAppend(List.of(createFile("b", 0))));
+        store.prepareCommitAndExpire(first, TableChange.ofAppend(List.of(createFile("b", 0))), 1);
     String second = prepared.metadataLocation();
     assertThat(planPaths(reader, first, ComparisonOperator.EQUAL, 1)).hasSize(2);
     requests.clear();
@@ -233,8 +233,8 @@ class TableStoreTest {
   }
 
   @Test
-  void keepsOneSnapshotAndTwoVersionsWhenEachCommitExpires() throws IOException {
-    String location = createTable(Map.of());
+  void keepsOneSnapshotAndTwoVersionsWithoutRetention() throws IOException {
+    String location = createTable(Map.of("snapshot_retention", "0"));
     List<String> deletedDataFiles = new ArrayList<>();
     for (int commit = 0; commit <= 40; commit++) {
       TableChange change =
@@ -243,7 +243,8 @@ class TableStoreTest {
               List.of(),
               List.of(),
               commit == 39);
-      TableStore.PreparedVersion expiry = store.prepareCommitAndExpire(location, change);
+      TableStore.PreparedVersion expiry =
+          store.prepareEdit(location, new TableEdit.WriteFiles(change), true);
       location = expiry.metadataLocation();
       for (String path : expiry.unreferencedFiles()) {
         if (path.startsWith(directory + "/data-")) {
@@ -310,8 +311,10 @@ class TableStoreTest {
         TableStore.PreparedVersion expiry =
             commit % 20 == 9
                 ? store.prepareCommitAndExpire(location, change, 3)
-                : store.expireSnapshots(
-                    store.prepareCommit(location, change), commit == 119 ? 1 : 3);
+                : store.prepareCommitAndExpire(
+                    store.prepareCommit(location, change),
+                    TableChange.ofAppend(List.of()),
+                    commit == 119 ? 1 : 3);
         location = expiry.metadataLocation();
         for (String path : expiry.unreferencedFiles()) {
           if (!undeletedFiles.remove(path)) {

@@ -30,6 +30,7 @@ import io.crossdock.master.raft.RaftMetadataLog;
 import io.crossdock.master.session.MasterSessionFactory;
 import io.crossdock.master.session.ScramVerifier;
 import io.crossdock.master.session.SessionFactory;
+import io.crossdock.master.statement.SnapshotExpirer;
 import io.crossdock.master.statement.StatementServices;
 import io.crossdock.master.statement.StreamService;
 import io.crossdock.master.stream.StreamManager;
@@ -121,6 +122,7 @@ public final class MasterServer implements AutoCloseable {
                     .map(MasterGroup.MasterStatus::pinnedFiles)
                     .orElse(SnapshotPins.PinnedFiles.ALL));
 
+    SnapshotExpirer expirer = new SnapshotExpirer(context);
     RecentQueries recentQueries = new RecentQueries();
     workerWarmer = new WorkerWarmer(scheduler, recentQueries, context.ownership()::generateJobId);
     workers.addListener(workerWarmer);
@@ -176,6 +178,7 @@ public final class MasterServer implements AutoCloseable {
             overload,
             durableJobs,
             streams,
+            expirer,
             collector,
             leases,
             workers,
@@ -197,6 +200,7 @@ public final class MasterServer implements AutoCloseable {
             masters.start();
             leases.start();
             collector.start();
+            expirer.start();
             durableJobs.start();
             overload.start();
           }

@@ -26,6 +26,11 @@ public interface RelationResolver {
    */
   Relation resolveFiles(String functionName, String pattern, Map<String, String> options);
 
+  /** Returns a table as of the time or the snapshot id that {@code expressionSql} gives. */
+  default Relation resolveVersion(QualifiedName name, boolean isTimestamp, String expressionSql) {
+    throw QueryException.createUnsupported("AS OF in this kind of statement");
+  }
+
   /**
    * Runs a plan whose rows the rest of the statement's plan depends on. Returns no rows if the
    * statement is planned only for its types.

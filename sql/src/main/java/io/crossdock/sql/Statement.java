@@ -1,5 +1,6 @@
 package io.crossdock.sql;
 
+import io.crossdock.catalog.TableEdit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.vector.DataType;
@@ -109,6 +110,9 @@ public sealed interface Statement {
 
   record AddColumn(ObjectKind kind, QualifiedName name, List<ColumnDefinition> columns)
       implements Statement {}
+
+  /** An ALTER TABLE of columns. Its edits apply in order. */
+  record AlterColumns(QualifiedName table, List<TableEdit.ColumnEdit> edits) implements Statement {}
 
   record SetOptions(ObjectKind kind, QualifiedName name, Map<String, String> options)
       implements Statement {}

@@ -76,7 +76,7 @@ final class ManyFilesScenario extends BenchmarkCommand {
         ShipmentScans scans = new ShipmentScans(cluster, seed, "2 seconds");
         SqlClient client = cluster.createClient()) {
       createTable(client, "few_files", SMALL_FILE_COUNT, fileDirectory);
-      scans.loadShipments(1);
+
       measureQueries(cluster, "few_files", SMALL_FILE_COUNT);
       double smallSeconds = measureTable(cluster, scans, "few_files", SMALL_FILE_COUNT);
       createTable(client, "many_files", fileCount, fileDirectory);
@@ -150,6 +150,8 @@ final class ManyFilesScenario extends BenchmarkCommand {
   private double measureTable(
       TargetCluster cluster, ShipmentScans scans, String name, int tableFileCount)
       throws SQLException, InterruptedException {
+    // Also waits until a new sink has read the earlier events.
+    scans.loadShipments(1);
     Future<Distribution> queries =
         Tasks.startTask("queries", () -> measureQueries(cluster, name, tableFileCount));
     Distribution freshness =

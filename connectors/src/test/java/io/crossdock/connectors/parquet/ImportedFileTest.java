@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
@@ -50,7 +51,8 @@ class ImportedFileTest {
 
   private String addFiles(String location, Path pattern) {
     return store
-        .prepareAddFiles(location, store.openParquetFiles(pattern.toString()))
+        .prepareEdit(
+            location, new TableEdit.AddFiles(store.openParquetFiles(pattern.toString())), true)
         .metadataLocation();
   }
 
@@ -72,12 +74,18 @@ class ImportedFileTest {
   void refusesNewColumnThatWouldReadColumnOfAddedFile() throws SQLException {
     String location = addFiles(createTable("id"), writeFile("a.parquet", "SELECT 1 AS id"));
     assertThatThrownBy(() ->
-            store.addColumn(location, TableColumn.of("ID", DataType.INTEGER)).metadataLocation())
+            store
+                .prepareEdit(
+                    location, new TableEdit.AddColumn(TableColumn.of("ID", DataType.INTEGER)), true)
+                .metadataLocation())
         .hasMessageContaining("letter case");
     assertThat(
             readTable(
                 store
-                    .addColumn(location, TableColumn.of("other", DataType.INTEGER))
+                    .prepareEdit(
+                        location,
+                        new TableEdit.AddColumn(TableColumn.of("other", DataType.INTEGER)),
+                        true)
                     .metadataLocation()))
         .containsExactly(List.of(new LongValue(1), ScalarValue.ofNull()));
   }
@@ -91,7 +99,10 @@ class ImportedFileTest {
         .hasMessageContaining("letter case");
     String location =
         store
-            .addColumn(createTable("code"), TableColumn.of("CODE", DataType.INTEGER))
+            .prepareEdit(
+                createTable("code"),
+                new TableEdit.AddColumn(TableColumn.of("CODE", DataType.INTEGER)),
+                true)
             .metadataLocation();
     assertThatThrownBy(() -> addFiles(location, file)).hasMessageContaining("letter case");
   }

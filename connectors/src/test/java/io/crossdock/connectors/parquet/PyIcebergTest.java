@@ -3,6 +3,7 @@ package io.crossdock.connectors.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.catalog.TableChange;
+import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
@@ -75,7 +76,11 @@ class PyIcebergTest {
                 location,
                 new TableChange(List.of(), List.of(files.get(round - 1).path()), vectors, false));
       }
-      location = fixture.tableStore.expireSnapshots(location, 1).metadataLocation();
+      location =
+          fixture
+              .tableStore
+              .prepareCommitAndExpire(location, TableChange.ofAppend(List.of()), 1)
+              .metadataLocation();
 
       Path exported = exportTable(location);
 
@@ -116,7 +121,10 @@ class PyIcebergTest {
                   TableColumn.of("region", DataType.TEXT)),
               Map.of("partitioning", "bucket(hubid, 2)"));
       String location =
-          store.prepareAddFiles(empty, store.openParquetFiles(files.toString())).metadataLocation();
+          store
+              .prepareEdit(
+                  empty, new TableEdit.AddFiles(store.openParquetFiles(files.toString())), true)
+              .metadataLocation();
       assertThat(fixture.readTextRows(fixture.createFileScan(exportTable(location))))
           .containsExactly("0|r0", "1|r1")
           .isEqualTo(

@@ -75,6 +75,8 @@ class AccessControlTest {
       assertThat(queryRows(user, "SELECT * FROM staff")).containsExactly("1");
       executeSql(admin, "GRANT SELECT, INSERT ON ALL TABLES IN SCHEMA hr TO ben");
       assertSqlState(user, "SELECT * FROM hr.pay", DENIED);
+      assertSqlState(user, "SELECT * FROM hr.pay FOR TIMESTAMP AS OF now()", DENIED);
+      assertSqlState(user, "SELECT * FROM hr.\"pay$snapshots\"", DENIED);
       executeSql(admin, "GRANT USAGE ON SCHEMA hr TO ben; ALTER TABLE hr.pay RENAME TO wages");
       executeSql(user, "INSERT INTO hr.wages SELECT id + 1, amount FROM hr.wages");
       for (String sql :
@@ -82,6 +84,10 @@ class AccessControlTest {
               "UPDATE hr.wages SET amount = 0",
               "DELETE FROM hr.wages",
               "TRUNCATE hr.wages",
+              "ALTER TABLE hr.wages RENAME id TO key",
+              "ALTER TABLE hr.wages SET (snapshot_retention = '0')",
+              "CALL system.expire_snapshots('hr.wages')",
+              "CALL system.rollback_to_snapshot('hr.wages', 1)",
               "INSERT OVERWRITE hr.wages VALUES (1, 1)",
               "EXPLAIN ANALYZE DELETE FROM hr.wages",
               "CREATE JOB erase AS TRUNCATE hr.wages",

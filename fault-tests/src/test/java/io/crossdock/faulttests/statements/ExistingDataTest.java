@@ -108,6 +108,7 @@ class ExistingDataTest {
       assertThat(queryRows(connection, "SELECT count(*), sum(id) FROM events"))
           .containsExactly("16|280");
       executeSql(connection, "INSERT OVERWRITE events VALUES (7)");
+      executeSql(connection, "CALL system.expire_snapshots('events')");
       dropAndWaitForDeletion(connection, "events");
     }
     assertThat(listFiles()).isEqualTo(foreignFiles);
@@ -190,11 +191,34 @@ class ExistingDataTest {
           "CALL system.register_table('public', 'linked', '%s')".formatted(warehouseLink),
           "22023");
       executeSql(connection, "TRUNCATE history");
+      executeSql(connection, "CALL system.expire_snapshots('history')");
       executeSql(connection, call.formatted(directory));
       assertThat(queryRows(connection, "SELECT count(*) FROM history")).containsExactly("20");
       dropAndWaitForDeletion(connection, "history");
     }
     assertThat(listFiles()).isEqualTo(foreignFiles);
+  }
+
+  @Test
+  void addedFilesFollowRenamedAndDroppedColumns() throws Exception {
+    writeParquet("a.parquet", "SELECT 1 AS id, 'north' AS hub, 2 AS size");
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(
+          connection,
+          "CREATE TABLE evolved (id int, hub text, size int) WITH (partitioning = 'hub')");
+      executeSql(connection, "CALL system.add_files('evolved', '%s')".formatted(directory));
+      executeSql(
+          connection,
+          "ALTER TABLE evolved RENAME id TO key; ALTER TABLE evolved RENAME hub TO region; ALTER TABLE evolved DROP size");
+      assertSqlState(connection, "ALTER TABLE evolved ADD size int", "42701");
+      assertSqlState(connection, "ALTER TABLE evolved RENAME key TO size", "42701");
+      executeSql(
+          connection,
+          "CALL system.add_files('evolved', '%s')"
+              .formatted(writeParquet("b.parquet", "SELECT 3 AS key, 'south' AS region")));
+      assertThat(queryRows(connection, "SELECT * FROM evolved WHERE key > 0"))
+          .containsExactlyInAnyOrder("1|north", "3|south");
+    }
   }
 
   private String formatRegistration(String tableName) {

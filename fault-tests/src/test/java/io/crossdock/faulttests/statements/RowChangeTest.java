@@ -17,6 +17,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -232,6 +234,83 @@ class RowChangeTest {
       executeSql(second, upsert);
       assertSqlState(first, "COMMIT", "40001");
       assertRows(first, "contended", "11", "2", "3");
+    }
+  }
+
+  private static String formatBackfill(int day) {
+    return "INSERT INTO days REPLACE WHERE date_trunc('day', ts) = '2026-03-0%1$d' VALUES ('2026-03-0%1$d 12:00', 0)"
+        .formatted(day);
+  }
+
+  /**
+   * Commits {@code second} while the transaction of {@code first} is open. Returns the SQLSTATE of
+   * its commit.
+   */
+  private static String commitOverlapping(String first, String second) throws SQLException {
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(
+          connection,
+          "CREATE OR REPLACE TABLE days WITH (partitioning = 'day(ts)') AS SELECT TIMESTAMP '2026-02-28' + v * INTERVAL '1 day' AS ts, v FROM generate_series(1, 3) g(v)");
+      executeSql(connection, "BEGIN; " + first);
+      CLUSTER.getCluster().executeSql(second);
+      try {
+        executeSql(connection, "COMMIT");
+        return "00000";
+      } catch (SQLException error) {
+        return error.getSQLState();
+      }
+    }
+  }
+
+  @Test
+  void rewritesOfDifferentPartitionsDoNotConflict() throws SQLException {
+    assertThat(
+            commitOverlapping(
+                formatBackfill(1) + "; " + formatBackfill(4),
+                formatBackfill(5) + "; DELETE FROM days WHERE ts::date = '2026-03-02'"))
+        .isEqualTo("00000");
+    assertThat(
+            CLUSTER.getCluster().queryRows("SELECT extract(day FROM ts), v FROM days ORDER BY 1"))
+        .containsExactly("1|0", "3|3", "4|0", "5|0");
+
+    CLUSTER
+        .getCluster()
+        .executeSql(
+            IntStream.rangeClosed(1, 8)
+                .mapToObj(day -> "CREATE JOB day_%d AS %s".formatted(day, formatBackfill(day)))
+                .collect(Collectors.joining("; ")));
+    CLUSTER
+        .getCluster()
+        .executeSql(
+            IntStream.rangeClosed(1, 8)
+                .mapToObj(day -> "WAIT FOR JOB day_" + day)
+                .toArray(String[]::new));
+    assertThat(
+            CLUSTER.getCluster().queryRows("SELECT count(*), count(DISTINCT ts), sum(v) FROM days"))
+        .containsExactly("8|8|0");
+  }
+
+  @Test
+  void rewriteConflictsWithAChangeOfWhatItRead() throws SQLException {
+    String deleteIfOtherExists =
+        "DELETE FROM days WHERE v = %d AND EXISTS (SELECT FROM days WHERE v = %d)";
+    for (List<String> statements :
+        List.of(
+            List.of(formatBackfill(1), formatBackfill(1)),
+            List.of(formatBackfill(4), formatBackfill(4)),
+            List.of(formatBackfill(1) + "; " + formatBackfill(4), formatBackfill(4)),
+            List.of(formatBackfill(4), "UPDATE days SET ts = '2026-03-04' WHERE v = 1"),
+            List.of(formatBackfill(4), "INSERT OVERWRITE days VALUES ('2026-03-04', 1)"),
+            List.of(deleteIfOtherExists.formatted(1, 2), deleteIfOtherExists.formatted(2, 1)),
+            List.of(
+                "SELECT count(*) FROM days; DELETE FROM days WHERE v = 1",
+                "DELETE FROM days WHERE v = 2"),
+            List.of(
+                "DELETE FROM days WHERE v = 1 AND EXISTS (WITH RECURSIVE r AS (SELECT v FROM days WHERE v = 2 UNION SELECT v FROM r) TABLE r)",
+                "DELETE FROM days WHERE v = 2"))) {
+      assertThat(commitOverlapping(statements.getFirst(), statements.getLast()))
+          .as("%s", statements)
+          .isEqualTo("40001");
     }
   }
 

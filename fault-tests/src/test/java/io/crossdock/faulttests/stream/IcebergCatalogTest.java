@@ -36,12 +36,21 @@ class IcebergCatalogTest {
         "DELETE FROM lake.parcels WHERE id % 10 = 0",
         "ALTER TABLE lake.parcels ADD COLUMN note text",
         "UPDATE lake.parcels SET note = 'late' WHERE id < 100",
+        "ALTER TABLE lake.parcels ADD COLUMN size int, ADD COLUMN ratio real",
+        "UPDATE lake.parcels SET size = id, ratio = 0.5 WHERE id < 100",
+        "INSERT OVERWRITE lake.parcels SELECT * FROM lake.parcels",
+        "ALTER TABLE lake.parcels ALTER size TYPE bigint, ALTER ratio TYPE float8, ALTER charge TYPE numeric(30, 2)",
+        "ALTER TABLE lake.parcels RENAME scanned_at TO seen_at",
+        "ALTER TABLE lake.parcels ADD COLUMN extra int",
+        "UPDATE lake.parcels SET extra = 1 WHERE id > 19990",
+        "ALTER TABLE lake.parcels DROP COLUMN extra, ADD COLUMN extra text",
         """
         CREATE MATERIALIZED VIEW lake."per hub+minute" AS SELECT window_start, hub_id, count(*) AS scan_count
         FROM TABLE(TUMBLE(TABLE scans, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) GROUP BY window_start, hub_id
         """,
         "CREATE TABLE lake.archive (ts timestamp, hub_id integer)",
         "CREATE SINK archiver INTO lake.archive AS SELECT ts, hub_id FROM scans",
+        "ALTER TABLE lake.archive RENAME hub_id TO hub",
         "CREATE VIEW lake.plain_view AS SELECT 1 AS one",
         "CREATE USER reader PASSWORD 'reader password'",
         "GRANT USAGE ON SCHEMA lake TO reader",
@@ -102,7 +111,8 @@ class IcebergCatalogTest {
   void loadedVersionStaysReadableAfterItsFilesAreReplaced() throws Exception {
     Prerequisites.requireProgram(
         "test -x \"$CROSSDOCK_PYICEBERG_PYTHON\"", "pyiceberg as .ci/run does");
-    fixture.executeSql("CREATE TABLE leased AS SELECT 1 AS version");
+    fixture.executeSql(
+        "CREATE TABLE leased WITH (snapshot_retention = '0') AS SELECT 1 AS version");
     String script =
         """
         import os, subprocess, time

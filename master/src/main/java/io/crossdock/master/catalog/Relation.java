@@ -66,18 +66,22 @@ public record Relation(
   }
 
   public Relation withMetadataLocation(String location) {
-    return withOwnerAndLocation(ownerName, location);
+    return copyWith(name, ownerName, location);
   }
 
   public Relation withOwnerName(String newOwnerName) {
-    return withOwnerAndLocation(newOwnerName, metadataLocation);
+    return copyWith(name, newOwnerName, metadataLocation);
   }
 
-  private Relation withOwnerAndLocation(String newOwnerName, @Nullable String location) {
+  public Relation withName(String newName) {
+    return copyWith(newName, ownerName, metadataLocation);
+  }
+
+  private Relation copyWith(String newName, String newOwnerName, @Nullable String location) {
     return new Relation(
         id,
         schemaName,
-        name,
+        newName,
         kind,
         newOwnerName,
         directory,

@@ -6,6 +6,7 @@ import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -93,33 +94,26 @@ public final class Relations {
 
   /** Removes a relation that {@code transaction} has read, and schedules its files for deletion. */
   public static void dropRelation(MetadataTransaction transaction, Relation relation) {
-    transaction.remove(KEYSPACE, buildKey(relation.schemaName(), relation.name()));
-    transaction.remove(Grants.KEYSPACE, relation.id());
-    transaction.remove(ViewBinding.KEYSPACE, relation.id());
-    transaction.remove(LAST_REWRITES, relation.id());
-    transaction.remove(STARTED_REWRITES, relation.id());
+    removeRelation(transaction, relation);
+    ReplacedTables.expireEntries(transaction, relation, Instant.MAX);
     if (relation.directory() != null) {
       Garbage.addDirectory(transaction, relation.directory());
     }
   }
 
+  /** Like {@link #dropRelation}, but leaves the files. */
+  public static void removeRelation(MetadataTransaction transaction, Relation relation) {
+    transaction.remove(KEYSPACE, buildKey(relation.schemaName(), relation.name()));
+    transaction.remove(Grants.KEYSPACE, relation.id());
+    transaction.remove(ViewBinding.KEYSPACE, relation.id());
+    transaction.remove(LAST_REWRITES, relation.id());
+    transaction.remove(STARTED_REWRITES, relation.id());
+  }
+
   /** Moves a relation that {@code transaction} has read to an unused name in its schema. */
   public static void renameRelation(
       MetadataTransaction transaction, Relation relation, String newName) {
-    createRelation(
-        transaction,
-        new Relation(
-            relation.id(),
-            relation.schemaName(),
-            newName,
-            relation.kind(),
-            relation.ownerName(),
-            relation.directory(),
-            relation.metadataLocation(),
-            relation.definitionSql(),
-            relation.jobId(),
-            relation.searchPath(),
-            relation.viewColumnNames()));
+    createRelation(transaction, relation.withName(newName));
     transaction.remove(KEYSPACE, buildKey(relation.schemaName(), relation.name()));
   }
 

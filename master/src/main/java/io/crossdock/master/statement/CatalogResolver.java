@@ -54,7 +54,10 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
 
   private final StatementScope scope;
   private final String sessionUserName;
-  private final BiConsumer<Relation, String> readListener;
+
+  /** Null unless a stream is being planned. */
+  private final @Nullable BiConsumer<Relation, String> readListener;
+
   private final Map<QualifiedName, Scan> internalScans = new HashMap<>();
   private final Map<QualifiedName, QualifiedName> tableNamesByScanName = new HashMap<>();
   private final Map<String, Rows> systemTables = new HashMap<>();
@@ -66,7 +69,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
   private boolean hasUnversionedInput;
 
   CatalogResolver(StatementScope scope) {
-    this(scope, (_, _) -> {});
+    this(scope, scope.userName(), null, null);
   }
 
   /** See {@link StatementContext#createRelationResolver}. */
@@ -78,7 +81,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
   private CatalogResolver(
       StatementScope scope,
       String sessionUserName,
-      BiConsumer<Relation, String> readListener,
+      @Nullable BiConsumer<Relation, String> readListener,
       @Nullable ViewBinding binding) {
     this.readListener = readListener;
     this.binding = binding;
@@ -146,7 +149,9 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
       return Relations.findRelation(scope.transaction(), schemaName, name.name())
           .map(relation -> {
             scope.getAccessControl().checkRelation(relation, Statement.Privilege.SELECT);
-            readListener.accept(relation, scope.userName());
+            if (readListener != null) {
+              readListener.accept(relation, scope.userName());
+            }
             Optional<Set<String>> boundNames =
                 findBoundInput(name).map(input -> Set.copyOf(input.columnNames()));
             io.crossdock.sql.Relation converted =
@@ -161,7 +166,8 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
                         ? scan.columns().stream().map(TableColumn::name).toList()
                         : requireNonNull(relation.viewColumnNames())));
             return converted;
-          });
+          })
+          .or(() -> findSnapshotListing(name));
     }
     hasUnversionedInput = true;
     SystemCatalog catalog = scope.services().systemCatalog();
@@ -172,6 +178,32 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
                 name.name(),
                 tableName ->
                     new Rows(columns, hidePrivateText(columns, catalog.readRows(tableName)))));
+  }
+
+  private Optional<Rows> findSnapshotListing(QualifiedName name) {
+    if (!name.name().endsWith(TableVersions.LISTING_SUFFIX)) {
+      return Optional.empty();
+    }
+    String tableName =
+        name.name().substring(0, name.name().lastIndexOf(TableVersions.LISTING_SUFFIX));
+    return Optional.of(loadVersions(new QualifiedName(name.schema(), tableName)).buildListing());
+  }
+
+  @Override
+  public Scan resolveVersion(QualifiedName name, boolean isTimestamp, String expressionSql) {
+    TableVersions.Version version = loadVersions(name).getByExpression(expressionSql, isTimestamp);
+    return createScan(version.table().withMetadataLocation(version.point().metadataLocation()));
+  }
+
+  private TableVersions loadVersions(QualifiedName name) {
+    if (readListener != null) {
+      throw QueryException.createUnsupported(
+          "the snapshots of a table in a materialized view or sink");
+    }
+    hasUnversionedInput = true;
+    Relation table = Relations.getRelation(scope.transaction(), resolveSchema(name), name.name());
+    scope.getAccessControl().checkRelation(table, Statement.Privilege.SELECT);
+    return new TableVersions(table, scope);
   }
 
   /** An error message can quote data, so it is as private as the SQL text. */
@@ -232,7 +264,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
         scope.loadTable(relation).getColumns());
   }
 
-  private View convertView(Relation view, Predicate<String> columnFilter) {
+  View convertView(Relation view, Predicate<String> columnFilter) {
     hasUnversionedInput = true;
     Optional<ViewBinding> viewBinding = scope.transaction().get(ViewBinding.KEYSPACE, view.id());
     ParsedQuery query =

@@ -3,7 +3,7 @@ package io.crossdock.master.statement;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.TableChange;
-import io.crossdock.catalog.TableStore;
+import io.crossdock.catalog.TableEdit;
 import io.crossdock.master.MasterContext;
 import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relation;
@@ -130,30 +130,8 @@ final class CatalogStatements {
   }
 
   static void truncateTable(QualifiedName name, StatementScope scope, SqlTransaction transaction) {
-    TableCommit commit =
-        new TableCommit(
-            transaction,
-            scope.services().context().tableStore(),
-            TableChange.ofOverwrite(List.of()));
-    transaction.stageChange(
-        view -> commit.applyTo(view, scope.withTransaction(view).getWritableTable(name)));
-  }
-
-  static void addColumn(
-      QualifiedName name,
-      Statement.ColumnDefinition definition,
-      StatementScope scope,
-      SqlTransaction transaction) {
-    if (definition.isNotNull()) {
-      throw QueryException.createUnsupported("ADD COLUMN with NOT NULL");
-    }
-    TableStore store = scope.services().context().tableStore();
-    TableColumn column =
-        TableColumn.of(definition.name(), definition.type()).withModifier(definition.modifier());
-    TableCommit commit =
-        new TableCommit(transaction, baseLocation -> store.addColumn(baseLocation, column));
-    transaction.stageChange(
-        view -> commit.applyTo(view, scope.withTransaction(view).getWritableTable(name)));
+    TableCommit.stageEdit(
+        name, new TableEdit.WriteFiles(TableChange.ofOverwrite(List.of())), scope, transaction);
   }
 
   static void createView(Statement.CreateView create, StatementScope scope) {

@@ -2,18 +2,41 @@ package io.crossdock.master.statement;
 
 import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.ParquetFileSet;
+import io.crossdock.catalog.RestorePoint;
+import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.ReplacedTables;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.SqlParser;
 import io.crossdock.sql.Statement;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.TimeZones;
+import io.crossdock.vector.text.ValueText;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
-/** The procedures of CALL, which adopt existing files without copying them. */
+/** The procedures of CALL, which adopt existing files, and restore or expire snapshots. */
 final class Procedures {
+  private static final String ROLLBACK = "system.rollback_to_snapshot";
+  private static final String EXPIRY = "system.expire_snapshots";
+
   private Procedures() {}
+
+  /** Returns the table whose owner may make {@code call}. Other calls are for superusers. */
+  static Optional<QualifiedName> findOwnedTable(Statement.Call call) {
+    return call.arguments().stream()
+        .findFirst()
+        .filter(_ -> Set.of(ROLLBACK, EXPIRY).contains(call.name().toString()))
+        .map(SqlParser::parseName);
+  }
 
   static void stageCall(Statement.Call call, StatementScope scope, SqlTransaction transaction) {
     List<String> arguments = call.arguments();
@@ -26,10 +49,28 @@ final class Procedures {
           transaction);
     } else if (name.equals("system.add_files") && arguments.size() == 2) {
       addFiles(SqlParser.parseName(arguments.get(0)), arguments.get(1), scope, transaction);
+    } else if (name.equals(ROLLBACK) && (arguments.size() == 2 || arguments.size() == 3)) {
+      boolean isForced =
+          arguments.size() == 3
+              && parseArgument(DataType.BOOLEAN, arguments.get(2), scope)
+                  .equals(new ScalarValue.BooleanValue(true));
+      rollBackTable(
+          SqlParser.parseName(arguments.get(0)),
+          parseLong(DataType.BIGINT, arguments.get(1), scope),
+          isForced,
+          scope,
+          transaction);
+    } else if (name.equals(EXPIRY) && (arguments.size() == 1 || arguments.size() == 2)) {
+      Instant cutoff =
+          arguments.size() == 1
+              ? Instant.MAX
+              : Instant.EPOCH.plus(
+                  parseLong(DataType.TIMESTAMPTZ, arguments.get(1), scope), ChronoUnit.MICROS);
+      expireSnapshots(SqlParser.parseName(arguments.get(0)), cutoff, scope, transaction);
     } else {
       throw new QueryException(
           SqlState.UNDEFINED_FUNCTION,
-          "procedure %s with %d arguments does not exist; the procedures are system.register_table(schema, table, location) and system.add_files(table, location)"
+          "procedure %s with %d arguments does not exist; the procedures are system.register_table(schema, table, location), system.add_files(table, location), system.rollback_to_snapshot(table, snapshot_id [, force]) and system.expire_snapshots(table [, older_than])"
               .formatted(name, arguments.size()));
     }
   }
@@ -59,10 +100,65 @@ final class Procedures {
     TableStore store = scope.services().context().tableStore();
     ParquetFileSet files = store.openParquetFiles(pattern);
     files.listLocations().forEach(location -> checkOutsideWarehouse(location, scope));
+    TableCommit.stageEdit(name, new TableEdit.AddFiles(files), scope, transaction);
+  }
+
+  private static void rollBackTable(
+      QualifiedName name,
+      long snapshotId,
+      boolean isForced,
+      StatementScope scope,
+      SqlTransaction transaction) {
+    transaction.stageDiscardCheck(scope.getWritableTable(name));
+    RestorePoint target =
+        new TableVersions(scope.getWritableTable(name), scope).getBySnapshotId(snapshotId).point();
     TableCommit commit =
-        new TableCommit(transaction, baseLocation -> store.prepareAddFiles(baseLocation, files));
-    transaction.stageChange(
-        view -> commit.applyTo(view, scope.withTransaction(view).getWritableTable(name)));
+        new TableCommit(
+            transaction,
+            scope.services().context().tableStore(),
+            new TableEdit.RollBack(target, isForced));
+    transaction.stageChange(view -> {
+      Relation table = scope.withTransaction(view).getWritableTable(name);
+      // An expiry can have committed since the statement found its target.
+      Relation source =
+          new TableVersions(table, scope.withTransaction(view)).getByLocation(target).table();
+      commit.applyTo(
+          view,
+          source.id().equals(table.id())
+              ? table
+              : TableReplacement.replaceTable(
+                  view, table, source.withName(table.name()).withOwnerName(scope.userName())));
+    });
+  }
+
+  /**
+   * Also accepts the relations that streams maintain, whose newest snapshots are otherwise kept.
+   */
+  private static void expireSnapshots(
+      QualifiedName name, Instant cutoff, StatementScope scope, SqlTransaction transaction) {
+    TableCommit commit =
+        new TableCommit(
+            transaction,
+            scope.services().context().tableStore(),
+            new TableEdit.ExpireSnapshots(cutoff));
+    transaction.stageChange(view -> {
+      Relation table =
+          Relations.getRelation(view, scope.withTransaction(view).resolveSchema(name), name.name());
+      if (table.metadataLocation() == null) {
+        table.checkKind(Relation.Kind.TABLE);
+      }
+      ReplacedTables.expireEntries(view, table, cutoff);
+      commit.applyTo(view, table);
+    });
+  }
+
+  private static long parseLong(DataType type, String text, StatementScope scope) {
+    return ((ScalarValue.LongValue) parseArgument(type, text, scope)).value();
+  }
+
+  private static ScalarValue parseArgument(DataType type, String text, StatementScope scope) {
+    return ValueText.parse(
+        type, text, TimeZones.parseZone(scope.getEvaluationContext().timeZone()));
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import io.crossdock.catalog.TableStore;
 import io.crossdock.master.MasterContext;
 import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.Relation;
@@ -70,6 +71,7 @@ public final class SqlTransaction {
   private final MetadataLog log;
   private final SnapshotPins pins;
   private final BlobStore blobStore;
+  private final TableStore tableStore;
   private final CommitQueue commitQueue;
   private final Instant startTime;
   private final @Nullable Role user;
@@ -86,6 +88,9 @@ public final class SqlTransaction {
   /** The view in which the current statement resolves the tables that it reads. */
   private @Nullable MetadataTransaction statementView;
 
+  /** The target of the current statement, if that is a row change. */
+  private @Nullable String changedTableId;
+
   private boolean statementToleratesCreation;
 
   /** How many of the changes belong to finished statements. */
@@ -97,6 +102,7 @@ public final class SqlTransaction {
     log = context.log();
     pins = context.pins();
     blobStore = context.blobStore();
+    tableStore = context.tableStore();
     commitQueue =
         new CommitQueue(
             log, context.config().name(), COMMIT_TICKET_TIMEOUT, Thread::startVirtualThread);
@@ -153,8 +159,9 @@ public final class SqlTransaction {
    */
   public MetadataTransaction startStatement(Statement statement, boolean isExecution) {
     if (statementView != null) {
-      reads.addStatement(statementView);
+      reads.addStatement(statementView, changedTableId);
     }
+    changedTableId = null;
     if (isRepeatableRead
         && !reads.hasFixedSnapshot()
         && !(statement instanceof Statement.WaitForJob)) {
@@ -224,7 +231,12 @@ public final class SqlTransaction {
    * an earlier statement, which may have copied the table, did not see.
    */
   void stageDiscardCheck(Relation table) {
-    stageChange(reads.buildDiscardCheck(table));
+    stageChange(reads.buildDiscardCheck(table, tableStore));
+  }
+
+  /** See {@link TransactionReads#hasQueried}. */
+  boolean hasQueried(Relation table) {
+    return reads.hasQueried(table);
   }
 
   /** Registers metadata files that a rollback deletes. */
@@ -257,13 +269,10 @@ public final class SqlTransaction {
     }
     MasterContext context = scope.services().context();
     String writeId = context.ownership().generateJobId();
+    changedTableId = scope.getWritableTable(change.table()).id();
     beginWrite(
         writeId,
-        scope
-            .services()
-            .createIntent(
-                context.getRelationDirectory(writeId),
-                scope.getWritableTable(change.table()).id()));
+        scope.services().createIntent(context.getRelationDirectory(writeId), changedTableId));
     StatementScope later = scope.withTransaction(refreshView());
     stageChange(next -> next.remove(WriteIntent.KEYSPACE, writeId));
     return later;

@@ -69,7 +69,11 @@ final class StatementAuthorizer {
       case Statement.CreateSource _ -> access.checkSuperuser("create a source");
       case Statement.CreateSecret _ -> access.checkSuperuser("create a secret");
       case Statement.AlterSecret _ -> access.checkSuperuser("change a secret");
-      case Statement.Call call -> access.checkSuperuser("call " + call.name());
+      case Statement.Call call ->
+          Procedures.findOwnedTable(call)
+              .ifPresentOrElse(
+                  table -> checkOwner(ObjectKind.TABLE, table),
+                  () -> access.checkSuperuser("call " + call.name()));
       case Statement.GrantRoles _ -> access.checkSuperuser("change the members of a role");
       case Statement.DefineRole role -> {
         if (role.isCreate()
@@ -89,6 +93,7 @@ final class StatementAuthorizer {
         }
       }
       case Statement.Drop drop -> drop.names().forEach(name -> checkOwner(drop.kind(), name));
+      case Statement.AlterColumns alter -> checkOwner(ObjectKind.TABLE, alter.table());
       case Statement.AddColumn add -> checkOwner(add.kind(), add.name());
       case Statement.Rename rename -> {
         checkOwner(rename.kind(), rename.name());

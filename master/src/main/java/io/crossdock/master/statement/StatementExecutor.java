@@ -2,6 +2,7 @@ package io.crossdock.master.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.catalog.TableEdit;
 import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.Role;
@@ -374,9 +375,13 @@ public final class StatementExecutor {
       case Statement.Rename rename
           when rename.kind() == ObjectKind.SCHEMA || rename.kind() == ObjectKind.JOB ->
           throw QueryException.createUnsupported("ALTER " + rename.kind() + " ... RENAME");
-      case Statement.AddColumn add when add.kind() == ObjectKind.TABLE -> {
-        add.columns()
-            .forEach(column -> CatalogStatements.addColumn(add.name(), column, scope, transaction));
+      case Statement.AlterColumns alter -> {
+        ColumnStatements.alterColumns(alter, scope, transaction);
+        yield "ALTER TABLE";
+      }
+      case Statement.SetOptions set when set.kind() == ObjectKind.TABLE -> {
+        TableCommit.stageEdit(
+            set.name(), new TableEdit.SetOptions(set.options()), scope, transaction);
         yield "ALTER TABLE";
       }
       case Statement.AddColumn add when add.kind() != ObjectKind.SOURCE ->

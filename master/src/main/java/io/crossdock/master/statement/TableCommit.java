@@ -2,21 +2,24 @@ package io.crossdock.master.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.catalog.TableChange;
+import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.sql.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one change to a table's current snapshot, and expires the older snapshots. Prepares the
- * metadata files again only if the table has changed since the previous attempt.
+ * Applies one edit to a table's current version. Prepares the metadata files again only if the
+ * table has changed since the previous attempt.
  */
 final class TableCommit {
   private record Prepared(
@@ -24,19 +27,25 @@ final class TableCommit {
 
   private final SqlTransaction owner;
 
-  private final Function<String, TableStore.PreparedVersion> preparation;
+  private final TableStore tableStore;
+  private final TableEdit edit;
   private final List<String> filesOfLostAttempts = new ArrayList<>();
+  private final Relations.Rewrite rewrite = new Relations.Rewrite(UUID.randomUUID().toString());
   private @Nullable Prepared prepared;
 
-  TableCommit(SqlTransaction owner, TableStore tableStore, TableChange change) {
-    this(owner, baseLocation -> tableStore.prepareCommitAndExpire(baseLocation, change));
+  TableCommit(SqlTransaction owner, TableStore tableStore, TableEdit edit) {
+    this.owner = owner;
+    this.tableStore = tableStore;
+    this.edit = edit;
   }
 
-  /** {@code preparation} writes the version that follows a base location. */
-  TableCommit(SqlTransaction owner, Function<String, TableStore.PreparedVersion> preparation) {
-    this.owner = owner;
-
-    this.preparation = preparation;
+  /** Stages {@code edit} of the table {@code name}, which no stream may maintain. */
+  static void stageEdit(
+      QualifiedName name, TableEdit edit, StatementScope scope, SqlTransaction transaction) {
+    TableCommit commit =
+        new TableCommit(transaction, scope.services().context().tableStore(), edit);
+    transaction.stageChange(
+        view -> commit.applyTo(view, scope.withTransaction(view).getWritableTable(name)));
   }
 
   /** Swaps the metadata location of {@code table}, which {@code transaction} has read. */
@@ -47,7 +56,9 @@ final class TableCommit {
         filesOfLostAttempts.addAll(prepared.addedFiles());
         filesOfLostAttempts.addAll(Garbage.listStoredLocations(prepared.garbage()));
       }
-      TableStore.PreparedVersion version = preparation.apply(baseLocation);
+      TableStore.PreparedVersion version =
+          tableStore.prepareEdit(
+              baseLocation, edit, hasCommittedContent(transaction.getSnapshot(), table));
       owner.addPreparedFiles(version.writtenFiles());
       List<String> files =
           Stream.concat(version.unreferencedFiles().stream(), filesOfLostAttempts.stream())
@@ -61,7 +72,23 @@ final class TableCommit {
                   ? List.of()
                   : owner.prepareGarbage(new Garbage(files, List.of(), List.of()), table));
     }
+    if (edit instanceof TableEdit.RollBack
+        || (edit instanceof TableEdit.WriteFiles write && write.change().replacesAllFiles())) {
+      transaction.put(Relations.LAST_REWRITES, table.id(), rewrite);
+    }
     Relations.putRelation(transaction, table.withMetadataLocation(prepared.location()));
     prepared.garbage().forEach(garbage -> garbage.addTo(transaction));
+  }
+
+  /** Returns false if the transaction has created the table or changed its rows or columns. */
+  private boolean hasCommittedContent(MetadataSnapshot snapshot, Relation table) {
+    Predicate<Relation> isSameTable = relation -> relation.id().equals(table.id());
+    return Relations.findRelation(snapshot, table.schemaName(), table.name())
+        .filter(isSameTable)
+        .or(() ->
+            snapshot.list(Relations.KEYSPACE).values().stream().filter(isSameTable).findFirst())
+        .map(Relation::metadataLocation)
+        .filter(committed -> tableStore.hasSameContent(committed, table.metadataLocation()))
+        .isPresent();
   }
 }

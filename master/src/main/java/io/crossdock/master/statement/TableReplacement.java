@@ -4,6 +4,7 @@ import io.crossdock.master.catalog.AccessControl;
 import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.ReplacedTables;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.stream.SinkTargets;
 import io.crossdock.plan.table.TableColumn;
@@ -11,6 +12,7 @@ import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ObjectKind;
 import io.crossdock.vector.QueryException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -80,8 +82,8 @@ final class TableReplacement {
   }
 
   /**
-   * Drops {@code replaced}, and returns {@code table} with its owner and grants. The owner of the
-   * argument {@code table} is the user of the statement.
+   * Makes {@code replaced} a predecessor, and returns {@code table} with its owner and grants. The
+   * owner of the argument {@code table} is the user of the statement.
    */
   static Relation replaceTable(MetadataTransaction transaction, Relation replaced, Relation table) {
     new AccessControl(transaction, table.ownerName()).checkOwner(replaced);
@@ -89,7 +91,8 @@ final class TableReplacement {
     transaction
         .get(Grants.KEYSPACE, replaced.id())
         .ifPresent(grants -> transaction.put(Grants.KEYSPACE, table.id(), grants));
-    Relations.dropRelation(transaction, replaced);
+    Relations.removeRelation(transaction, replaced);
+    ReplacedTables.addPredecessor(transaction, replaced, table, Instant.now());
     return table.withOwnerName(replaced.ownerName());
   }
 

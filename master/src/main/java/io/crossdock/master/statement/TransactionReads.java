@@ -1,16 +1,19 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.catalog.TableStore;
 import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.ReplacedTables;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,7 @@ final class TransactionReads implements AutoCloseable {
   /** The committed entry of each relation when a finished statement first resolved it, by id. */
   private final Map<String, Relation> firstVersions = new HashMap<>();
 
+  private final Set<String> queriedIds = new HashSet<>();
   private @Nullable FixedSnapshot fixed;
 
   /** Starts REPEATABLE READ. Takes ownership of {@code pin}, which protects {@code snapshot}. */
@@ -43,23 +47,39 @@ final class TransactionReads implements AutoCloseable {
             .withKeyspaceOf(fixed.snapshot(), Relations.KEYSPACE)
             .withKeyspaceOf(fixed.snapshot(), Relations.SCHEMAS)
             .withKeyspaceOf(fixed.snapshot(), Relations.LAST_REWRITES)
+            .withKeyspaceOf(fixed.snapshot(), ReplacedTables.KEYSPACE)
             .withRemovedEntriesOf(fixed.snapshot(), Grants.KEYSPACE);
   }
 
-  /** Records the relations that a finished statement resolved in {@code view}. */
-  void addStatement(MetadataTransaction view) {
+  /**
+   * Records the relations that a finished statement resolved in {@code view}. {@code
+   * changedTableId} is the target of a row change.
+   */
+  void addStatement(MetadataTransaction view, @Nullable String changedTableId) {
     for (String key : view.listReadKeys(Relations.KEYSPACE)) {
       view.getSnapshot()
           .get(Relations.KEYSPACE, key)
-          .ifPresent(relation -> firstVersions.putIfAbsent(relation.id(), relation));
+          .ifPresent(relation -> {
+            firstVersions.putIfAbsent(relation.id(), relation);
+            if (!relation.id().equals(changedTableId)) {
+              queriedIds.add(relation.id());
+            }
+          });
     }
+  }
+
+  /**
+   * Returns whether a finished statement, other than a row change of {@code table}, resolved it.
+   */
+  boolean hasQueried(Relation table) {
+    return queriedIds.contains(table.id());
   }
 
   /**
    * Returns the check for a statement that discards all rows of {@code table}. It throws 40001 if
    * the transaction has read the table, and another has changed it since.
    */
-  Consumer<MetadataTransaction> buildDiscardCheck(Relation table) {
+  Consumer<MetadataTransaction> buildDiscardCheck(Relation table, TableStore tableStore) {
     Relation read =
         fixed == null || firstVersions.containsKey(table.id())
             ? firstVersions.get(table.id())
@@ -68,8 +88,8 @@ final class TransactionReads implements AutoCloseable {
     return view -> {
       if (read != null
           && Relations.findRelation(view.getSnapshot(), read.schemaName(), read.name())
-              .filter(
-                  current -> Objects.equals(current.metadataLocation(), read.metadataLocation()))
+              .filter(current ->
+                  tableStore.hasSameContent(read.metadataLocation(), current.metadataLocation()))
               .isEmpty()) {
         throw new QueryException(
             SqlState.SERIALIZATION_FAILURE,

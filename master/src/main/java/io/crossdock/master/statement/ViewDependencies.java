@@ -55,13 +55,7 @@ final class ViewDependencies {
 
   /** Drops the views that depend on the relations of {@code drop}, or for RESTRICT throws 2BP01. */
   static void dropDependentViews(Statement.Drop drop, StatementScope scope) {
-    ListMultimap<QualifiedName, Relation> viewsByInput = ArrayListMultimap.create();
-    for (Relation relation : scope.transaction().list(Relations.KEYSPACE).values()) {
-      if (relation.kind() == Relation.Kind.VIEW) {
-        findInputs(relation, scope)
-            .forEach(input -> viewsByInput.put(input.qualifyName(), relation));
-      }
-    }
+    ListMultimap<QualifiedName, Relation> viewsByInput = indexViewsByInput(scope);
     Deque<Relation> pendingRelations = new ArrayDeque<>();
     for (QualifiedName name : drop.names()) {
       Relations.findRelation(scope.transaction(), scope.resolveSchema(name), name.name())
@@ -82,6 +76,22 @@ final class ViewDependencies {
         }
       }
     }
+  }
+
+  /** Returns the views whose text names {@code relation}. */
+  static List<Relation> listReadingViews(Relation relation, StatementScope scope) {
+    return indexViewsByInput(scope).get(getName(relation));
+  }
+
+  private static ListMultimap<QualifiedName, Relation> indexViewsByInput(StatementScope scope) {
+    ListMultimap<QualifiedName, Relation> viewsByInput = ArrayListMultimap.create();
+    for (Relation relation : scope.transaction().list(Relations.KEYSPACE).values()) {
+      if (relation.kind() == Relation.Kind.VIEW) {
+        findInputs(relation, scope)
+            .forEach(input -> viewsByInput.put(input.qualifyName(), relation));
+      }
+    }
+    return viewsByInput;
   }
 
   private static void checkNoDependents(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableChange;
+import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.Relation;
@@ -41,10 +42,11 @@ import org.jspecify.annotations.Nullable;
  *     in the catalog yet
  * @param fileDirectory holds the data files of this write only
  * @param readsTable whether the query reads the target
+ * @param hasAllScans whether {@code job} has every scan of the target that the statement made
  * @param replacedLocation for CREATE OR REPLACE, the version of the existing table at planning time
  * @param replacedFiles the files that a stored plan of the first release removes. The tasks of
  *     later plans report them
- * @param lastRewrite for a REPLACE, the rewrite of the target that preceded planning
+ * @param lastRewrite for a REPLACE, the committed rewrite of the target that preceded planning
  * @param commandTag the tag of a row change in a stored plan of the first release
  */
 public record WritePlan(
@@ -54,6 +56,7 @@ public record WritePlan(
     Relation table,
     String fileDirectory,
     boolean readsTable,
+    boolean hasAllScans,
     @Nullable String replacedLocation,
     List<String> replacedFiles,
     Relations.@Nullable Rewrite lastRewrite,
@@ -186,8 +189,9 @@ public record WritePlan(
                 .orElse(null)
             : null;
     String readLocation = Objects.requireNonNullElse(replacedLocation, location);
+    boolean hasAllScans = evaluator == null || !evaluator.hasScanned(readLocation);
     boolean readsTable =
-        (evaluator != null && evaluator.hasScanned(readLocation))
+        !hasAllScans
             || input.findNodes(PlanNode.TableScan.class).stream()
                 .anyMatch(scan ->
                     scan.source() instanceof ScanSource.IcebergTable source
@@ -205,9 +209,10 @@ public record WritePlan(
         table,
         target.directory(),
         readsTable,
+        hasAllScans,
         replacedLocation,
         List.of(),
-        scope.transaction().get(Relations.LAST_REWRITES, table.id()).orElse(null),
+        scope.transaction().getSnapshot().get(Relations.LAST_REWRITES, table.id()).orElse(null),
         null,
         rowCommand,
         job);
@@ -261,7 +266,8 @@ public record WritePlan(
         new TableCommit(
             owner,
             tableStore,
-            new TableChange(files, removedFiles, List.of(), mode == Mode.OVERWRITE));
+            new TableEdit.WriteFiles(
+                new TableChange(files, removedFiles, List.of(), mode == Mode.OVERWRITE)));
     List<Garbage> strayFiles =
         mayHaveStrayFiles
             ? owner.prepareGarbage(
@@ -271,6 +277,7 @@ public record WritePlan(
                     files.stream().map(WrittenFile::path).toList()),
                 table)
             : List.of();
+    boolean hasKnownReads = hasAllScans && !owner.hasQueried(table);
     return transaction -> {
       if (transaction.get(WriteIntent.KEYSPACE, writeId).isEmpty()) {
         throw createConflict("its master lost contact with the others, which aborted the write");
@@ -283,10 +290,11 @@ public record WritePlan(
       }
       if (replacedLocation != null
           && readsTable
-          && !current.map(Relation::metadataLocation).equals(Optional.of(replacedLocation))) {
+          && !tableStore.hasSameContent(
+              replacedLocation, current.map(Relation::metadataLocation).orElse(null))) {
         throw createConflict("another write changed the rows that this write replaces");
       }
-      Relation target = createsTable() ? table : checkTarget(current);
+      Relation target = createsTable() ? table : checkTarget(current, tableStore);
       if (mode == Mode.CREATE_OR_REPLACE && current.isPresent()) {
         target = TableReplacement.replaceTable(transaction, current.get(), table);
       }
@@ -297,6 +305,7 @@ public record WritePlan(
         recordRewrite(
             transaction,
             removedFiles,
+            hasKnownReads,
             tableStore.loadTable(requireNonNull(target.metadataLocation())));
       }
       commit.applyTo(transaction, target);
@@ -305,7 +314,7 @@ public record WritePlan(
     };
   }
 
-  private Relation checkTarget(Optional<Relation> current) {
+  private Relation checkTarget(Optional<Relation> current, TableStore tableStore) {
     Relation target =
         current
             .filter(relation -> relation.id().equals(table.id()))
@@ -313,7 +322,7 @@ public record WritePlan(
     target.checkNotMaintained();
     if (mode == Mode.OVERWRITE
         && readsTable
-        && !Objects.equals(target.metadataLocation(), table.metadataLocation())) {
+        && !tableStore.hasSameContent(table.metadataLocation(), target.metadataLocation())) {
       throw createConflict("another write changed the rows that this write replaces");
     }
     return target;
@@ -321,18 +330,37 @@ public record WritePlan(
 
   /**
    * Rewrites of one table are serializable. An append that commits first is ordered after the
-   * rewrite, which leaves its rows as they are.
+   * rewrite, which leaves its rows as they are. Another rewrite that commits first may have read
+   * such an append, so this one is then ordered at its commit, and its input must be unchanged.
    */
   private void recordRewrite(
-      MetadataTransaction transaction, List<String> removedFiles, IcebergTable current) {
+      MetadataTransaction transaction,
+      List<String> removedFiles,
+      boolean hasKnownReads,
+      IcebergTable current) {
     Set<String> removedPaths = Set.copyOf(removedFiles);
-    if (!transaction
+    boolean followsOtherRewrite =
+        !transaction
+            .getSnapshot()
             .get(Relations.LAST_REWRITES, table.id())
-            .equals(Optional.ofNullable(lastRewrite))
+            .equals(Optional.ofNullable(lastRewrite));
+    if ((followsOtherRewrite && !(hasKnownReads && hasSameInput(current)))
         || current.describeFiles(removedPaths).size() < removedPaths.size()) {
       throw new RewriteConflictException(table.name());
     }
     transaction.put(Relations.LAST_REWRITES, table.id(), new Relations.Rewrite(writeId));
+  }
+
+  private boolean hasSameInput(IcebergTable current) {
+    return job.plan().stages().stream()
+        .flatMap(stage -> stage.getScans().stream())
+        .filter(scan ->
+            scan.source() instanceof ScanSource.IcebergTable source
+                && !source.readsRewrittenFiles()
+                && source.metadataLocation().equals(table.metadataLocation()))
+        .allMatch(scan ->
+            current.hasSameScanInput(
+                scan, requireNonNull(job.splitsByScanId().get(scan.scanId()))));
   }
 
   private QueryException createConflict(String reason) {

@@ -1,6 +1,9 @@
 package io.crossdock.plan.table;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The uncommitted result of a task or job that writes a table.
@@ -13,8 +16,33 @@ public record WriteResult(
 
   public static WriteResult combineResults(List<WriteResult> results) {
     return new WriteResult(
-        results.stream().flatMap(result -> result.files().stream()).toList(),
+        mergeSketches(results.stream().flatMap(result -> result.files().stream()).toList()),
         results.stream().flatMap(result -> result.replacedFiles().stream()).toList(),
         results.stream().mapToLong(WriteResult::changedRowCount).sum());
+  }
+
+  /**
+   * A commit needs only the union of the distinct sketches, which are most of a file's metrics. The
+   * first file gets it, and the others get none.
+   */
+  private static List<WrittenFile> mergeSketches(List<WrittenFile> files) {
+    Map<Integer, DistinctSketch> sketches = new HashMap<>();
+    files.stream()
+        .flatMap(file -> file.columns().stream())
+        .forEach(column ->
+            sketches
+                .computeIfAbsent(column.fieldId(), _ -> new DistinctSketch())
+                .mergeRegisters(column.distinctSketch()));
+    byte[] noRegisters = new byte[0];
+    List<WrittenFile> merged = new ArrayList<>();
+    for (WrittenFile file : files) {
+      List<WrittenFile.ColumnMetrics> columns = new ArrayList<>(file.columns().size());
+      for (WrittenFile.ColumnMetrics column : file.columns()) {
+        DistinctSketch sketch = sketches.remove(column.fieldId());
+        columns.add(column.withSketch(sketch == null ? noRegisters : sketch.getRegisters()));
+      }
+      merged.add(file.withColumns(columns));
+    }
+    return merged;
   }
 }

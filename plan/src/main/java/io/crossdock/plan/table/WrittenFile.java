@@ -32,5 +32,14 @@ public record WrittenFile(
       long nanCount,
       ScalarValue lowerBound,
       ScalarValue upperBound,
-      byte[] distinctSketch) {}
+      byte[] distinctSketch) {
+    ColumnMetrics withSketch(byte[] registers) {
+      return new ColumnMetrics(
+          fieldId, sizeBytes, nullCount, nanCount, lowerBound, upperBound, registers);
+    }
+  }
+
+  WrittenFile withColumns(List<ColumnMetrics> newColumns) {
+    return new WrittenFile(path, sizeBytes, rowCount, partitionValues, splitOffsets, newColumns);
+  }
 }

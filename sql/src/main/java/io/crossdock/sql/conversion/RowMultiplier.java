@@ -2,6 +2,7 @@ package io.crossdock.sql.conversion;
 
 import static io.crossdock.sql.syntax.SetReturningFunctions.ARRAY_FUNCTIONS;
 
+import io.crossdock.catalog.Durations;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Literal;
@@ -10,7 +11,6 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.decorrelation.LogicalNodes;
-import io.crossdock.sql.syntax.Durations;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;

@@ -5,6 +5,8 @@ import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.table.TableColumn;
+import java.util.List;
 
 /** Runs the optimization passes on the plan of one statement. Not thread-safe. */
 public final class Optimizer {
@@ -74,6 +76,14 @@ public final class Optimizer {
   public PlanNode optimizeLogical(PlanNode plan) {
     return ColumnPruner.prunePlan(
         planJoins(pushPredicates(plan), new CardinalityEstimator(scanPlanner, true)));
+  }
+
+  /** Returns the table columns on which the result of a logical plan depends, in plan order. */
+  public static List<TableColumn> listReadColumns(PlanNode plan) {
+    return ColumnPruner.prunePlan(plan).findNodes(PlanNode.TableScan.class).stream()
+        .flatMap(scan -> scan.columns().stream())
+        .map(PlanNode.ScanColumn::source)
+        .toList();
   }
 
   private PlanNode pushPredicates(PlanNode plan) {

@@ -27,7 +27,7 @@ final class CopyParser {
     }
     SqlToken first = cursor.peekToken();
     QualifiedName table = cursor.parseQualifiedName();
-    String tableSql = statementParser.getTextFrom(first);
+    String tableSql = cursor.getTextFrom(first);
     List<String> columnNames = cursor.parseColumnNames();
     if (cursor.acceptTokens("from")) {
       String path = parsePath("stdin");

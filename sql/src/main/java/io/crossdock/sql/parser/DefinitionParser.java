@@ -1,6 +1,9 @@
 package io.crossdock.sql.parser;
 
 import com.google.common.base.Ascii;
+import io.crossdock.catalog.Durations;
+import io.crossdock.catalog.TableEdit;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
@@ -8,7 +11,6 @@ import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ColumnDefinition;
 import io.crossdock.sql.Statement.ObjectKind;
 import io.crossdock.sql.syntax.Construct;
-import io.crossdock.sql.syntax.Durations;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.DataType;
@@ -131,12 +133,15 @@ final class DefinitionParser {
       return new Statement.AlterSecret(name.name(), new AccessParser(cursor).parseSecretValue());
     } else if (cursor.acceptTokens("rename", "to")) {
       return new Statement.Rename(kind, name, cursor.parseIdentifier());
+    } else if (kind == ObjectKind.TABLE && !cursor.isAt("set", "(")) {
+      return new Statement.AlterColumns(name, cursor.parseList(this::parseColumnEdit));
     } else if (cursor.isAt("add")) {
       return new Statement.AddColumn(kind, name, cursor.parseList(() -> parseAddedColumn(kind)));
     } else if (kind == ObjectKind.MATERIALIZED_VIEW && cursor.acceptTokens("swap", "with")) {
       return new Statement.SwapViews(
           name, cursor.parseQualifiedName(), cursor.acceptTokens("force"));
-    } else if ((kind == ObjectKind.SOURCE || kind == ObjectKind.MATERIALIZED_VIEW)
+    } else if (EnumSet.of(ObjectKind.TABLE, ObjectKind.SOURCE, ObjectKind.MATERIALIZED_VIEW)
+            .contains(kind)
         && cursor.acceptTokens("set")) {
       return new Statement.SetOptions(
           kind,
@@ -147,6 +152,40 @@ final class DefinitionParser {
                   .toList()));
     }
     throw createUnsupportedAction();
+  }
+
+  private TableEdit.ColumnEdit parseColumnEdit() throws ParseException {
+    if (cursor.acceptTokens("rename")) {
+      String columnName = parseEditedColumn();
+      cursor.expectTokens("to");
+      return new TableEdit.RenameColumn(columnName, cursor.parseIdentifier());
+    } else if (cursor.acceptTokens("drop")) {
+      cursor.acceptTokens("column");
+      boolean ifExists = cursor.acceptTokens("if", "exists");
+      String columnName = parseEditedColumn();
+      cursor.refuseTokens("cascade");
+      cursor.acceptTokens("restrict");
+      return new TableEdit.DropColumn(columnName, ifExists);
+    } else if (!cursor.acceptTokens("alter")) {
+      return new TableEdit.AddColumn(parseAddedColumn(ObjectKind.TABLE).toTableColumn());
+    }
+    String columnName = parseEditedColumn();
+    if (cursor.acceptTokens("drop", "not", "null")) {
+      return new TableEdit.DropNotNull(columnName);
+    } else if (!cursor.acceptTokens("type") && !cursor.acceptTokens("set", "data", "type")) {
+      throw createUnsupportedAction();
+    }
+    TypeName type = cursor.expressionParser.typeParser.parseType();
+    cursor.refuseTokens("collate");
+    cursor.refuseTokens("using");
+    return new TableEdit.WidenColumn(
+        TableColumn.of(columnName, type.type()).withModifier(findModifier(type)));
+  }
+
+  private String parseEditedColumn() throws ParseException {
+    cursor.refuseTokens("constraint");
+    cursor.acceptTokens("column");
+    return cursor.parseIdentifier();
   }
 
   private ColumnDefinition parseAddedColumn(ObjectKind kind) throws ParseException {
@@ -255,8 +294,7 @@ final class DefinitionParser {
     cursor.expectTokens("as");
     SqlToken first = cursor.peekToken();
     Statement statement = statementParser.parseStatement();
-    return new Statement.CreateJob(
-        name, schedule, timeZone, statementParser.getTextFrom(first), statement);
+    return new Statement.CreateJob(name, schedule, timeZone, cursor.getTextFrom(first), statement);
   }
 
   List<ColumnDefinition> parseExternalColumns() throws ParseException {

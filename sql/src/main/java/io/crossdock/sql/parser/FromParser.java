@@ -226,7 +226,7 @@ final class FromParser {
     boolean hasTableKeyword = cursor.acceptTokens("table", "(");
     QualifiedName name = cursor.parseQualifiedName();
     SqlNode item =
-        hasTableKeyword || cursor.isAt("(") ? parseFunction(name.name()) : createReference(name);
+        hasTableKeyword || cursor.isAt("(") ? parseFunction(name.name()) : parseVersion(name);
     if (hasTableKeyword) {
       cursor.expectTokens(")");
     }
@@ -240,6 +240,24 @@ final class FromParser {
       item = Queries.selectAll(addAlias(item, alias.name()));
     }
     return applyAlias(cursor.acceptTokens("tablesample") ? parseSample(item) : item, alias, false);
+  }
+
+  /** Parses the optional {@code FOR VERSION | TIMESTAMP AS OF expression} after a table's name. */
+  private SqlNode parseVersion(QualifiedName name) throws ParseException {
+    boolean isTimestamp =
+        cursor.acceptTokens("for", "timestamp", "as", "of")
+            || cursor.acceptTokens("for", "system_time", "as", "of");
+    if (!isTimestamp && !cursor.acceptTokens("for", "version", "as", "of")) {
+      return createReference(name);
+    }
+    SqlToken first = cursor.peekToken();
+    parseExpression();
+    for (SqlToken token = first; !token.equals(cursor.peekToken()); token = token.getNext()) {
+      if (token.category == SqlToken.Category.PARAMETER) {
+        throw QueryException.createUnsupported("AS OF with a parameter");
+      }
+    }
+    return new TableReference.Version(name, isTimestamp, cursor.getTextFrom(first)).toIdentifier();
   }
 
   /** Both methods select each row independently, which is a valid result of either. */

@@ -41,11 +41,9 @@ final class StatementParser {
           "execute");
 
   private final QueryGrammar cursor;
-  private final String text;
 
-  StatementParser(QueryGrammar cursor, String text) {
+  StatementParser(QueryGrammar cursor) {
     this.cursor = cursor;
-    this.text = text;
   }
 
   List<ParsedStatement> parseStatements() throws ParseException {
@@ -56,7 +54,9 @@ final class StatementParser {
         Statement statement = parseStatement();
         statements.add(
             new ParsedStatement(
-                getTextFrom(first), statement, cursor.expressionParser.takeParameterCount()));
+                cursor.getTextFrom(first),
+                statement,
+                cursor.expressionParser.takeParameterCount()));
       }
     } while (cursor.acceptTokens(";"));
     return statements;
@@ -72,12 +72,7 @@ final class StatementParser {
   ParsedQuery parseQuery() throws ParseException {
     SqlToken first = cursor.peekToken();
     cursor.FullQuery();
-    return new ParsedQuery(getTextFrom(first));
-  }
-
-  /** Returns the text from {@code first} to the last consumed token. */
-  String getTextFrom(SqlToken first) {
-    return text.substring(first.startOffset, cursor.getPreviousToken().endOffset);
+    return new ParsedQuery(cursor.getTextFrom(first));
   }
 
   /** Parses a string, a number or a word. */
@@ -153,7 +148,7 @@ final class StatementParser {
     String withClause = "";
     if (cursor.isAt("with")) {
       cursor.WithList();
-      withClause = getTextFrom(first);
+      withClause = cursor.getTextFrom(first);
     }
     Statement insert = cursor.acceptTokens("insert") ? parseInsert(withClause) : null;
     if (insert != null) {
@@ -166,7 +161,8 @@ final class StatementParser {
     if (change.newRows() != null) {
       actions.add(Statement.RowAction.INSERT);
     }
-    return new Statement.ChangeRows(change.command(), change.table(), actions, getTextFrom(first));
+    return new Statement.ChangeRows(
+        change.command(), change.table(), actions, cursor.getTextFrom(first));
   }
 
   private boolean isAtWriteAfterWith() {

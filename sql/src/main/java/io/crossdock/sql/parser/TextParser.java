@@ -24,7 +24,7 @@ public final class TextParser {
   private TextParser() {}
 
   public static List<ParsedStatement> parseStatements(String text) {
-    return parseText(text, grammar -> new StatementParser(grammar, text).parseStatements());
+    return parseText(text, grammar -> new StatementParser(grammar).parseStatements());
   }
 
   public static QualifiedName parseName(String text) {
@@ -35,8 +35,7 @@ public final class TextParser {
     return parseText(
         text,
         grammar ->
-            new DefinitionParser(grammar, new StatementParser(grammar, text))
-                .parseExternalColumns());
+            new DefinitionParser(grammar, new StatementParser(grammar)).parseExternalColumns());
   }
 
   public static SqlNode parseQuery(String text) {
@@ -95,6 +94,7 @@ public final class TextParser {
         new QueryGrammar(() -> new SqlToken(Category.END, "", text.length(), text.length()));
     grammar.token = new SqlToken(Category.PUNCTUATION, ";", 0, 0);
     grammar.token.next = firstToken;
+    grammar.sourceText = text;
     try {
       T result = production.parse(grammar);
       if (grammar.peekToken().category != Category.END) {

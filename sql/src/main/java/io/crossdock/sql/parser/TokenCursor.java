@@ -19,6 +19,9 @@ abstract class TokenCursor {
   private static final Set<String> QUERY_CONTINUATIONS =
       Set.of("union", "intersect", "except", "order", "limit", "offset", "fetch", ")");
 
+  /** The text from which the tokens were read. */
+  String sourceText = "";
+
   private int nestingDepth;
 
   /** Parses one element of a list. */
@@ -38,6 +41,11 @@ abstract class TokenCursor {
 
   SqlToken getPreviousToken() {
     return (SqlToken) getToken(0);
+  }
+
+  /** Returns the text from {@code first} to the last consumed token. */
+  String getTextFrom(SqlToken first) {
+    return sourceText.substring(first.startOffset, getPreviousToken().endOffset);
   }
 
   SqlToken readToken() {

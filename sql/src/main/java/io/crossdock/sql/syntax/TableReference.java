@@ -17,11 +17,24 @@ public sealed interface TableReference {
   record Files(String functionName, String pattern, Map<String, String> options)
       implements TableReference {}
 
+  /** A table as of the snapshot id or the time that {@code expressionSql} gives. */
+  record Version(QualifiedName name, boolean isTimestamp, String expressionSql)
+      implements TableReference {
+    private static final String PREFIX = "\0\0";
+  }
+
   default SqlIdentifier toIdentifier() {
     return SyntaxNodes.createIdentifier(
         switch (this) {
           case Named(QualifiedName name) ->
               name.schema() == null ? name.name() : name.schema() + '\0' + name.name();
+          case Version(QualifiedName name, boolean isTimestamp, String expressionSql) ->
+              Version.PREFIX
+                  + isTimestamp
+                  + '\0'
+                  + expressionSql
+                  + '\0'
+                  + new Named(name).toIdentifier().getSimple();
           case Files(String functionName, String pattern, Map<String, String> options) ->
               '\0'
                   + functionName
@@ -34,6 +47,11 @@ public sealed interface TableReference {
   }
 
   static TableReference parseIdentifier(String identifier) {
+    if (identifier.startsWith(Version.PREFIX)) {
+      String[] parts = identifier.substring(Version.PREFIX.length()).split("\0", 3);
+      return new Version(
+          ((Named) parseIdentifier(parts[2])).name(), Boolean.parseBoolean(parts[0]), parts[1]);
+    }
     String[] parts = identifier.split("\0", -1);
     return switch (parts.length) {
       case 1 -> new Named(new QualifiedName(null, identifier));

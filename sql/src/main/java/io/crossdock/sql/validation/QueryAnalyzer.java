@@ -93,6 +93,9 @@ public final class QueryAnalyzer {
                     .orElseThrow(() ->
                         new QueryException(
                             SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+            case TableReference.Version version ->
+                resolver.resolveVersion(
+                    version.name(), version.isTimestamp(), version.expressionSql());
             case TableReference.Files(
                     String functionName,
                     String pattern,

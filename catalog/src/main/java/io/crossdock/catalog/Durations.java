@@ -1,4 +1,4 @@
-package io.crossdock.sql.syntax;
+package io.crossdock.catalog;
 
 import com.google.common.math.LongMath;
 import io.crossdock.vector.Intervals;

@@ -1,0 +1,69 @@
+package io.crossdock.catalog;
+
+import io.crossdock.plan.table.TableColumn;
+import java.time.Instant;
+import java.util.Map;
+
+/** What one statement does to a table; see {@link TableStore#prepareEdit}. */
+public sealed interface TableEdit {
+  /** The kind of edit that replaced a version. Table properties store the names. */
+  enum Operation {
+    APPEND,
+    OVERWRITE,
+    /** UPDATE, DELETE, MERGE or REPLACE WHERE. */
+    ROW_CHANGE,
+    ALTER,
+    ROLLBACK,
+    /** CREATE OR REPLACE TABLE. */
+    REPLACE
+  }
+
+  record WriteFiles(TableChange change) implements TableEdit {}
+
+  /** Appends Parquet files that stay where they are. */
+  record AddFiles(ParquetFileSet files) implements TableEdit {}
+
+  /** Restores the rows of {@code target}. Unless forced, fails if a stream has added rows since. */
+  record RollBack(RestorePoint target, boolean isForced) implements TableEdit {}
+
+  /** An edit that changes neither rows nor columns. */
+  sealed interface Maintenance extends TableEdit {}
+
+  record SetOptions(Map<String, String> options) implements Maintenance {}
+
+  /** Expires the versions whose retention has ended, as every other edit does too. */
+  record ApplyRetention() implements Maintenance {}
+
+  /**
+   * Expires the versions that were replaced before {@code cutoff}, and removes the bounds of
+   * deleted files, which are values of deleted rows, from the metadata.
+   */
+  record ExpireSnapshots(Instant cutoff) implements Maintenance {}
+
+  /** An edit of one top-level column that rewrites no data file. */
+  sealed interface ColumnEdit extends TableEdit {
+    String columnName();
+  }
+
+  /** Adds a column, which is NULL in existing rows. */
+  record AddColumn(TableColumn column) implements ColumnEdit {
+    @Override
+    public String columnName() {
+      return column.name();
+    }
+  }
+
+  /** Gives the column of that name the type and the modifier of {@code column}. */
+  record WidenColumn(TableColumn column) implements ColumnEdit {
+    @Override
+    public String columnName() {
+      return column.name();
+    }
+  }
+
+  record RenameColumn(String columnName, String newName) implements ColumnEdit {}
+
+  record DropColumn(String columnName, boolean ifExists) implements ColumnEdit {}
+
+  record DropNotNull(String columnName) implements ColumnEdit {}
+}

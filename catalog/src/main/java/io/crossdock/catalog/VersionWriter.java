@@ -1,0 +1,219 @@
+package io.crossdock.catalog;
+
+import com.google.common.collect.Maps;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.SnapshotUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the one version that follows {@code base}, and finds the files that it no longer needs.
+ */
+final class VersionWriter {
+  /** The properties that describe the rows, which a rollback restores with them. */
+  private static final List<String> ROW_PROPERTY_PREFIXES =
+      List.of(
+          ColumnTotals.PROPERTY_PREFIX,
+          DistinctCounts.PROPERTY_PREFIX,
+          ImportedFiles.REPLACED_PROPERTY);
+
+  private final TableStore store;
+  private final MetadataFiles metadataFiles;
+  private final IcebergTable base;
+  private final StagedTable staged;
+  private List<RestorePoint> restorePoints;
+
+  VersionWriter(TableStore store, MetadataFiles metadataFiles, String baseLocation) {
+    this.store = store;
+    this.metadataFiles = metadataFiles;
+    base = store.loadTable(baseLocation);
+    staged = new StagedTable(metadataFiles, base.getMetadata());
+    restorePoints = base.getHistory().listReplacedVersions();
+  }
+
+  /** Stages the changes of a checkpoint. They add no restore point. */
+  VersionWriter stageStreamChange(TableChange change) {
+    if (!change.isEmpty()) {
+      stageChange(change);
+      staged.setProperties(base.getHistory().recordStreamCommit());
+    }
+    return this;
+  }
+
+  VersionWriter stageCompaction(TableChange compaction) {
+    // A staged append can have merged the manifests of the compacted files.
+    new SnapshotWriter(staged.toVersion()).applyCompaction(staged.getTable(), compaction);
+    return this;
+  }
+
+  /** Writes the version without an expiry, and returns its location. */
+  String writeMetadata() {
+    return staged.writeMetadata();
+  }
+
+  /** Writes the version with only its restore points and its newest snapshots. */
+  TableStore.PreparedVersion writeAndExpire(int retainedSnapshotCount) {
+    // Each retained snapshot had a version of its own, and perhaps one more from an expiry.
+    return writeVersion(
+        retainedSnapshotCount, listVersionsBefore(getBaseVersion() - 2L * retainedSnapshotCount));
+  }
+
+  /** See {@link TableStore#prepareEdit}. */
+  TableStore.PreparedVersion writeEdit(TableEdit edit, boolean isBaseCommitted) {
+    TableEdit.Operation operation = stageEdit(edit);
+    Instant now = Instant.now().truncatedTo(ChronoUnit.MICROS);
+    if (operation == null) {
+      staged.setProperties(base.getHistory().recordEqualVersion());
+    } else {
+      restorePoints = base.getHistory().addCurrentVersion(operation, now, isBaseCommitted);
+    }
+    expirePoints(now.minus(new TableHistory(staged.current()).getRetention()));
+    staged.setProperties(base.getHistory().formatReplacedVersions(restorePoints));
+    // Other edits list nothing, which keeps the interval short in which a commit can conflict.
+    return writeVersion(
+        1,
+        edit instanceof TableEdit.ExpireSnapshots
+            ? listVersionsBefore(getBaseVersion() + 1)
+            : CompletableFuture.completedFuture(
+                base.getMetadata().previousFiles().stream()
+                    .map(TableMetadata.MetadataLogEntry::file)
+                    .filter(staged::ownsFile)
+                    .toList()));
+  }
+
+  /** Returns null for {@link TableEdit.Maintenance}. */
+  private TableEdit.@Nullable Operation stageEdit(TableEdit edit) {
+    switch (edit) {
+      case TableEdit.WriteFiles(TableChange change) -> {
+        stageChange(change);
+        return change.isAppend()
+            ? TableEdit.Operation.APPEND
+            : change.replacesAllFiles()
+                ? TableEdit.Operation.OVERWRITE
+                : TableEdit.Operation.ROW_CHANGE;
+      }
+      case TableEdit.AddFiles(ParquetFileSet files) -> {
+        TableImporter.stageAddFiles(base, files, staged);
+        return TableEdit.Operation.APPEND;
+      }
+      case TableEdit.ColumnEdit columnEdit -> {
+        new SchemaEditor(base, staged).applyEdit(columnEdit);
+        return TableEdit.Operation.ALTER;
+      }
+      case TableEdit.RollBack rollback -> {
+        stageRollback(rollback);
+        return TableEdit.Operation.ROLLBACK;
+      }
+      case TableEdit.SetOptions(Map<String, String> options) ->
+          staged.setProperties(TableOptions.parseChangedOptions(options));
+      case TableEdit.ExpireSnapshots(Instant cutoff) -> {
+        expirePoints(cutoff);
+        removeDeletedBounds();
+      }
+      case TableEdit.ApplyRetention _ -> {}
+    }
+    return null;
+  }
+
+  private void stageChange(TableChange change) {
+    new SnapshotWriter(base).applyChange(staged, change);
+    staged.setProperties(
+        DistinctCounts.mergeSketches(base.getMetadata().properties(), base.getColumns(), change));
+    staged.setProperties(ImportedFiles.recordReplacements(base, change));
+  }
+
+  private void stageRollback(TableEdit.RollBack rollback) {
+    RestorePoint target = rollback.target();
+    if (!rollback.isForced() && base.getHistory().hasStreamCommitAfter(target)) {
+      throw new QueryException(
+          SqlState.OBJECT_IN_USE,
+          "a rollback to snapshot %s would discard the rows that a sink has appended since; copy rows back with INSERT and FOR VERSION AS OF, or pass true as the third argument"
+              .formatted(target.snapshotId()));
+    }
+    staged.commit(
+        staged.current(),
+        TableMetadata.buildFrom(staged.current())
+            .setBranchSnapshot(target.snapshotId(), SnapshotRef.MAIN_BRANCH)
+            .build());
+    staged.removeProperties(VersionWriter::isRowProperty);
+    staged.setProperties(
+        Maps.filterKeys(
+            store.loadTable(target.metadataLocation()).getMetadata().properties(),
+            VersionWriter::isRowProperty));
+  }
+
+  private static boolean isRowProperty(String name) {
+    return ROW_PROPERTY_PREFIXES.stream().anyMatch(name::startsWith);
+  }
+
+  private void expirePoints(Instant cutoff) {
+    restorePoints =
+        restorePoints.stream().filter(point -> TableHistory.getEnd(point).isAfter(cutoff)).toList();
+  }
+
+  private void removeDeletedBounds() {
+    if (staged.listManifests(staged.current().currentSnapshot()).stream()
+        .map(Manifest::getFile)
+        .anyMatch(this::hasDeletedEntries)) {
+      SnapshotWriter.commitUpdate(
+          staged
+              .getTable()
+              .rewriteManifests()
+              .rewriteIf(this::hasDeletedEntries)
+              .clusterBy(DataFile::manifestLocation));
+    }
+    ColumnTotals.recomputeTotals(staged);
+  }
+
+  private boolean hasDeletedEntries(ManifestFile manifest) {
+    return manifest.content() == ManifestContent.DATA
+        && manifest.hasDeletedFiles()
+        && staged.ownsFile(manifest.path());
+  }
+
+  private TableStore.PreparedVersion writeVersion(
+      int retainedSnapshotCount, CompletableFuture<List<String>> oldVersions) {
+    ManifestClustering.clusterManifests(staged);
+    Set<Long> retainedIds = new HashSet<>();
+    SnapshotUtil.currentAncestorIds(staged.getTable()).stream()
+        .limit(retainedSnapshotCount)
+        .forEach(retainedIds::add);
+    restorePoints.forEach(point -> retainedIds.add(point.snapshotId()));
+    Set<String> unreferencedFiles = SnapshotExpiry.expireSnapshots(staged, retainedIds);
+    TableStore.PreparedVersion written = staged.writeVersion();
+    unreferencedFiles.addAll(oldVersions.join());
+    base.getHistory()
+        .listReplacedVersions()
+        .forEach(point -> unreferencedFiles.add(point.metadataLocation()));
+    restorePoints.forEach(point -> unreferencedFiles.remove(point.metadataLocation()));
+    return new TableStore.PreparedVersion(
+        written.metadataLocation(), written.writtenFiles(), List.copyOf(unreferencedFiles));
+  }
+
+  /** Starts a listing, which also finds the metadata files of attempts that never committed. */
+  private CompletableFuture<List<String>> listVersionsBefore(long version) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            metadataFiles.listFiles(base.getRootDirectory() + "/metadata").stream()
+                .filter(file ->
+                    StagedTable.parseVersion(file) >= 0 && StagedTable.parseVersion(file) < version)
+                .toList(),
+        Thread::startVirtualThread);
+  }
+
+  private long getBaseVersion() {
+    return StagedTable.parseVersion(base.getMetadataLocation());
+  }
+}

@@ -1,0 +1,138 @@
+package io.crossdock.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.storage.BlobInfo;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.BlobStores;
+import io.crossdock.vector.DataType;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TableHistoryTest {
+  @TempDir Path directory;
+  private final BlobStore blobStore = BlobStores.create(null);
+  private final TableStore store = new TableStore(blobStore);
+  private final Set<String> undeletedDataFiles = new HashSet<>();
+  private final TreeSet<String> liveFiles = new TreeSet<>();
+  private final Map<String, Set<String>> liveFilesByVersion = new HashMap<>();
+  private String location = "";
+  private int fileCount;
+
+  @BeforeEach
+  void createTable() {
+    location =
+        store.createTable(
+            directory.toString(), List.of(TableColumn.of("id", DataType.BIGINT)), Map.of());
+  }
+
+  /** Returns a change that adds one file, and applies it to the model. */
+  private TableChange createChange(List<String> removedPaths, boolean replacesAllFiles) {
+    String path = directory + "/data/" + fileCount++;
+    liveFiles.removeIf(file -> replacesAllFiles || removedPaths.contains(file));
+    liveFiles.add(path);
+    undeletedDataFiles.add(path);
+    return new TableChange(
+        List.of(new WrittenFile(path, 1, 1, List.of(), List.of(), List.of())),
+        removedPaths,
+        List.of(),
+        replacesAllFiles);
+  }
+
+  private void commitVersion(TableStore.PreparedVersion version) throws IOException {
+    location = version.metadataLocation();
+    liveFilesByVersion.put(location, Set.copyOf(liveFiles));
+    version.unreferencedFiles().forEach(undeletedDataFiles::remove);
+    blobStore.deleteAll(version.unreferencedFiles());
+  }
+
+  private void commitEdit(TableEdit edit) throws IOException {
+    commitVersion(store.prepareEdit(location, edit, true));
+  }
+
+  private List<RestorePoint> listVersions() {
+    return store.loadTable(location).getHistory().listVersions();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsExactlyTheFilesOfRetainedVersions(int seed) throws IOException {
+    Random random = new Random(seed);
+    commitEdit(new TableEdit.WriteFiles(createChange(List.of(), false)));
+    for (int step = 0; step < 200; step++) {
+      RestorePoint point = listVersions().get(random.nextInt(listVersions().size()));
+      List<String> oneFile = List.of(List.copyOf(liveFiles).get(random.nextInt(liveFiles.size())));
+      switch (random.nextInt(30)) {
+        case 0 -> commitEdit(new TableEdit.WriteFiles(createChange(List.of(), true)));
+        case 1, 2, 3, 4 -> commitEdit(new TableEdit.WriteFiles(createChange(oneFile, false)));
+        case 5, 6, 7 -> commitEdit(new TableEdit.WriteFiles(createChange(List.of(), false)));
+        case 8, 9 -> {
+          liveFiles.clear();
+          liveFiles.addAll(liveFilesByVersion.get(point.metadataLocation()));
+          commitEdit(new TableEdit.RollBack(point, true));
+        }
+        case 10, 11 -> commitEdit(new TableEdit.ExpireSnapshots(point.validFrom()));
+        case 12, 13, 14 ->
+            commitVersion(
+                store.prepareCompaction(
+                    location, createChange(List.of(), false), createChange(oneFile, false), 3));
+        default ->
+            commitVersion(
+                store.prepareCommitAndExpire(
+                    location, createChange(List.of(), false), 1 + random.nextInt(8)));
+      }
+      for (RestorePoint version : listVersions()) {
+        assertThat(undeletedDataFiles)
+            .containsAll(liveFilesByVersion.get(version.metadataLocation()));
+      }
+      if (step % 10 == 0) {
+        TableStore reader = new TableStore(blobStore);
+        for (RestorePoint version : listVersions()) {
+          assertThat(reader.loadTable(version.metadataLocation()).listDataFiles())
+              .extracting(DataFileInfo::path)
+              .containsExactlyInAnyOrderElementsOf(
+                  liveFilesByVersion.get(version.metadataLocation()));
+        }
+      }
+    }
+    commitEdit(new TableEdit.ExpireSnapshots(Instant.MAX));
+    Set<String> remainingFiles = new HashSet<>(undeletedDataFiles);
+    blobStore.list(directory.toString()).stream()
+        .map(BlobInfo::location)
+        .forEach(remainingFiles::add);
+    assertThat(remainingFiles)
+        .isEqualTo(store.loadTable(location).streamReadFiles().collect(Collectors.toSet()));
+  }
+
+  @Test
+  void keepsTheVersionBeforeAnOverwriteThroughManyAppendsAndStreamCommits() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      commitEdit(new TableEdit.WriteFiles(createChange(List.of(), false)));
+    }
+    String overwritten = location;
+    commitEdit(new TableEdit.WriteFiles(createChange(List.of(), true)));
+    for (int i = 0; i < TableHistory.MAX_POINT_COUNT + 10; i++) {
+      commitEdit(new TableEdit.WriteFiles(createChange(List.of(), false)));
+      commitVersion(store.prepareCommitAndExpire(location, createChange(List.of(), false), 1));
+    }
+    assertThat(listVersions()).extracting(RestorePoint::metadataLocation).contains(overwritten);
+    assertThat(store.loadTable(location).getMetadata().snapshots())
+        .hasSize(TableHistory.MAX_POINT_COUNT + 1);
+  }
+}

@@ -1,0 +1,93 @@
+package io.crossdock.master.statement;
+
+import io.crossdock.catalog.TableEdit;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.stream.ColumnUsers;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.LogicalPlan;
+import io.crossdock.sql.Relation.View;
+import io.crossdock.sql.SqlPlanner;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.optimizer.Optimizer;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Stages the edits of a table's columns, and refuses those that would change a view or a stream.
+ */
+final class ColumnStatements {
+  /** The columns that a view returns, and the table columns on which they depend. */
+  private record ViewColumns(List<DataType.Field> outputs, List<TableColumn> inputs) {}
+
+  private ColumnStatements() {}
+
+  static void alterColumns(
+      Statement.AlterColumns alter, StatementScope scope, SqlTransaction transaction) {
+    for (TableEdit.ColumnEdit edit : alter.edits()) {
+      TableCommit commit =
+          new TableCommit(transaction, scope.services().context().tableStore(), edit);
+      transaction.stageChange(view -> {
+        StatementScope current = scope.withTransaction(view);
+        applyEdit(current.getWritableTable(alter.table()), edit, commit, current);
+      });
+    }
+  }
+
+  private static void applyEdit(
+      Relation table, TableEdit.ColumnEdit edit, TableCommit commit, StatementScope scope) {
+    Optional<TableColumn> column = scope.loadTable(table).findColumn(edit.columnName());
+    if (column.isEmpty() && edit instanceof TableEdit.DropColumn drop && drop.ifExists()) {
+      scope.addNotice("column \"%s\" does not exist, skipping".formatted(edit.columnName()));
+      return;
+    }
+    Map<Relation, ViewColumns> validViews = new LinkedHashMap<>();
+    if (column.isPresent() && !(edit instanceof TableEdit.AddColumn)) {
+      // A sink writes by field id, so only a new name leaves it right.
+      ColumnUsers.findStream(
+              scope.transaction(), table, column.get(), !(edit instanceof TableEdit.RenameColumn))
+          .ifPresent(stream -> {
+            throw createDependencyError(edit, "stream " + stream);
+          });
+      if (!(edit instanceof TableEdit.DropNotNull)) {
+        ViewDependencies.listReadingViews(table, scope)
+            .forEach(
+                view -> planView(view, scope).ifPresent(columns -> validViews.put(view, columns)));
+      }
+    }
+    commit.applyTo(scope.transaction(), table);
+    // A view is stored as text, whose names could now fail or refer to other columns.
+    validViews.forEach((view, columns) -> {
+      if (!planView(view, scope).equals(Optional.of(columns))) {
+        throw createDependencyError(edit, "view " + view.getQualifiedName());
+      }
+    });
+  }
+
+  /** Returns nothing if the view is invalid. */
+  private static Optional<ViewColumns> planView(Relation relation, StatementScope scope) {
+    try {
+      View view =
+          new CatalogResolver(scope.withPlanEvaluator(PlanEvaluator.DESCRIBING))
+              .convertView(relation, _ -> true);
+      LogicalPlan plan =
+          new SqlPlanner(view.resolver(), scope.getEvaluationContext(), new IdAllocator())
+              .planQuery(view.query(), List.of());
+      return Optional.of(new ViewColumns(plan.fields(), Optimizer.listReadColumns(plan.root())));
+    } catch (QueryException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static QueryException createDependencyError(TableEdit.ColumnEdit edit, String dependent) {
+    return new QueryException(
+        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+        "cannot change column \"%s\" because %s depends on it"
+            .formatted(edit.columnName(), dependent));
+  }
+}

@@ -1,0 +1,118 @@
+package io.crossdock.master.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.catalog.TableEdit;
+import io.crossdock.catalog.TableHistory;
+import io.crossdock.master.MasterContext;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.ReplacedTables;
+import io.crossdock.master.catalog.SnapshotPins;
+import io.crossdock.master.cluster.PeriodicTask;
+import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.vector.QueryException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs on the leader: applies the snapshot retention to tables that no statement writes. */
+public final class SnapshotExpirer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotExpirer.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(5);
+
+  private record Schedule(Duration retention, Instant nextExpiry) {}
+
+  private final MasterContext context;
+  private final PeriodicTask task = new PeriodicTask();
+
+  /** By metadata location, so that the metadata of an unchanged table is read once. */
+  private final Map<String, Schedule> schedules = new HashMap<>();
+
+  public SnapshotExpirer(MasterContext context) {
+    this.context = context;
+  }
+
+  public void start() {
+    task.start("snapshot-expirer", INTERVAL, this::runRound);
+  }
+
+  private void runRound() {
+    if (!context.log().isLeader()) {
+      return;
+    }
+    try (SnapshotPins.Pin _ = context.pins().acquirePin()) {
+      MetadataSnapshot snapshot = context.log().getLocalSnapshot();
+      List<Relation> tables =
+          snapshot.list(Relations.KEYSPACE).values().stream()
+              .filter(
+                  relation -> relation.kind() == Relation.Kind.TABLE && !relation.isErrorTable())
+              .toList();
+      schedules
+          .keySet()
+          .retainAll(tables.stream().map(Relation::metadataLocation).collect(Collectors.toSet()));
+      for (Relation table : tables) {
+        try {
+          if (isExpiryDue(snapshot, table)) {
+            expireTable(table);
+          }
+        } catch (QueryException e) {
+          LOGGER.warn(
+              "The expiry of {} failed and will be repeated: {}",
+              table.getQualifiedName(),
+              e.getMessage());
+        }
+      }
+    }
+  }
+
+  private boolean isExpiryDue(MetadataSnapshot snapshot, Relation table) {
+    Instant cutoff = getCutoff(table);
+    return getSchedule(table).nextExpiry().isBefore(Instant.now())
+        || ReplacedTables.listEntries(snapshot, table).stream()
+            .anyMatch(entry -> entry.replacedAt().isBefore(cutoff));
+  }
+
+  private Instant getCutoff(Relation table) {
+    return Instant.now().minus(getSchedule(table).retention());
+  }
+
+  private Schedule getSchedule(Relation table) {
+    return schedules.computeIfAbsent(
+        requireNonNull(table.metadataLocation()),
+        location -> {
+          TableHistory history = context.tableStore().loadTable(location).getHistory();
+          return new Schedule(history.getRetention(), history.findNextExpiry().orElse(Instant.MAX));
+        });
+  }
+
+  private void expireTable(Relation table) {
+    SqlTransaction transaction = new SqlTransaction(context, Instant.now(), null);
+    TableCommit commit =
+        new TableCommit(transaction, context.tableStore(), new TableEdit.ApplyRetention());
+    try {
+      transaction.refreshView();
+      transaction.stageChange(view ->
+          Relations.findRelation(view, table.schemaName(), table.name())
+              .filter(current -> current.id().equals(table.id()))
+              .ifPresent(current -> {
+                ReplacedTables.expireEntries(view, current, getCutoff(current));
+                commit.applyTo(view, current);
+              }));
+      transaction.commit();
+    } catch (QueryException e) {
+      transaction.rollBack(e);
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+}

@@ -1,0 +1,146 @@
+package io.crossdock.master.statement;
+
+import io.crossdock.catalog.ConcurrentCalls;
+import io.crossdock.catalog.IcebergTable;
+import io.crossdock.catalog.RestorePoint;
+import io.crossdock.catalog.TableEdit;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.ReplacedTables;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.Relation.Rows;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.ScalarValue.LongValue;
+import io.crossdock.vector.SqlState;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The retained versions of a table and of the tables that it replaced, the oldest first. */
+final class TableVersions {
+  /** Follows the name of a table in the name of the relation that lists its versions. */
+  static final String LISTING_SUFFIX = "$snapshots";
+
+  private static final List<DataType.Field> LISTING_FIELDS =
+      List.of(
+          new DataType.Field("snapshot_id", DataType.BIGINT),
+          new DataType.Field("valid_from", DataType.TIMESTAMPTZ),
+          new DataType.Field("valid_until", DataType.TIMESTAMPTZ),
+          new DataType.Field("replaced_by", DataType.TEXT),
+          new DataType.Field("row_count", DataType.BIGINT),
+          new DataType.Field("file_count", DataType.BIGINT));
+
+  /** A restore point, and the current table or predecessor whose directory has it. */
+  record Version(Relation table, RestorePoint point) {}
+
+  private final Relation table;
+  private final StatementScope scope;
+  private final List<Version> versions = new ArrayList<>();
+
+  TableVersions(Relation table, StatementScope scope) {
+    if (table.metadataLocation() == null) {
+      table.checkKind(Relation.Kind.TABLE);
+    }
+    this.table = table;
+    this.scope = scope;
+    Instant start = Instant.MIN;
+    for (ReplacedTables.Entry entry : ReplacedTables.listEntries(scope.transaction(), table)) {
+      addVersions(entry.table(), start, entry.replacedAt());
+      start = entry.replacedAt();
+    }
+    addVersions(table, start, null);
+  }
+
+  /** Adds the versions of a table that has had the name from {@code start} until {@code end}. */
+  private void addVersions(Relation source, Instant start, @Nullable Instant end) {
+    for (RestorePoint stored : scope.loadTable(source).getHistory().listVersions()) {
+      // The version that a rollback to a predecessor found was not current in between.
+      RestorePoint point =
+          stored.isValidAt(start)
+              ? new RestorePoint(
+                  stored.metadataLocation(),
+                  stored.snapshotId(),
+                  start,
+                  stored.validUntil(),
+                  stored.replacedBy())
+              : stored;
+      versions.add(
+          new Version(
+              source,
+              end != null && point.validUntil() == null
+                  ? point.withEnd(end, TableEdit.Operation.REPLACE)
+                  : point));
+    }
+  }
+
+  /** Several versions can share a snapshot. The first has the columns with which it was written. */
+  Version getBySnapshotId(long snapshotId) {
+    return getFirst(point -> point.snapshotId() == snapshotId, "with the id " + snapshotId);
+  }
+
+  Version getByLocation(RestorePoint expected) {
+    return getFirst(
+        point -> point.metadataLocation().equals(expected.metadataLocation()),
+        "with the id " + expected.snapshotId());
+  }
+
+  /** Returns the version that {@code FOR VERSION | TIMESTAMP AS OF expressionSql} selects. */
+  Version getByExpression(String expressionSql, boolean isTimestamp) {
+    String sql = "SELECT (%s)::%s".formatted(expressionSql, isTimestamp ? "timestamptz" : "bigint");
+    PlanNode plan = PlannedQuery.planQuery(new ParsedQuery(sql), List.of(), scope).logical().root();
+    if (!LocalEvaluator.canEvaluate(plan)) {
+      throw QueryException.createUnsupported("AS OF with an expression that is not constant");
+    }
+    if (!(LocalEvaluator.evaluateRows(plan, scope.getEvaluationContext()).getFirst().getFirst()
+        instanceof LongValue(long value))) {
+      throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "the argument of AS OF is NULL");
+    }
+    if (!isTimestamp) {
+      return getBySnapshotId(value);
+    }
+    Instant time = Instant.EPOCH.plus(value, ChronoUnit.MICROS);
+    return getFirst(point -> point.isValidAt(time), "that was current at " + time);
+  }
+
+  Rows buildListing() {
+    return new Rows(
+        LISTING_FIELDS, ConcurrentCalls.mapAll(versions, version -> buildRow(version.point())));
+  }
+
+  private List<ScalarValue> buildRow(RestorePoint point) {
+    IcebergTable version =
+        scope.services().context().tableStore().loadTable(point.metadataLocation());
+    return List.of(
+        new LongValue(point.snapshotId()),
+        convertTime(point.validFrom()),
+        convertTime(point.validUntil()),
+        point.replacedBy() == null
+            ? ScalarValue.ofNull()
+            : ScalarValue.ofText(point.replacedBy().name().toLowerCase(Locale.ROOT)),
+        new LongValue(version.countRows()),
+        new LongValue(version.countDataFiles()));
+  }
+
+  private static ScalarValue convertTime(@Nullable Instant time) {
+    return time == null
+        ? ScalarValue.ofNull()
+        : new LongValue(ChronoUnit.MICROS.between(Instant.EPOCH, time));
+  }
+
+  private Version getFirst(Predicate<RestorePoint> filter, String description) {
+    return versions.stream()
+        .filter(version -> filter.test(version.point()))
+        .findFirst()
+        .orElseThrow(() ->
+            new QueryException(
+                SqlState.UNDEFINED_OBJECT,
+                "table \"%1$s\" retains no snapshot %2$s; \"%1$s%3$s\" lists the retained ones"
+                    .formatted(table.name(), description, LISTING_SUFFIX)));
+  }
+}
