@@ -23,12 +23,9 @@ public interface BlobCache {
   BlobCache DISABLED =
       new BlobCache() {
         @Override
-        public boolean isOwnedLocally(Section section) {
+        public boolean recordScan(Section section, IoClass ioClass) {
           return true;
         }
-
-        @Override
-        public void recordScan(Section section, IoClass ioClass) {}
 
         @Override
         public CompletableFuture<Boolean> loadRanges(
@@ -49,11 +46,12 @@ public interface BlobCache {
         }
       };
 
-  /** Returns whether this worker is one of those that normally scan {@code section}. */
-  boolean isOwnedLocally(Section section);
-
-  /** Counts a scan of {@code section}, also one that finds its columns in memory. Never blocks. */
-  void recordScan(Section section, IoClass ioClass);
+  /**
+   * Counts a scan of {@code section}, also one that finds its columns in memory. Never blocks.
+   *
+   * @return whether this worker will probably scan the section again
+   */
+  boolean recordScan(Section section, IoClass ioClass);
 
   /**
    * Brings {@code ranges} to the local disk if they are admitted, and gives whether they are there.

@@ -1,6 +1,7 @@
 package io.crossdock.connectors.cache;
 
 import io.crossdock.storage.IoClass;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The messages between the caches of two workers. Page indexes are in ascending order. */
 sealed interface CacheMessage {
@@ -10,7 +11,11 @@ sealed interface CacheMessage {
    * @param mayFetch whether the receiver fetches the pages that it does not have
    */
   record ReadPages(Section section, int[] pages, boolean mayFetch, IoClass ioClass, String jobId)
-      implements CacheMessage {}
+      implements CacheMessage {
+    ReadPages withPages(RoaringBitmap otherPages) {
+      return new ReadPages(section, otherPages.toArray(), mayFetch, ioClass, jobId);
+    }
+  }
 
   /**
    * Precedes the bytes of the first requested pages that the sender has.

@@ -86,24 +86,22 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
   }
 
   @Override
-  public boolean isOwnedLocally(Section section) {
-    return members.isOwnedLocally(section);
-  }
-
-  @Override
-  public void recordScan(Section section, IoClass ioClass) {
+  public boolean recordScan(Section section, IoClass ioClass) {
     ScanHistory.SectionUse use = history.recordScan(section, ioClass != IoClass.BATCH);
-    if (!use.isReused()) {
-      return;
-    }
     RoaringBitmap pages = disk.findCachedPages(section.blob(), Pages.coverSection(section));
+    boolean isOwned = members.isOwnedLocally(section);
+    if (!use.isReused()) {
+      // Cached data shows that an earlier process or the other owner used it, or that it is new.
+      return isOwned && (Pages.containsData(section, pages) || !disk.canAdmit(0));
+    }
     disk.protectPages(section.blob(), pages);
     List<Member> owners = members.listRemoteOwners(section);
     if (Defence.CACHE_REPLICATION.isEnabled()
-        && members.isOwnedLocally(section)
+        && isOwned
         && use.recordOffer(Objects.hash(owners, pages.getCardinality()))) {
       owners.forEach(owner -> sendOffer(owner, section, pages, OfferReason.REUSED));
     }
+    return isOwned;
   }
 
   @Override

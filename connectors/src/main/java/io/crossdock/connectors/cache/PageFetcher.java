@@ -1,6 +1,7 @@
 package io.crossdock.connectors.cache;
 
 import io.crossdock.connectors.cache.CacheMembers.Member;
+import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.parquet.pruning.ByteRange;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
@@ -81,7 +82,10 @@ final class PageFetcher {
         IoClass.REPLICATION,
         missingPages ->
             CompletableFuture.allOf(
-                peerReader.copyPages(peer, section, missingPages, false, IoClass.REPLICATION, "")));
+                peerReader.copyPages(
+                    peer,
+                    new ReadPages(
+                        section, missingPages.toArray(), false, IoClass.REPLICATION, ""))));
   }
 
   /** Returns the pages that no owner supplied. Only an owner that precedes this worker fetches. */
@@ -98,7 +102,8 @@ final class PageFetcher {
         result =
             result.thenCompose(remainingPages ->
                 peerReader.copyPages(
-                    owner.address(), section, remainingPages, mayFetch, ioClass, jobId));
+                    owner.address(),
+                    new ReadPages(section, remainingPages.toArray(), mayFetch, ioClass, jobId)));
       }
     }
     return result;

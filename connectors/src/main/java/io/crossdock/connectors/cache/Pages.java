@@ -34,6 +34,14 @@ final class Pages {
     return pages;
   }
 
+  /** Returns whether {@code pages} has more of {@code section} than it shares with others. */
+  static boolean containsData(Section section, RoaringBitmap pages) {
+    long endOffset = Math.min(section.endOffset(), section.blob().getTailRange().offset());
+    return RoaringBitmap.intersects(
+        pages,
+        coverRange(section.blob(), section.startOffset() + PAGE_BYTES, endOffset - PAGE_BYTES));
+  }
+
   static long countBytes(RoaringBitmap pages) {
     return pages.getLongCardinality() * PAGE_BYTES;
   }

@@ -27,6 +27,9 @@ final class PeerReader {
 
   private static final Duration BULK_TIMEOUT = Duration.ofSeconds(10);
 
+  /** An owner that is pending for this long may be cut off from the blob store. */
+  private static final Duration PENDING_TIMEOUT = Duration.ofSeconds(15);
+
   /** Longer than the masters need to remove a frozen worker from their lists. */
   private static final Duration SUSPICION_PERIOD = Duration.ofSeconds(5);
 
@@ -50,18 +53,18 @@ final class PeerReader {
   }
 
   /**
-   * Copies those {@code pages} that {@code peer} supplies, and returns the others. A failure of the
+   * Copies the requested pages that {@code peer} supplies, and returns the others. A failure of the
    * peer does not fail the future.
-   *
-   * @param mayFetch whether the peer fetches the pages that it does not have
    */
-  CompletableFuture<RoaringBitmap> copyPages(
-      NodeAddress peer,
-      Section section,
-      RoaringBitmap pages,
-      boolean mayFetch,
-      IoClass ioClass,
-      String jobId) {
+  CompletableFuture<RoaringBitmap> copyPages(NodeAddress peer, ReadPages request) {
+    return copyPages(peer, request, System.nanoTime() + PENDING_TIMEOUT.toNanos());
+  }
+
+  private CompletableFuture<RoaringBitmap> copyPages(
+      NodeAddress peer, ReadPages request, long pendingDeadlineNanos) {
+    Section section = request.section();
+    RoaringBitmap pages = RoaringBitmap.bitmapOf(request.pages());
+    IoClass ioClass = request.ioClass();
     boolean isBulk = ioClass.compareTo(IoClass.BATCH) >= 0;
     PeerLane peerLane = new PeerLane(peer, Lanes.getLane(ioClass));
     if (pages.isEmpty() || suspectedLanes.getIfPresent(peerLane) != null) {
@@ -69,15 +72,11 @@ final class PeerReader {
     }
     return transport
         .getConnection(peer)
-        .request(
-            peerLane.lane(),
-            new ReadPages(section, pages.toArray(), mayFetch, ioClass, jobId),
-            PagesReply.class,
-            isBulk ? BULK_TIMEOUT : QUERY_TIMEOUT)
+        .request(peerLane.lane(), request, PagesReply.class, isBulk ? BULK_TIMEOUT : QUERY_TIMEOUT)
         .thenCompose(response -> {
           if (response.payload().length == 0) {
-            return response.message().isPending()
-                ? copyPages(peer, section, pages, mayFetch, ioClass, jobId)
+            return response.message().isPending() && pendingDeadlineNanos - System.nanoTime() > 0
+                ? copyPages(peer, request, pendingDeadlineNanos)
                 : CompletableFuture.completedFuture(pages);
           }
           RoaringBitmap received = RoaringBitmap.bitmapOf(response.message().pages());
@@ -85,14 +84,8 @@ final class PeerReader {
               .add(response.payload().length);
           return ioScheduler
               .run(ioClass, () -> storePages(section.blob(), received, response.payload()))
-              .thenCompose(_ ->
-                  copyPages(
-                      peer,
-                      section,
-                      RoaringBitmap.andNot(pages, received),
-                      mayFetch,
-                      ioClass,
-                      jobId));
+              .thenCompose(
+                  _ -> copyPages(peer, request.withPages(RoaringBitmap.andNot(pages, received))));
         })
         .exceptionally(failure -> {
           LOG.debug("Cannot read {} from the cache of {}", section, peer, failure);

@@ -76,13 +76,9 @@ final class FileLoader {
     this.cache = cache;
   }
 
-  /** Counts a scan of {@code section}, and returns whether this worker normally scans it. */
+  /** Counts a scan of {@code section}, and returns whether this worker will probably repeat it. */
   boolean recordScan(Section section) {
-    if (!section.blob().isRemote()) {
-      return true;
-    }
-    diskCache.recordScan(section, ioClass);
-    return diskCache.isOwnedLocally(section);
+    return !section.blob().isRemote() || diskCache.recordScan(section, ioClass);
   }
 
   CompletableFuture<ParquetFooter> loadFooter(Blob file) {
@@ -275,16 +271,31 @@ final class FileLoader {
   }
 
   private <T> CompletableFuture<T> submitRead(Blob file, boolean isLocal, ReadAction<T> action) {
+    if (!isLocal || !file.isRemote()) {
+      return submitUncachedRead(file, action);
+    }
+    CachedReader reader = new CachedReader(diskCache, file);
+    return submitRead(false, () -> runRead(file, () -> reader, action))
+        .exceptionallyCompose(failure ->
+            reader.hasMissed()
+                ? submitUncachedRead(file, action)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private <T> CompletableFuture<T> submitUncachedRead(Blob file, ReadAction<T> action) {
     return submitRead(
-        !isLocal,
-        () -> {
-          try (BlobReader reader = blobStore.openReader(file.location(), file.contentVersion())) {
-            return action.read(
-                isLocal && file.isRemote() ? new CachedReader(diskCache, file, reader) : reader);
-          } catch (IOException | RuntimeException failure) {
-            throw ParquetFormatException.describeFailure(file.location(), failure);
-          }
-        });
+        file.isRemote(),
+        () ->
+            runRead(
+                file, () -> blobStore.openReader(file.location(), file.contentVersion()), action));
+  }
+
+  private static <T> T runRead(Blob file, Callable<BlobReader> opener, ReadAction<T> action) {
+    try (BlobReader reader = opener.call()) {
+      return action.read(reader);
+    } catch (Exception failure) {
+      throw ParquetFormatException.describeFailure(file.location(), failure);
+    }
   }
 
   private <T> CompletableFuture<T> submitRead(boolean isRemote, Callable<T> read) {

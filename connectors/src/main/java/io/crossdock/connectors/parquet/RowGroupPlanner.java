@@ -59,7 +59,7 @@ final class RowGroupPlanner {
   private final int minRequestCount;
   private final boolean isReplicated;
   private @Nullable Section currentSection;
-  private boolean isSectionOwned;
+  private boolean expectsRescan;
 
   /** A column chunk enters the cache from its {@code minRequestCount}-th recent request on. */
   RowGroupPlanner(
@@ -99,7 +99,7 @@ final class RowGroupPlanner {
     }
     if (!section.equals(currentSection)) {
       currentSection = section;
-      isSectionOwned = loader.recordScan(section);
+      expectsRescan = loader.recordScan(section);
     }
     RowGroupPlan plan = new RowGroupPlan(file, section, rowGroup, remainingSteps);
     for (int index : outputIndexes) {
@@ -159,8 +159,8 @@ final class RowGroupPlanner {
       }
       long estimatedBytes =
           plan.rowGroup.getChunk(leaf).total_uncompressed_size + 4L * plan.rowGroup.rowCount();
-      // The next scan of a stolen split probably runs on its owner.
-      int requiredCount = isSectionOwned || isReplicated ? minRequestCount : minRequestCount + 1;
+      // Transcoding is wasted on a stolen split, and on a table that is read only once.
+      int requiredCount = expectsRescan || isReplicated ? minRequestCount : minRequestCount + 1;
       isAdmitted = cache.shouldAdmit(key, estimatedBytes, requiredCount);
       if (isAdmitted) {
         plan.admittedColumns.put(columnIndex, key);

@@ -159,8 +159,9 @@ class ClusterCacheTest {
                     ioClass,
                     () -> {
                       byte[] bytes = new byte[length];
-                      new CachedReader(node.cache(), section.blob(), new StoreReader())
-                          .readFully(start, bytes, 0, length);
+                      if (!node.cache().tryRead(section.blob(), start, bytes, 0, length)) {
+                        new StoreReader().readFully(start, bytes, 0, length);
+                      }
                       assertThat(Arrays.mismatch(bytes, 0, length, contents, start, start + length))
                           .isEqualTo(-1);
                     }));
