@@ -1,5 +1,6 @@
 package io.crossdock.bench;
 
+import io.crossdock.bench.data.ResourceWorkload;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
@@ -26,7 +27,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.EnumSet;
+
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -40,15 +41,18 @@ import picocli.CommandLine.Option;
 /** Times serial statements on clusters and on DuckDB, alternately and on the same CPUs. */
 @Command(
     name = "sql",
-    description = "Time the freight queries, the nightly join, TPC-H and TPC-DS beside DuckDB.")
+    description = "Time the statements of SQL workloads beside DuckDB.")
 final class SqlCommand extends BenchmarkCommand {
-  enum Workload {
-    FREIGHT,
-    NIGHTLY,
-    TPCH,
-    TPCDS,
-    SHORT
+  private static final String FREIGHT = "freight";
+  private static final String NIGHTLY = "nightly";
+  private static final String SHORT = "short";
+
+  /** Returns the queries of the next round. */
+  private interface QuerySource {
+    List<Query> listQueries(DuckDbEngine oracle) throws IOException, SQLException;
   }
+
+  private record Workload(String name, Dataset dataset, QuerySource source) {}
 
   /** Short queries vary more with their parameters, and cost little. */
   private static final int SHORT_ROUND_FACTOR = 10;
@@ -65,10 +69,13 @@ final class SqlCommand extends BenchmarkCommand {
   @Option(
       names = "--workloads",
       split = ",",
-      paramLabel = "freight|nightly|tpch|tpcds|short",
+      paramLabel = "NAME",
       defaultValue = "freight,nightly,tpch",
-      description = "Default: freight,nightly,tpch.")
-  private Set<Workload> workloads;
+      description = "freight, nightly, tpch (these are the default), tpcds, short, or a directory of the resource directory workloads, such as clickstream or claims.")
+  private Set<String> workloadNames;
+
+  @Option(names = "--workload-scale", paramLabel = "F", defaultValue = "1", description = "Size of the workloads from resource directories (default: 1).")
+  private double workloadScale;
 
   @Option(names = "--tpch-scale", paramLabel = "F", description = "TPC-H scale factor.")
   private double tpchScale;
@@ -134,22 +141,19 @@ final class SqlCommand extends BenchmarkCommand {
     if (roundCount < 1) {
       throw new BenchmarkException("--rounds is %d, but must be at least 1".formatted(roundCount));
     }
-    Map<Workload, Dataset> datasets = new EnumMap<>(Workload.class);
-    for (Workload workload : EnumSet.copyOf(workloads)) {
-      datasets.put(workload, openDataset(workload));
+    List<Workload> workloads = new ArrayList<>();
+for (String name : workloadNames) { workloads.add(openWorkload(name.toLowerCase(Locale.ROOT)));
     }
     List<Timings> timings = new ArrayList<>();
     try (Closer closer = Closer.create()) {
       DuckDbEngine oracle = startEngines(outputDirectory, closer);
       Dataset loadedDataset = null;
-      for (Map.Entry<Workload, Dataset> entry : datasets.entrySet()) {
-        if (!entry.getValue().equals(loadedDataset)) {
-          loadedDataset = entry.getValue();
+      for (Workload workload : workloads) { if (!workload.dataset().equals(loadedDataset)) { loadedDataset = workload.dataset();
           for (Engine engine : engines.values()) {
             engine.loadDataset(loadedDataset);
           }
         }
-        timings.add(runWorkload(entry.getKey(), oracle));
+        timings.add(runWorkload(workload, oracle));
       }
     }
     writeStatementLog(outputDirectory, executions);
@@ -160,19 +164,31 @@ final class SqlCommand extends BenchmarkCommand {
             Check.checkNoErrors(executions)));
   }
 
-  private Dataset openDataset(Workload workload)
+  private Workload openWorkload(String name)
       throws IOException, SQLException, InterruptedException {
     Path dataRoot = dataOptions.getDataDirectory();
-    return switch (workload) {
-      case TPCH -> TpchGenerator.openDataset(dataRoot, tpchScale);
-      case TPCDS -> TpcdsGenerator.openDataset(dataRoot, tpcdsScale);
-      case FREIGHT, NIGHTLY, SHORT -> FreightGenerator.openDataset(dataRoot, getModel(workload));
+    long dataSeed = dataOptions.getFreightModel().seed();
+    return switch (name) {
+      case "tpch" -> new Workload(name, TpchGenerator.openDataset(dataRoot, tpchScale), _ -> TpchGenerator.listQueries(tpchScale));
+      case "tpcds" -> new Workload(name, TpcdsGenerator.openDataset(dataRoot, tpcdsScale), SqlCommand::listTpcdsQueries);
+      case FREIGHT, NIGHTLY, SHORT -> {
+        FreightModel model = name.equals(SHORT) ? new FreightModel(shortScale, dataSeed) : dataOptions.getFreightModel();
+        QueryRenderer renderer = new QueryRenderer(model, seed);
+        yield new Workload(name, FreightGenerator.openDataset(dataRoot, model), _ -> renderer.renderRound());
+      }
+      default -> {
+        ResourceWorkload resources = ResourceWorkload.readWorkload(name);
+        yield new Workload(name, resources.openDataset(dataRoot, workloadScale, dataSeed), _ -> resources.queries());
+      }
     };
   }
 
-  private FreightModel getModel(Workload workload) {
-    FreightModel model = dataOptions.getFreightModel();
-    return workload == Workload.SHORT ? new FreightModel(shortScale, model.seed()) : model;
+  private static List<Query> listTpcdsQueries(DuckDbEngine oracle) throws IOException, SQLException {
+    List<Query> ordered = new ArrayList<>();
+    for (Query query : TpcdsGenerator.listQueries()) {
+      ordered.add(oracle.completeOrder(query));
+    }
+    return ordered;
   }
 
   /** Returns the oracle. All clusters run at once, on the same CPUs, and one at a time is busy. */
@@ -215,9 +231,8 @@ final class SqlCommand extends BenchmarkCommand {
 
   private Timings runWorkload(Workload workload, DuckDbEngine oracle)
       throws SQLException, IOException {
-    String name = workload.name().toLowerCase(Locale.ROOT);
-    QueryRenderer renderer = new QueryRenderer(getModel(workload), seed);
-    int factor = workload == Workload.SHORT ? SHORT_ROUND_FACTOR : 1;
+    String name = workload.name();
+int factor = name.equals(SHORT) ? SHORT_ROUND_FACTOR : 1;
     int totalRoundCount = factor * (warmupRoundCount + roundCount);
     Map<Engine.Kind, List<List<Execution>>> rounds = new EnumMap<>(Engine.Kind.class);
     for (int round = 0; round < totalRoundCount; round++) {
@@ -225,9 +240,9 @@ final class SqlCommand extends BenchmarkCommand {
         Progress.printStep("%s: round %d of %d", name, round + 1, totalRoundCount);
       }
       Map<Engine.Kind, List<Execution>> results =
-          workload == Workload.NIGHTLY
+          name.equals(NIGHTLY)
               ? runNightlyJob(oracle)
-              : runQueries(listQueries(workload, renderer, oracle));
+              : runQueries(listQueries(workload, oracle));
       if (round >= factor * warmupRoundCount) {
         results.forEach(
             (kind, result) -> rounds.computeIfAbsent(kind, _ -> new ArrayList<>()).add(result));
@@ -236,30 +251,21 @@ final class SqlCommand extends BenchmarkCommand {
     return Timings.summarizeRounds(name, rounds);
   }
 
-  private List<Query> listQueries(Workload workload, QueryRenderer renderer, DuckDbEngine oracle)
+  private List<Query> listQueries(Workload workload, DuckDbEngine oracle)
       throws IOException, SQLException {
-    List<Query> queries =
-        switch (workload) {
-          case TPCH -> TpchGenerator.listQueries(tpchScale);
-          case TPCDS -> {
-            List<Query> ordered = new ArrayList<>();
-            for (Query query : TpcdsGenerator.listQueries()) {
-              ordered.add(oracle.completeOrder(query));
-            }
-            yield ordered;
-          }
-          case FREIGHT, SHORT, NIGHTLY -> renderer.renderRound();
-        };
-    return queries.stream()
-        .filter(query -> workload != Workload.SHORT || query.queryClass().equals("short"))
+    return workload.source().listQueries(oracle).stream()
+        .filter(query -> !workload.name().equals(SHORT) || query.queryClass().equals(SHORT))
         .filter(query -> namePattern.matcher(query.name()).find())
         .toList();
   }
 
-  private Map<Engine.Kind, List<Execution>> runQueries(List<Query> queries) {
+  private Map<Engine.Kind, List<Execution>> runQueries(List<Query> queries) throws SQLException {
     Map<Engine.Kind, List<Execution>> results = new EnumMap<>(Engine.Kind.class);
-    engines.forEach(
-        (kind, engine) -> results.put(kind, queries.stream().map(engine::runQuery).toList()));
+    for (Map.Entry<Engine.Kind, Engine> entry : engines.entrySet()) {
+List<Execution> runs = new ArrayList<>();
+for (Query query : queries) { runs.add(entry.getValue().runQuery(query)); }
+results.put(entry.getKey(), runs);
+}
     List<Execution> expectedRuns = requireNonNull(results.get(Engine.Kind.DUCKDB));
     results.forEach((kind, actualRuns) -> {
       if (engines.get(kind) instanceof ClusterEngine) {
@@ -269,7 +275,8 @@ final class SqlCommand extends BenchmarkCommand {
         }
       }
     });
-    return results;
+results.values().forEach(runs -> runs.removeIf(run -> run.query().queryClass().equals(ResourceWorkload.CHECK_CLASS)));
+return results;
   }
 
   private void compareResults(Engine.Kind kind, Execution actual, Execution expected) {

@@ -57,7 +57,8 @@ public final class FreightGenerator {
 
   private void writeTables(Shard shard) throws IOException, SQLException, InterruptedException {
     try (Statement statement = database.createStatement()) {
-      statement.execute(renderSql("dimensions.sql", Map.of()));
+      statement.execute(SqlResources.readGeneratorMacros(model.seed()));
+statement.execute(renderSql("dimensions.sql", Map.of()));
     }
     List<Callable<Long>> writeTasks = new ArrayList<>();
     for (String table : List.of("hubs", "carriers", "customers", "routes")) {
@@ -116,7 +117,6 @@ public final class FreightGenerator {
   private String renderSql(String fileName, Map<String, ?> fileParameters) {
     Map<String, Object> parameters = new HashMap<>(fileParameters);
     parameters.put("seed", model.seed());
-    parameters.put("hash_seed", model.seed() % 1_000_000);
     parameters.put("shipments_per_day", model.getShipmentsPerDay());
     parameters.put("first_day", FreightModel.FIRST_DAY);
     parameters.put("day_ms", DAY_MILLIS);

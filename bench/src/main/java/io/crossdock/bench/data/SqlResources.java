@@ -47,7 +47,10 @@ public final class SqlResources {
         .toList();
   }
 
-  public static String readStatement(String resourceName) {
+  /** Returns the DuckDB statements that define the macros that all generators share. */
+static String readGeneratorMacros(long seed) { return substituteParameters(readText("generator-macros.sql"), Map.of("hash_seed", seed % 1_000_000)); }
+
+public static String readStatement(String resourceName) {
     return readStatements(resourceName).getFirst();
   }
 

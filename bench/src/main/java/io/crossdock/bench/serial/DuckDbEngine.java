@@ -1,5 +1,6 @@
 package io.crossdock.bench.serial;
 
+import io.crossdock.bench.cluster.LocalCluster;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.bench.data.Dataset;
@@ -42,7 +43,7 @@ public final class DuckDbEngine implements Engine {
   @Override
   public void loadDataset(Dataset dataset) throws IOException, SQLException {
     close();
-    Files.createDirectories(directory);
+    Files.createDirectories(getOutputDirectory());
     database = new DuckDb(dataset, threadCount, directory.resolve("spill"));
     client = database.createClient();
     client.executeSql("SET integer_division = true");
@@ -93,23 +94,28 @@ public final class DuckDbEngine implements Engine {
     return requireNonNull(database).findWrongResults(executions);
   }
 
-  @Override
-  public Execution runQuery(Query query) {
-    return Execution.runQuery(requireNonNull(client), query);
-  }
+  /** {@code CREATE TABLE AS} writes one Parquet file, without a table commit. */
+@Override public Execution runQuery(Query query) throws SQLException {
+TableCreation creation = TableCreation.parseStatement(query);
+if (creation == null) { return Execution.runQuery(requireNonNull(client), query); }
+Path outputFile = getOutputDirectory().resolve(creation.tableName() + ".parquet");
+Execution execution = writeRows(query, creation.selectSql(), outputFile);
+requireNonNull(client).executeSql("CREATE OR REPLACE VIEW %s AS FROM %s".formatted(creation.tableName(), SqlResources.quoteLiteral(outputFile)));
+return execution;
+}
+
+private Execution writeRows(Query query, String selectSql, Path outputFile) {
+return Execution.runQuery(requireNonNull(client), new Query(query.name(), query.queryClass(), DuckDb.formatCopy(selectSql, outputFile)));
+}
 
   /** Writes the job's rows to one Parquet file, without a table commit. */
   @Override
   public List<Execution> runNightlyJob() throws IOException {
     Path outputFile = directory.resolve("enriched_events.parquet");
-    Query job = NightlyJob.JOB_QUERY;
+    
     try {
       return List.of(
-          runQuery(
-              new Query(
-                  job.name(),
-                  job.queryClass(),
-                  DuckDb.formatCopy(NightlyJob.getSelectSql(), outputFile))));
+          writeRows(NightlyJob.JOB_QUERY, NightlyJob.getSelectSql(), outputFile));
     } finally {
       Files.deleteIfExists(outputFile);
     }
@@ -126,10 +132,13 @@ public final class DuckDbEngine implements Engine {
       }
       client = null;
       Files.deleteIfExists(getFile());
+LocalCluster.deleteDirectory(getOutputDirectory());
     }
   }
 
-  private Path getFile() {
+  private Path getOutputDirectory() { return directory.resolve("output"); }
+
+private Path getFile() {
     return directory.resolve("tables.duckdb");
   }
 }

@@ -24,7 +24,8 @@ public interface Engine extends Closeable {
   /** Makes {@code dataset} the one that the next statements read. */
   void loadDataset(Dataset dataset) throws IOException, SQLException;
 
-  Execution runQuery(Query query);
+  /** {@code CREATE TABLE AS} replaces the table of an earlier round. */
+  Execution runQuery(Query query) throws SQLException;
 
   /** Returns the statements of one run of the nightly job. */
   List<Execution> runNightlyJob() throws IOException, SQLException;

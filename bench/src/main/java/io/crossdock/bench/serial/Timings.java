@@ -84,7 +84,12 @@ public record Timings(String workload, List<Row> statements, Row total) {
                       kind == Engine.Kind.DUCKDB ? "" : "%.2fx".formatted(row.getRatio(kind)))));
       text.addRow(row.name(), cells);
     }
-    text.addValue(
+    for (Engine.Kind kind : kinds) {
+if (kind != Engine.Kind.DUCKDB) {
+double meanLogarithm = statements.stream().mapToDouble(row -> Math.log(row.getRatio(kind))).average().orElse(Double.NaN);
+text.addValue("geometric mean, " + formatKind(kind), "%.2f".formatted(Math.exp(meanLogarithm)));
+}}
+text.addValue(
         "largest ratios, " + formatKind(kinds.getFirst()),
         statements.stream()
             .sorted((a, b) ->
