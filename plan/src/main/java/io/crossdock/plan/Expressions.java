@@ -24,7 +24,16 @@ public final class Expressions {
     return conjuncts;
   }
 
-  public static @Nullable Expression combineConjuncts(Collection<Expression> conjuncts) {
+    /** Rewrites {@code p IS TRUE} to {@code p}, which selects the same rows. */
+  public static Expression removeTruthTest(Expression conjunct) {
+    return conjunct instanceof Expression.Coalesce(List<Expression> operands)
+            && operands.size() == 2
+            && operands.getLast().equals(Expression.Literal.ofBoolean(false))
+        ? operands.getFirst()
+        : conjunct;
+  }
+
+public static @Nullable Expression combineConjuncts(Collection<Expression> conjuncts) {
     return switch (conjuncts.size()) {
       case 0 -> null;
       case 1 -> conjuncts.iterator().next();

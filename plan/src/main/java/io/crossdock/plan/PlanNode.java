@@ -119,7 +119,7 @@ public sealed interface PlanNode {
       implements PlanNode {}
 
   /**
-   * A hash join, or a nested loop join if it has no keys. A logical plan can have the whole
+   * A hash join on the keys, if any, which also indexes the inequalities of its filter. A logical plan can have the whole
    * condition in the filter.
    *
    * @param markColumn the mark of a {@link JoinType#MARK} join

@@ -1,5 +1,6 @@
 package io.crossdock.execution.join;
 
+import io.crossdock.plan.EvaluationContext;
 import io.crossdock.execution.hash.GroupTable;
 import io.crossdock.execution.hash.ValueRange;
 import io.crossdock.execution.operator.ColumnLayout;
@@ -28,8 +29,7 @@ final class JoinIndexer {
     FIND_PAGES,
     INSERT_KEYS,
     COUNT_ROWS,
-    PLACE_ROWS,
-    DONE
+    PLACE_ROWS, SORT_ROWS, DONE
   }
 
   private final PlanNode.Join join;
@@ -42,18 +42,17 @@ final class JoinIndexer {
   private final @Nullable KeySummary[] summaries;
   private final @Nullable PartialKeyIndex partialKeys;
   private final int[] sliceKeyIds;
-  private final long[] valueScratch;
+  private final long[] valueScratch; private final EvaluationContext context;
 
   /** The key id of each row; null while it equals the row. */
   private int @Nullable [] keyIds;
 
   private JoinTable.@Nullable RowIndex rowIndex;
-  private Phase phase = Phase.INSERT_KEYS;
+  private @Nullable RangeIndexer rangeIndexer; private @Nullable RangeIndex rangeIndex; private Phase phase = Phase.INSERT_KEYS;
   private int offset;
   private boolean hasNullKey;
 
-  JoinIndexer(PlanNode.Join join, BuildColumn[] columns, int rowCount, List<ValueRange> keyRanges) {
-    this.join = join;
+  JoinIndexer(PlanNode.Join join, BuildColumn[] columns, int rowCount, List<ValueRange> keyRanges, EvaluationContext context) { this.join = join; this.context = context;
     this.columns = columns;
     this.rowCount = rowCount;
     keyIndexes = JoinSemantics.getBuildKeyIndexes(join);
@@ -86,7 +85,7 @@ final class JoinIndexer {
   /** Returns the bytes that indexing {@code rowCount} rows needs, besides a copy of the keys. */
   static long estimateBytes(PlanNode.Join join, int rowCount) {
     return GroupTable.estimateIndexBytes(rowCount)
-        + (long) rowCount * Long.BYTES
+        + (long) rowCount * Long.BYTES + (RangeCondition.findCondition(join) == null ? 0 : (long) rowCount * RangeIndexer.BYTES_PER_ROW)
         + (JoinSemantics.testsNullKeyPairs(join)
             ? PartialKeyIndex.estimateBytes(join.keys().size(), rowCount)
             : 0);
@@ -103,7 +102,8 @@ final class JoinIndexer {
       case INSERT_KEYS -> insertKeys(count);
       case COUNT_ROWS -> countRows(count);
       case PLACE_ROWS -> placeRows(count);
-      case DONE -> {
+      case SORT_ROWS -> { rangeIndex = Objects.requireNonNull(rangeIndexer).runStep(); return rangeIndex == null ? null : createTable(); }
+case DONE -> {
         return createTable();
       }
     }
@@ -180,10 +180,15 @@ final class JoinIndexer {
       phase = Phase.COUNT_ROWS;
     } else if (phase == Phase.COUNT_ROWS) {
       int[] offsets = Objects.requireNonNull(rowIndex).offsets();
-      for (int i = 1; i < offsets.length; i++) {
+      RangeCondition condition = RangeCondition.findCondition(join);
+if (condition != null && RangeIndexer.hasLargeGroups(offsets, rowCount)) { rangeIndexer = new RangeIndexer(join, condition, columns, Objects.requireNonNull(keyIds), rowIndex.rows(), context); }
+for (int i = 1; i < offsets.length; i++) {
         offsets[i] += offsets[i - 1];
       }
       phase = Phase.PLACE_ROWS;
+if (rangeIndexer != null) {
+// Sorting does not advance the offsets.
+System.arraycopy(offsets, 1, offsets, 0, offsets.length - 1); phase = Phase.SORT_ROWS; }
     } else {
       phase = Phase.DONE;
     }
@@ -214,6 +219,6 @@ final class JoinIndexer {
       partialKeys.linkEntries();
     }
     return new JoinTable(
-        keys, keptColumns, rowCount, rowIndex, hasNullKey, partialKeys, List.copyOf(filters));
+        keys, keptColumns, rowCount, rowIndex, rangeIndex, hasNullKey, partialKeys, List.copyOf(filters));
   }
 }

@@ -22,6 +22,9 @@ public final class JoinTable {
   /** The rows grouped by key id, or null if each key id is its only row. */
   final @Nullable RowIndex rowIndex;
 
+/** Null unless the filter has a {@link RangeCondition} and the keys have many rows each. */
+final @Nullable RangeIndex rangeIndex;
+
   /** For a MARK join, whether a row has NULL in a key that does not match NULL. */
   final boolean hasNullKey;
 
@@ -40,14 +43,13 @@ public final class JoinTable {
       GroupTable keys,
       @Nullable BuildColumn[] columns,
       int rowCount,
-      @Nullable RowIndex rowIndex,
-      boolean hasNullKey,
+      @Nullable RowIndex rowIndex, @Nullable RangeIndex rangeIndex, boolean hasNullKey,
       @Nullable PartialKeyIndex partialKeys,
       List<RuntimeFilter> runtimeFilters) {
     this.keys = keys;
     this.columns = columns;
     this.rowCount = rowCount;
-    this.rowIndex = rowIndex;
+    this.rowIndex = rowIndex; this.rangeIndex = rangeIndex;
     this.hasNullKey = hasNullKey;
     this.partialKeys = partialKeys;
     this.runtimeFilters = runtimeFilters;
@@ -67,7 +69,8 @@ public final class JoinTable {
   long getRetainedBytes() {
     long byteCount =
         keys.getRetainedBytes() + (partialKeys == null ? 0 : partialKeys.getRetainedBytes());
-    for (BuildColumn column : columns) {
+    byteCount += rangeIndex == null ? 0 : rangeIndex.getRetainedBytes();
+for (BuildColumn column : columns) {
       byteCount += column == null ? 0 : column.getRetainedBytes();
     }
     for (RuntimeFilter filter : runtimeFilters) {

@@ -1,5 +1,6 @@
 package io.crossdock.execution.join;
 
+import io.crossdock.plan.EvaluationContext;
 import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.execution.hash.ValueRange;
 import io.crossdock.execution.operator.BatchSource;
@@ -38,7 +39,7 @@ public final class JoinTableBuilder implements AutoCloseable {
 
   private final PlanNode.Join join;
   private final OperatorMemory memory;
-  private final OverflowPolicy policy;
+  private final OverflowPolicy policy; private final EvaluationContext context;
   private final int[] keyIndexes;
   private final List<ValueRange> keyRanges = new ArrayList<>();
   private BuildColumn[] columns;
@@ -51,7 +52,7 @@ public final class JoinTableBuilder implements AutoCloseable {
   private @Nullable JoinTable table;
 
   /** Takes ownership of {@code memory}. */
-  public JoinTableBuilder(PlanNode.Join join, OperatorMemory memory, OverflowPolicy policy) {
+  public JoinTableBuilder(PlanNode.Join join, OperatorMemory memory, OverflowPolicy policy, EvaluationContext context) { this.context = context;
     this.join = join;
     this.memory = memory;
     this.policy = policy;
@@ -175,7 +176,7 @@ public final class JoinTableBuilder implements AutoCloseable {
   private void runIndexStep() {
     if (indexer == null) {
       memory.setRevocable(false);
-      indexer = new JoinIndexer(join, columns, rowCount, keyRanges);
+      indexer = new JoinIndexer(join, columns, rowCount, keyRanges, context);
     }
     table = indexer.runStep();
     if (table != null) {

@@ -1,5 +1,6 @@
 package io.crossdock.execution.sort;
 
+import java.util.UUID;
 import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
@@ -20,7 +21,7 @@ import io.crossdock.vector.text.Utf8;
  * @param isBitwise true to order by representation, which separates equal values that print
  *     differently: -0.0 and 0.0, or 1 day and 24 hours
  */
-record SortTerm(int columnIndex, boolean isAscending, boolean nullsFirst, boolean isBitwise) {
+public record SortTerm(int columnIndex, boolean isAscending, boolean nullsFirst, boolean isBitwise) {
   private static final int BYTES_PER_WORD = 7;
 
   int compareRows(ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
@@ -47,7 +48,7 @@ record SortTerm(int columnIndex, boolean isAscending, boolean nullsFirst, boolea
   }
 
   /** Returns a word that orders any two rows, NULL included, unless their words are equal. */
-  long computePrefix(ColumnVector vector, int row) {
+  public long computePrefix(ColumnVector vector, int row) {
     FlatVector base = vector.getBase();
     int index = vector.getBaseIndex(row);
     if (base.isNull(index)) {
@@ -113,7 +114,7 @@ record SortTerm(int columnIndex, boolean isAscending, boolean nullsFirst, boolea
   }
 
   /** Returns true if no value of {@code vector} has more than one word. */
-  static boolean hasOneWord(FlatVector vector) {
+  public static boolean hasOneWord(FlatVector vector) {
     return !(vector instanceof BytesVector || vector instanceof Int128Vector);
   }
 

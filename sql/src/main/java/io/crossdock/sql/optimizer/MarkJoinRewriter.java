@@ -42,19 +42,11 @@ final class MarkJoinRewriter {
             join.left(),
             join.right(),
             condition.stream()
-                .flatMap(conjunct -> Expressions.splitConjuncts(removeTruthTest(conjunct)).stream())
+                .flatMap(conjunct -> Expressions.splitConjuncts(Expressions.removeTruthTest(conjunct)).stream())
                 .toList(),
             null);
     return Plans.addColumns(
         filtering, List.of(new Assignment(mark, Literal.ofBoolean(requiresTrue))));
   }
 
-  /** Rewrites {@code p IS TRUE} to {@code p}, which selects the same rows. */
-  private static Expression removeTruthTest(Expression conjunct) {
-    return conjunct instanceof Coalesce(List<Expression> operands)
-            && operands.size() == 2
-            && operands.getLast().equals(Literal.ofBoolean(false))
-        ? operands.getFirst()
-        : conjunct;
-  }
 }

@@ -86,7 +86,7 @@ final class JoinTables implements AutoCloseable {
   private void startBuild(PlanNode.Join join, StepQueue steps) {
     JoinTableBuilder builder =
         new JoinTableBuilder(
-            join, new OperatorMemory(context), JoinTableBuilder.OverflowPolicy.WAIT);
+            join, new OperatorMemory(context), JoinTableBuilder.OverflowPolicy.WAIT, context.getEvaluationContext());
     builders.put(join, builder);
     nestedBuilds = new SharedJoinBuilds(context::createReservation);
     source =
