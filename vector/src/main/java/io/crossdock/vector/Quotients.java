@@ -18,10 +18,12 @@ public final class Quotients {
 
   /** Returns the power of 10,000 of the first nonzero group of four digits; 0 for zero. */
   public static int getWeight(BigDecimal value) {
-    return value.signum() == 0
-        ? 0
-        : Math.floorDiv(value.precision() - value.scale() - 1, GROUP_DIGITS);
-  }
+    return getWeight(value.signum() == 0 ? 0 : value.precision(), value.scale()); }
+
+/** Like {@link #getWeight(BigDecimal)}. The result is arbitrary if the row exceeds 128 bits. */
+public static int getWeight(FlatVector vector, int row) { return getWeight(Decimals.countDigits(Decimals.getHigh(vector, row), Decimals.getLow(vector, row)), Decimals.getScale(vector, row)); }
+
+private static int getWeight(int digitCount, int scale) { return digitCount == 0 ? 0 : Math.floorDiv(digitCount - scale - 1, GROUP_DIGITS); }
 
   private static int selectScale(BigDecimal dividend, BigDecimal divisor) {
     return selectScale(
@@ -59,15 +61,12 @@ public final class Quotients {
     if ((numerator | denominator) < 0 || operandScale > MAX_SHIFT) {
       return false;
     }
-    int numeratorDigits = countDigits(numerator);
-    int dividendWeight =
-        dividend == 0 ? 0 : Math.floorDiv(numeratorDigits - dividendScale - 1, GROUP_DIGITS);
-    int divisorWeight = Math.floorDiv(countDigits(denominator) - divisorScale - 1, GROUP_DIGITS);
+    int numeratorDigits = Decimals.countDigits(0, numerator); int dividendWeight = getWeight(numeratorDigits, dividendScale); int divisorWeight = getWeight(Decimals.countDigits(0, denominator), divisorScale);
     int scale =
         selectScale(
             dividendWeight - divisorWeight,
-            shiftRight(numerator, dividendScale + dividendWeight * GROUP_DIGITS)
-                <= shiftRight(denominator, divisorScale + divisorWeight * GROUP_DIGITS),
+            getFirstGroup(numerator, dividendScale, dividendWeight)
+                <= getFirstGroup(denominator, divisorScale, divisorWeight),
             operandScale);
     int shift = scale - dividendScale + divisorScale;
     int firstShift = Math.max(0, shift - MAX_SHIFT);
@@ -90,7 +89,7 @@ public final class Quotients {
     return true;
   }
 
-  private static int selectScale(int weightDifference, boolean isFirstGroupSmaller, int minScale) {
+  public static int selectScale(int weightDifference, boolean isFirstGroupSmaller, int minScale) {
     int weight = weightDifference - (isFirstGroupSmaller ? 1 : 0);
     return Math.clamp(
         Math.max(MIN_SIGNIFICANT_DIGITS - weight * GROUP_DIGITS, minScale), 0, MAX_RESULT_SCALE);
@@ -100,13 +99,9 @@ public final class Quotients {
     return value.abs().movePointLeft(getWeight(value) * GROUP_DIGITS).intValue();
   }
 
-  private static int countDigits(long positiveValue) {
-    // 1233 / 4096 approximates log10(2).
-    int estimate = (Long.SIZE - Long.numberOfLeadingZeros(positiveValue)) * 1233 / 4096;
-    return positiveValue >= Decimals.getPowerOfTen(estimate) ? estimate + 1 : estimate;
-  }
-
-  private static long shiftRight(long value, int digitCount) {
+/** Returns the first group of four digits of an unscaled value whose scale is at most 18. */
+public static long getFirstGroup(long value, int scale, int weight) {
+int digitCount = scale + weight * GROUP_DIGITS;
     return digitCount < 0
         ? value * Decimals.getPowerOfTen(-digitCount)
         : value / Decimals.getPowerOfTen(digitCount);

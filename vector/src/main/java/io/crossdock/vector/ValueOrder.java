@@ -1,5 +1,6 @@
 package io.crossdock.vector;
 
+import java.util.UUID;
 import io.crossdock.vector.text.JsonValue;
 import java.util.Arrays;
 
@@ -73,7 +74,7 @@ public final class ValueOrder {
   public static long computePrefix(BytesVector vector, int row) {
     return vector.getType().isJson()
         ? JsonOrder.computePrefix(JsonValue.readRow(vector, row))
-        : computeDoublePrefix(Decimals.toBigDecimal(vector, row).doubleValue());
+        : computeDoublePrefix(Decimals.toDouble(vector, row));
   }
 
   /** Returns a word whose signed order is that of {@code value}. */

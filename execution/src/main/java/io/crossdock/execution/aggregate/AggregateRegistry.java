@@ -160,7 +160,7 @@ public final class AggregateRegistry {
                           List.of(type),
                           resultType,
                           MomentsAccumulator.getStateTypes(1),
-                          _ -> new MomentsAccumulator(List.of(type), statistic));
+                          _ -> new MomentsAccumulator(name, List.of(type), statistic));
                     })));
     Moments.getBinaryStatistics()
         .forEach((name, statistic) ->
@@ -169,7 +169,7 @@ public final class AggregateRegistry {
                 adaptDoublePair(
                     DataType.DOUBLE,
                     MomentsAccumulator.getStateTypes(2),
-                    _ -> new MomentsAccumulator(DOUBLE_PAIR, statistic))));
+                    _ -> new MomentsAccumulator(name, DOUBLE_PAIR, statistic))));
     resolvers.put(
         "regr_count",
         adaptDoublePair(

@@ -1,5 +1,6 @@
 package io.crossdock.execution.aggregate;
 
+import io.crossdock.vector.DoubleDouble;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DoubleVector;
@@ -42,7 +43,7 @@ final class BinnedSumAccumulator extends AbstractAccumulator implements SumAccum
   private static final int NAN = POSITIVE_INFINITY | NEGATIVE_INFINITY;
 
   private final int binCount;
-  private final int stride;
+  private final int stride; private final DoubleDouble totalScratch = new DoubleDouble();
 
   /** For each group, its header and then its totals. */
   private long[] words = new long[0];
@@ -89,15 +90,13 @@ final class BinnedSumAccumulator extends AbstractAccumulator implements SumAccum
       topBin = (lowestBit + FRACTION_BITS) / BIN_BITS;
       raiseTopBin(base, topBin);
     }
-    long sign = bits >> 63;
-    int shift = lowestBit - topBin * BIN_BITS;
-    long overflow =
-        addDigit(totals, base + 1, significand, shift, sign)
-            | addDigit(totals, base + 2, significand, shift + BIN_BITS, sign)
-            | addDigit(totals, base + 3, significand, shift + 2 * BIN_BITS, sign);
-    for (int bin = DEFAULT_BIN_COUNT; bin < binCount; bin++) {
-      overflow |= addDigit(totals, base + 1 + bin, significand, shift + bin * BIN_BITS, sign);
-    }
+long sign = bits >> 63;
+// The significand has digits in three bins. If the third is above the top bin, its digit is zero.
+int lowestBin = lowestBit / BIN_BITS;
+int shift = lowestBit - lowestBin * BIN_BITS;
+int position = 1 + topBin - lowestBin;
+long upperDigits = significand >>> (BIN_BITS - shift);
+long overflow = addDigit(base, position, (significand << shift) & DIGIT_MASK, sign) | addDigit(base, position - 1, upperDigits & DIGIT_MASK, sign) | addDigit(base, position - 2, upperDigits >>> BIN_BITS, sign);
     if (overflow < 0) {
       for (int index = base + 1; index < base + stride; index++) {
         addTotal(index, 0, 0);
@@ -105,13 +104,11 @@ final class BinnedSumAccumulator extends AbstractAccumulator implements SumAccum
     }
   }
 
-  /** Returns a negative number if the total has reached 2^62 in magnitude. */
-  private static long addDigit(long[] totals, int index, long significand, int shift, long sign) {
-    long digit =
-        ((significand << Math.min(Math.max(shift, 0), 63)) >>> Math.min(Math.max(-shift, 0), 63))
-            & DIGIT_MASK;
-    long total = totals[index] + ((digit ^ sign) - sign);
-    totals[index] = total;
+/** Ignores a {@code position} after the last bin. Returns a negative number if the total has reached 2^62 in magnitude. */
+private long addDigit(int base, int position, long digit, long sign) {
+if (position > binCount) { return 0; }
+long total = words[base + position] + ((digit ^ sign) - sign);
+words[base + position] = total;
     return total + (1L << 62);
   }
 
@@ -216,10 +213,9 @@ final class BinnedSumAccumulator extends AbstractAccumulator implements SumAccum
               ? Double.NaN
               : flags == POSITIVE_INFINITY ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);
     } else {
-      ExactValues.appendFinite(
-          output,
-          Math.scalb(getUnscaledTotal(groupId, binCount).doubleValue(), getExponent(groupId))
-              / (double) rowCount);
+      double total = estimateTotal(groupId, totalScratch).roundToDouble(DoubleDouble.MAX_ERROR);
+if (!Double.isFinite(total)) { total = Math.scalb(getUnscaledTotal(groupId, binCount).doubleValue(), getExponent(groupId)); }
+ExactValues.appendFinite(output, total / (double) rowCount);
     }
   }
 
@@ -227,7 +223,23 @@ final class BinnedSumAccumulator extends AbstractAccumulator implements SumAccum
     return (words[groupId * stride] & NAN) == 0;
   }
 
-  /** Returns the exact total of a finite group. */
+  /** Sets {@code total} and returns it. It is NaN if the group is not finite or may have carries. */
+DoubleDouble estimateTotal(int groupId, DoubleDouble total) {
+total.setSum(carries == null && isFinite(groupId) ? 0 : Double.NaN, 0);
+int exponent = getExponent(groupId);
+double unit = exponent < Double.MIN_EXPONENT ? Double.NaN : Math.scalb(1.0, exponent);
+// Balanced digits are exact as doubles, and their sum has no cancellation.
+long carry = 0;
+for (int bin = binCount; bin >= 1; bin--) {
+long word = words[groupId * stride + bin] + carry;
+carry = (word + (1L << (BIN_BITS - 1))) >> BIN_BITS;
+if (word != 0) { total.add((double) (word - (carry << BIN_BITS)) * unit, 0); }
+unit *= 0x1p40;
+}
+return carry == 0 ? total : total.add((double) carry * unit, 0);
+}
+
+/** Returns the exact total of a finite group. */
   BigDecimal getTotal(int groupId) {
     // The low bins of a sum of integers are zero.
     int lastBin = binCount;

@@ -20,7 +20,7 @@ final class MomentsAccumulator extends CompositeAccumulator {
   private static final int BIN_COUNT = 5;
 
   private final Moments.Statistic statistic;
-  private final int scale;
+  private final int scale; private final MomentEstimator estimator;
   private final CountAccumulator counts = addPart(new CountAccumulator(new StateWords()), 1);
 
   /** The sums of x and x², and for two arguments those of y, y² and xy. */
@@ -29,13 +29,13 @@ final class MomentsAccumulator extends CompositeAccumulator {
   private final NonNullRows rows = new NonNullRows();
 
   /** One argument can be of any number type; two, which are (y, x), are DOUBLE. */
-  MomentsAccumulator(List<DataType> argumentTypes, Moments.Statistic statistic) {
+  MomentsAccumulator(String name, List<DataType> argumentTypes, Moments.Statistic statistic) {
     this.statistic = statistic;
     scale = argumentTypes.getFirst().scale();
     sums = new BinnedSumAccumulator[getSumCount(argumentTypes.size())];
     for (int i = 0; i < sums.length; i++) {
       sums[i] = addPart(new BinnedSumAccumulator(BIN_COUNT), BIN_COUNT + 1);
-    }
+    } estimator = new MomentEstimator(name, sums);
   }
 
   static List<DataType> getStateTypes(int argumentCount) {
@@ -98,8 +98,7 @@ final class MomentsAccumulator extends CompositeAccumulator {
   private static void addProduct(BinnedSumAccumulator sum, int groupId, double left, double right) {
     double product = left * right;
     sum.addValue(groupId, product);
-    if (Double.isFinite(product)) {
-      sum.addValue(groupId, Math.fma(left, right, -product));
+    double error = Math.fma(left, right, -product); if (error != 0 && Double.isFinite(product)) { sum.addValue(groupId, error);
     }
   }
 
@@ -112,7 +111,11 @@ final class MomentsAccumulator extends CompositeAccumulator {
         appendNonFinite(counts.getCount(groupId), (DoubleVector) results);
         continue;
       }
-      BigDecimal value =
+      if (results instanceof DoubleVector doubles) {
+double estimate = estimator.estimateStatistic(groupId, (double) counts.getCount(groupId));
+if (Double.isFinite(estimate)) { doubles.appendDouble(estimate); continue; }
+}
+BigDecimal value =
           statistic.computeValue(readMoments(groupId, !(results instanceof DoubleVector)));
       if (value == null) {
         results.appendNull();

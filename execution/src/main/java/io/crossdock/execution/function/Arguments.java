@@ -65,7 +65,7 @@ final class Arguments {
   }
 
   long getLong(int index) {
-    return Kernels.getLow(vectors[index], row);
+    return Decimals.getLow(vectors[index], row);
   }
 
   long getLong(int index, long defaultValue) {

@@ -1,10 +1,11 @@
 package io.crossdock.execution.function;
 
+import io.crossdock.vector.LongVector;
 import static io.crossdock.execution.function.Kernels.copyFirstArgument;
 import static io.crossdock.execution.function.Kernels.createInvalidArgument;
-import static io.crossdock.execution.function.Kernels.getHigh;
+import static io.crossdock.vector.Decimals.getHigh;
 import static io.crossdock.execution.function.Kernels.getLongs;
-import static io.crossdock.execution.function.Kernels.getLow;
+import static io.crossdock.vector.Decimals.getLow;
 import static io.crossdock.execution.function.Kernels.mapRows;
 import static io.crossdock.execution.function.Kernels.mapToDouble;
 import static io.crossdock.execution.function.Kernels.mapToInteger;
@@ -155,13 +156,7 @@ public final class Casts {
         case DOUBLE -> copyFirstArgument();
         case REAL -> mapToDouble(row -> narrowToReal(row.getDouble(0)));
         case NUMERIC ->
-            _ ->
-                (arguments, rowCount, result) -> {
-                  for (int i = 0; i < rowCount; i++) {
-                    Decimals.appendBigDecimal(
-                        result, convertToDecimal(arguments[0].getDouble(i), from));
-                  }
-                };
+            _ -> Casts::convertFloatingPointToNumeric;
         default -> mapToInteger(row -> roundToLong(row.getDouble(0), to));
       };
     }
@@ -170,9 +165,7 @@ public final class Casts {
     }
     return switch (to.kind()) {
       case DOUBLE ->
-          from.isUnconstrainedNumeric()
-              ? mapToDouble(row -> row.getDecimal(0).doubleValue())
-              : _ -> Casts::convertToDouble;
+          _ -> Casts::convertToDouble;
       case REAL -> mapToDouble(row -> row.getDecimal(0).floatValue());
       default ->
           _ ->
@@ -193,13 +186,25 @@ public final class Casts {
       }
       return;
     }
-    int scale = arguments[0].getType().scale();
-    for (int i = 0; i < rowCount; i++) {
-      output[i] = Decimals.toDouble(getHigh(arguments[0], i), getLow(arguments[0], i), scale);
+    if (arguments[0] instanceof LongVector longs) {
+long[] input = longs.getValues(); int scale = longs.getType().scale();
+for (int i = 0; i < rowCount; i++) { output[i] = Decimals.toDouble(input[i] >> 63, input[i], scale); }
+return; }
+for (int i = 0; i < rowCount; i++) { output[i] = Decimals.toDouble(arguments[0], i);
     }
   }
 
-  private static void convertToUnconstrained(
+  private static void convertFloatingPointToNumeric(FlatVector[] arguments, int rowCount, FlatVector result) {
+DataType from = arguments[0].getType();
+int digitCount = getSignificantDigits(from).getPrecision();
+FixedPrecisionMath math = new FixedPrecisionMath();
+for (int i = 0; i < rowCount; i++) {
+double value = arguments[0].getDouble(i);
+if (math.tryConvertDouble(value, digitCount) && math.result.tryRoundLong(result.getType())) { math.result.appendTo(result); }
+else { Decimals.appendBigDecimal(result, convertToDecimal(value, from)); }
+}}
+
+private static void convertToUnconstrained(
       FlatVector[] arguments, int rowCount, FlatVector result) {
     int scale = arguments[0].getType().scale();
     for (int i = 0; i < rowCount; i++) {
@@ -226,15 +231,16 @@ public final class Casts {
 
   /** Converts between integer and NUMERIC types, with rounding and a range check. */
   static void rescaleExact(FlatVector[] arguments, int rowCount, FlatVector result) {
-    DataType type = result.getType();
+    DataType type = result.getType(); FixedPrecisionMath math = new FixedPrecisionMath();
     for (int i = 0; i < rowCount; i++) {
-      int shift = type.scale() - Kernels.getScale(arguments[0], i);
+      int shift = type.scale() - Decimals.getScale(arguments[0], i);
       long high = getHigh(arguments[0], i);
       long low = getLow(arguments[0], i);
       if (Math.abs(shift) > DataType.MAX_LONG_PRECISION
           || ((shift != 0 || arguments[0] instanceof BytesVector)
-              && !Kernels.fitsLong(arguments[0], i))) {
-        BigInteger unscaled =
+              && !Decimals.fitsLong(arguments[0], i))) {
+        if (!type.isInteger() && math.tryRound(arguments[0], i, type.scale())) { math.result.appendTo(result); continue; }
+BigInteger unscaled =
             Decimals.toBigDecimal(arguments[0], i)
                 .setScale(type.scale(), RoundingMode.HALF_UP)
                 .unscaledValue();
@@ -281,11 +287,13 @@ public final class Casts {
     if (!Double.isFinite(value)) {
       throw QueryException.createUnsupported("NaN and infinity in type numeric");
     }
-    return new BigDecimal(value, from.kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS)
+    return new BigDecimal(value, getSignificantDigits(from))
         .stripTrailingZeros();
   }
 
-  private static Object convertJsonScalar(String json, DataType to) {
+  private static MathContext getSignificantDigits(DataType type) { return type.kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS; }
+
+private static Object convertJsonScalar(String json, DataType to) {
     if (to.kind() == TypeKind.BOOLEAN && (json.equals("true") || json.equals("false"))) {
       return json.equals("true");
     }

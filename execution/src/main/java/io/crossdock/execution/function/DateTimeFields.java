@@ -2,7 +2,7 @@ package io.crossdock.execution.function;
 
 import static io.crossdock.execution.function.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.Kernels.getLongs;
-import static io.crossdock.execution.function.Kernels.getLow;
+import static io.crossdock.vector.Decimals.getLow;
 import static io.crossdock.execution.function.Kernels.resetLongs;
 import static io.crossdock.vector.text.Dates.MICROS_PER_DAY;
 import static io.crossdock.vector.text.Dates.MICROS_PER_HOUR;

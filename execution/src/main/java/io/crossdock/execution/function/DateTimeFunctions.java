@@ -1,9 +1,9 @@
 package io.crossdock.execution.function;
 
 import static io.crossdock.execution.function.Kernels.createInvalidArgument;
-import static io.crossdock.execution.function.Kernels.getHigh;
+import static io.crossdock.vector.Decimals.getHigh;
 import static io.crossdock.execution.function.Kernels.getLongs;
-import static io.crossdock.execution.function.Kernels.getLow;
+import static io.crossdock.vector.Decimals.getLow;
 import static io.crossdock.execution.function.Kernels.mapToInteger;
 import static io.crossdock.execution.function.Kernels.resetLongs;
 import static io.crossdock.execution.function.Trait.INFALLIBLE;

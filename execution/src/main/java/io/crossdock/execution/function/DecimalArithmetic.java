@@ -2,9 +2,9 @@ package io.crossdock.execution.function;
 
 import static io.crossdock.execution.function.Kernels.copyFirstArgument;
 import static io.crossdock.execution.function.Kernels.createDivisionByZero;
-import static io.crossdock.execution.function.Kernels.getHigh;
+import static io.crossdock.vector.Decimals.getHigh;
 import static io.crossdock.execution.function.Kernels.getLongs;
-import static io.crossdock.execution.function.Kernels.getLow;
+import static io.crossdock.vector.Decimals.getLow;
 import static io.crossdock.execution.function.Kernels.mapRows;
 import static io.crossdock.execution.function.Kernels.resetLongs;
 import static io.crossdock.execution.function.Trait.DENSE;
@@ -27,7 +27,7 @@ import java.util.List;
 
 /**
  * NUMERIC operators. A result type has room for every result until it reaches 38 digits, so a
- * 64-bit result needs no overflow test. Operands that exceed 64 bits use {@link BigDecimal}.
+ * 64-bit result needs no overflow test. Operands that exceed 64 bits use a {@link DecimalKernel}.
  */
 final class DecimalArithmetic {
 
@@ -125,8 +125,7 @@ final class DecimalArithmetic {
     int leftShift = site.resultType().scale() - site.getType(0).scale();
     int rightShift = site.resultType().scale() - site.getType(1).scale();
     Kernel general =
-        mapRows(row ->
-                row.getDecimal(0).add(sign < 0 ? row.getDecimal(1).negate() : row.getDecimal(1)))
+        DecimalKernel.createFactory(sign < 0 ? FixedPrecisionMath::trySubtract : FixedPrecisionMath::tryAdd, operands -> operands.get(0).add(sign < 0 ? operands.get(1).negate() : operands.get(1)))
             .createKernel(site);
     if (site.resultType().isUnconstrainedNumeric()
         || Math.max(leftShift, rightShift) > DataType.MAX_LONG_PRECISION) {
@@ -180,10 +179,9 @@ final class DecimalArithmetic {
 
   private static Kernel createProductKernel(CallSite site) {
     Kernel general =
-        DecimalMath.mapOperands(operands -> operands.get(0).multiply(operands.get(1)))
+        DecimalKernel.createFactory(FixedPrecisionMath::tryMultiply, operands -> operands.get(0).multiply(operands.get(1)))
             .createKernel(site);
-    if (site.resultType().isUnconstrainedNumeric()
-        || site.resultType().scale() != site.getType(0).scale() + site.getType(1).scale()) {
+    if (site.resultType().isUnconstrainedNumeric()) {
       return general;
     }
     return (arguments, rowCount, result) -> {
@@ -208,17 +206,16 @@ final class DecimalArithmetic {
     };
   }
 
-  private static void divide(FlatVector[] arguments, int rowCount, FlatVector result) {
+  private static void divide(FlatVector[] arguments, int rowCount, FlatVector result) { FixedPrecisionMath math = new FixedPrecisionMath();
     for (int i = 0; i < rowCount; i++) {
       long divisor = getLow(arguments[1], i);
-      if (divisor != 0 && Kernels.fitsLong(arguments[0], i) && Kernels.fitsLong(arguments[1], i)) {
+      if (divisor != 0 && Decimals.fitsLong(arguments[0], i) && Decimals.fitsLong(arguments[1], i)) {
         Quotients.appendQuotient(
             result,
             getLow(arguments[0], i),
-            Kernels.getScale(arguments[0], i),
+            Decimals.getScale(arguments[0], i),
             divisor,
-            Kernels.getScale(arguments[1], i));
-      } else {
+            Decimals.getScale(arguments[1], i)); } else if (math.tryDivide(arguments, i)) { math.result.appendTo(result); } else {
         Decimals.appendBigDecimal(
             result,
             Quotients.divide(

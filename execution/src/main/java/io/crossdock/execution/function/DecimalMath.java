@@ -22,7 +22,7 @@ final class DecimalMath {
   private static final int GUARD_DIGITS = 20;
   private static final int DOUBLE_DIGITS = 15;
 
-  private static final double LOG10_E = 0.434294481903252;
+  static final double LOG10_E = 0.434294481903252;
   private static final int MAX_EXPONENT = 100;
   private static final int HALVING_COUNT = 16;
   private static final DataType WIDEST_TYPE = DataType.ofNumeric(DataType.MAX_PRECISION, 0);
@@ -34,31 +34,21 @@ final class DecimalMath {
     BigDecimal computeValue(List<BigDecimal> operands);
   }
 
-  static KernelFactory mapOperands(Operation operation) {
-    return _ ->
-        (arguments, rowCount, result) -> {
-          BigDecimal[] operands = new BigDecimal[arguments.length];
-          for (int row = 0; row < rowCount; row++) {
-            for (int i = 0; i < operands.length; i++) {
-              operands[i] = Decimals.toBigDecimal(arguments[i], row);
-            }
-            Decimals.appendBigDecimal(result, operation.computeValue(Arrays.asList(operands)));
-          }
-        };
-  }
-
   /** Returns a precision that covers the scale of any result of {@code operands}. */
   private static MathContext selectContext(BigDecimal... operands) {
-    return new MathContext(BASE_PRECISION + selectScale(0, operands));
+    return new MathContext(BASE_PRECISION + getMaxScale(operands));
   }
 
-  private static int selectScale(int minScale, BigDecimal... operands) {
-    int scale = minScale;
-    for (BigDecimal operand : operands) {
-      scale = Math.max(scale, operand.scale());
-    }
-    return Math.clamp(scale, 0, Quotients.MAX_RESULT_SCALE);
-  }
+private static int getMaxScale(BigDecimal... operands) {
+int scale = 0;
+for (BigDecimal operand : operands) { scale = Math.max(scale, operand.scale()); }
+return Math.min(scale, Quotients.MAX_RESULT_SCALE);
+}
+
+/** {@code magnitude} estimates the power of ten of the first digit of the result. */
+static int selectScale(int magnitude, int operandScale) {
+return Math.min(Math.max(Quotients.MIN_SIGNIFICANT_DIGITS - magnitude, operandScale), Quotients.MAX_RESULT_SCALE);
+}
 
   static BigDecimal computeRoundedRoot(BigDecimal value) {
     return roundResult(value.sqrt(selectContext(value)), 2 * Quotients.getWeight(value) + 1, value);
@@ -75,9 +65,9 @@ final class DecimalMath {
     return roundResult(computeLn(value, selectContext(value)), estimateLnMagnitude(value), value);
   }
 
-  /** {@code magnitude} estimates the power of ten of the first digit of {@code result}. */
+  
   private static BigDecimal roundResult(BigDecimal result, int magnitude, BigDecimal... operands) {
-    int scale = selectScale(Quotients.MIN_SIGNIFICANT_DIGITS - magnitude, operands);
+    int scale = selectScale(magnitude, getMaxScale(operands));
     // Rescaling a value like 1e-999999 is expensive.
     return result.precision() - result.scale() < -scale
         ? BigDecimal.ZERO.setScale(scale)

@@ -1,6 +1,6 @@
 package io.crossdock.execution.function;
 
-import static io.crossdock.execution.function.Kernels.getLow;
+import static io.crossdock.vector.Decimals.getLow;
 import static io.crossdock.execution.function.Kernels.resetBooleans;
 
 import io.crossdock.vector.DataType;

@@ -1,5 +1,6 @@
 package io.crossdock.execution.function;
 
+import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.Intervals;
@@ -16,9 +17,9 @@ record Interval(int months, int days, long micros) {
   }
 
   static Interval readRow(FlatVector vector, int row) {
-    long high = Kernels.getHigh(vector, row);
+    long high = Decimals.getHigh(vector, row);
     return new Interval(
-        Intervals.getMonths(high), Intervals.getDays(high), Kernels.getLow(vector, row));
+        Intervals.getMonths(high), Intervals.getDays(high), Decimals.getLow(vector, row));
   }
 
   void appendTo(FlatVector vector) {

@@ -117,37 +117,6 @@ final class Kernels {
     return ((DoubleVector) vector).getValues();
   }
 
-  /** Returns the high word of a row of physical type INT, LONG or INT128. */
-  static long getHigh(FlatVector vector, int row) {
-    return vector instanceof Int128Vector wide ? wide.getHighs()[row] : getLow(vector, row) >> 63;
-  }
-
-  /** Returns the low word of a row of physical type INT, LONG or INT128, or of any NUMERIC. */
-  static long getLow(FlatVector vector, int row) {
-    if (vector instanceof LongVector longs) {
-      return longs.getValues()[row];
-    }
-    if (vector instanceof IntVector ints) {
-      return ints.getValues()[row];
-    }
-    return vector instanceof Int128Vector wide
-        ? wide.getLows()[row]
-        : ScaledDecimals.getLow((BytesVector) vector, row);
-  }
-
-  /** Returns true if the unscaled value of an integer or NUMERIC row equals its low word. */
-  static boolean fitsLong(FlatVector vector, int row) {
-    return vector instanceof BytesVector numbers
-        ? ScaledDecimals.fitsLong(numbers, row)
-        : Decimals.fitsLong(getHigh(vector, row), getLow(vector, row));
-  }
-
-  static int getScale(FlatVector vector, int row) {
-    return vector instanceof BytesVector numbers
-        ? ScaledDecimals.getScale(numbers, row)
-        : vector.getType().scale();
-  }
-
   static boolean[] resetBooleans(FlatVector result, int rowCount) {
     result.reset(rowCount);
     return ((BooleanVector) result).getValues();

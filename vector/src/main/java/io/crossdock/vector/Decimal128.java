@@ -1,0 +1,89 @@
+package io.crossdock.vector;
+
+/**
+ * A mutable decimal number with a 128-bit unscaled value. An operation that returns false may not
+ * fit 38 digits and leaves an arbitrary value; the caller then uses {@link BigDecimal}.
+ */
+public final class Decimal128 {
+  /** 2^126 has 38 digits, and a sum needs one bit more than its terms. */
+  private static final int MAX_BITS = 125;
+
+  private long high;
+  private long low;
+  private int scale;
+
+  public void setUnscaled(long newHigh, long newLow, int newScale) {
+    high = newHigh;
+    low = newLow;
+    scale = newScale;
+  }
+
+  /** Sets a row of an integer or NUMERIC vector. */
+  public boolean tryRead(FlatVector vector, int row) {
+    setUnscaled(Decimals.getHigh(vector, row), Decimals.getLow(vector, row), Decimals.getScale(vector, row));
+    return Decimals.fitsInt128(vector, row) && Decimals.countBits(high, low) <= MAX_BITS && scale <= Quotients.MAX_RESULT_SCALE;
+  }
+
+  public Decimal128 negate() {
+    setUnscaled(Decimals.negateHigh(high, low), -low, scale);
+    return this;
+  }
+
+  /** May increase the scale of {@code other}. */
+  public boolean tryAdd(Decimal128 other) {
+    if (scale != other.scale && !(scale < other.scale ? tryIncreaseScale(other.scale) : other.tryIncreaseScale(scale))) {
+      return false;
+    }
+    high += other.high + Decimals.computeCarry(low, other.low);
+    low += other.low;
+    return true;
+  }
+
+  public boolean tryMultiply(Decimal128 other) {
+    scale += other.scale;
+    return tryMultiplyUnscaled(other.high, other.low);
+  }
+
+  private boolean tryIncreaseScale(int newScale) {
+    while (scale < newScale) {
+      int shift = Math.min(newScale - scale, DataType.MAX_LONG_PRECISION);
+      scale += shift;
+      if (!tryMultiplyUnscaled(0, Decimals.getPowerOfTen(shift))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean tryMultiplyUnscaled(long otherHigh, long otherLow) {
+    int bitCount = Decimals.countBits(high, low) + Decimals.countBits(otherHigh, otherLow);
+    high = high * otherLow + low * otherHigh + Math.unsignedMultiplyHigh(low, otherLow);
+    low *= otherLow;
+    return bitCount <= MAX_BITS;
+  }
+
+  
+
+/** Rounds a value of at most 64 bits to the scale of {@code type}, or removes its trailing zeros if the type is unconstrained. */
+public boolean tryRoundLong(DataType type) {
+if (type.isUnconstrainedNumeric()) {
+    for (; scale > 0 && low % 10 == 0; scale--) { low /= 10; }
+    return true;
+}
+int shift = scale - type.scale();
+if (shift > 0 && shift <= DataType.MAX_LONG_PRECISION) {
+long rounded = Decimals.divideRounding(low, Decimals.getPowerOfTen(shift));
+setUnscaled(rounded >> 63, rounded, type.scale());
+}
+return scale <= type.scale() && tryIncreaseScale(type.scale());
+}
+
+  /** Appends to a NUMERIC vector that is unconstrained or has this scale. */
+  public void appendTo(FlatVector vector) {
+    if (vector instanceof BytesVector bytes) {
+      ScaledDecimals.appendUnscaled(bytes, high, low, scale);
+    } else {
+      Decimals.appendUnscaled(vector, high, low);
+    }
+  }
+}
