@@ -1,6 +1,5 @@
 package io.crossdock.bench;
 
-import io.crossdock.bench.data.ResourceWorkload;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
@@ -10,6 +9,7 @@ import io.crossdock.bench.data.Dataset;
 import io.crossdock.bench.data.FreightGenerator;
 import io.crossdock.bench.data.FreightModel;
 import io.crossdock.bench.data.QueryRenderer;
+import io.crossdock.bench.data.ResourceWorkload;
 import io.crossdock.bench.data.TpcdsGenerator;
 import io.crossdock.bench.data.TpchGenerator;
 import io.crossdock.bench.query.Execution;
@@ -27,7 +27,6 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.EnumMap;
-
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,9 +38,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Times serial statements on clusters and on DuckDB, alternately and on the same CPUs. */
-@Command(
-    name = "sql",
-    description = "Time the statements of SQL workloads beside DuckDB.")
+@Command(name = "sql", description = "Time the statements of SQL workloads beside DuckDB.")
 final class SqlCommand extends BenchmarkCommand {
   private static final String FREIGHT = "freight";
   private static final String NIGHTLY = "nightly";
@@ -71,10 +68,15 @@ final class SqlCommand extends BenchmarkCommand {
       split = ",",
       paramLabel = "NAME",
       defaultValue = "freight,nightly,tpch",
-      description = "freight, nightly, tpch (these are the default), tpcds, short, or a directory of the resource directory workloads, such as clickstream or claims.")
+      description =
+          "freight, nightly, tpch (these are the default), tpcds, short, or a directory of the resource directory workloads, such as clickstream or claims.")
   private Set<String> workloadNames;
 
-  @Option(names = "--workload-scale", paramLabel = "F", defaultValue = "1", description = "Size of the workloads from resource directories (default: 1).")
+  @Option(
+      names = "--workload-scale",
+      paramLabel = "F",
+      defaultValue = "1",
+      description = "Size of the workloads from resource directories (default: 1).")
   private double workloadScale;
 
   @Option(names = "--tpch-scale", paramLabel = "F", description = "TPC-H scale factor.")
@@ -142,13 +144,16 @@ final class SqlCommand extends BenchmarkCommand {
       throw new BenchmarkException("--rounds is %d, but must be at least 1".formatted(roundCount));
     }
     List<Workload> workloads = new ArrayList<>();
-for (String name : workloadNames) { workloads.add(openWorkload(name.toLowerCase(Locale.ROOT)));
+    for (String name : workloadNames) {
+      workloads.add(openWorkload(name.toLowerCase(Locale.ROOT)));
     }
     List<Timings> timings = new ArrayList<>();
     try (Closer closer = Closer.create()) {
       DuckDbEngine oracle = startEngines(outputDirectory, closer);
       Dataset loadedDataset = null;
-      for (Workload workload : workloads) { if (!workload.dataset().equals(loadedDataset)) { loadedDataset = workload.dataset();
+      for (Workload workload : workloads) {
+        if (!workload.dataset().equals(loadedDataset)) {
+          loadedDataset = workload.dataset();
           for (Engine engine : engines.values()) {
             engine.loadDataset(loadedDataset);
           }
@@ -169,21 +174,35 @@ for (String name : workloadNames) { workloads.add(openWorkload(name.toLowerCase(
     Path dataRoot = dataOptions.getDataDirectory();
     long dataSeed = dataOptions.getFreightModel().seed();
     return switch (name) {
-      case "tpch" -> new Workload(name, TpchGenerator.openDataset(dataRoot, tpchScale), _ -> TpchGenerator.listQueries(tpchScale));
-      case "tpcds" -> new Workload(name, TpcdsGenerator.openDataset(dataRoot, tpcdsScale), SqlCommand::listTpcdsQueries);
+      case "tpch" ->
+          new Workload(
+              name,
+              TpchGenerator.openDataset(dataRoot, tpchScale),
+              _ -> TpchGenerator.listQueries(tpchScale));
+      case "tpcds" ->
+          new Workload(
+              name, TpcdsGenerator.openDataset(dataRoot, tpcdsScale), SqlCommand::listTpcdsQueries);
       case FREIGHT, NIGHTLY, SHORT -> {
-        FreightModel model = name.equals(SHORT) ? new FreightModel(shortScale, dataSeed) : dataOptions.getFreightModel();
+        FreightModel model =
+            name.equals(SHORT)
+                ? new FreightModel(shortScale, dataSeed)
+                : dataOptions.getFreightModel();
         QueryRenderer renderer = new QueryRenderer(model, seed);
-        yield new Workload(name, FreightGenerator.openDataset(dataRoot, model), _ -> renderer.renderRound());
+        yield new Workload(
+            name, FreightGenerator.openDataset(dataRoot, model), _ -> renderer.renderRound());
       }
       default -> {
         ResourceWorkload resources = ResourceWorkload.readWorkload(name);
-        yield new Workload(name, resources.openDataset(dataRoot, workloadScale, dataSeed), _ -> resources.queries());
+        yield new Workload(
+            name,
+            resources.openDataset(dataRoot, workloadScale, dataSeed),
+            _ -> resources.queries());
       }
     };
   }
 
-  private static List<Query> listTpcdsQueries(DuckDbEngine oracle) throws IOException, SQLException {
+  private static List<Query> listTpcdsQueries(DuckDbEngine oracle)
+      throws IOException, SQLException {
     List<Query> ordered = new ArrayList<>();
     for (Query query : TpcdsGenerator.listQueries()) {
       ordered.add(oracle.completeOrder(query));
@@ -232,7 +251,7 @@ for (String name : workloadNames) { workloads.add(openWorkload(name.toLowerCase(
   private Timings runWorkload(Workload workload, DuckDbEngine oracle)
       throws SQLException, IOException {
     String name = workload.name();
-int factor = name.equals(SHORT) ? SHORT_ROUND_FACTOR : 1;
+    int factor = name.equals(SHORT) ? SHORT_ROUND_FACTOR : 1;
     int totalRoundCount = factor * (warmupRoundCount + roundCount);
     Map<Engine.Kind, List<List<Execution>>> rounds = new EnumMap<>(Engine.Kind.class);
     for (int round = 0; round < totalRoundCount; round++) {
@@ -240,9 +259,7 @@ int factor = name.equals(SHORT) ? SHORT_ROUND_FACTOR : 1;
         Progress.printStep("%s: round %d of %d", name, round + 1, totalRoundCount);
       }
       Map<Engine.Kind, List<Execution>> results =
-          name.equals(NIGHTLY)
-              ? runNightlyJob(oracle)
-              : runQueries(listQueries(workload, oracle));
+          name.equals(NIGHTLY) ? runNightlyJob(oracle) : runQueries(listQueries(workload, oracle));
       if (round >= factor * warmupRoundCount) {
         results.forEach(
             (kind, result) -> rounds.computeIfAbsent(kind, _ -> new ArrayList<>()).add(result));
@@ -262,10 +279,12 @@ int factor = name.equals(SHORT) ? SHORT_ROUND_FACTOR : 1;
   private Map<Engine.Kind, List<Execution>> runQueries(List<Query> queries) throws SQLException {
     Map<Engine.Kind, List<Execution>> results = new EnumMap<>(Engine.Kind.class);
     for (Map.Entry<Engine.Kind, Engine> entry : engines.entrySet()) {
-List<Execution> runs = new ArrayList<>();
-for (Query query : queries) { runs.add(entry.getValue().runQuery(query)); }
-results.put(entry.getKey(), runs);
-}
+      List<Execution> runs = new ArrayList<>();
+      for (Query query : queries) {
+        runs.add(entry.getValue().runQuery(query));
+      }
+      results.put(entry.getKey(), runs);
+    }
     List<Execution> expectedRuns = requireNonNull(results.get(Engine.Kind.DUCKDB));
     results.forEach((kind, actualRuns) -> {
       if (engines.get(kind) instanceof ClusterEngine) {
@@ -275,8 +294,11 @@ results.put(entry.getKey(), runs);
         }
       }
     });
-results.values().forEach(runs -> runs.removeIf(run -> run.query().queryClass().equals(ResourceWorkload.CHECK_CLASS)));
-return results;
+    results
+        .values()
+        .forEach(runs ->
+            runs.removeIf(run -> run.query().queryClass().equals(ResourceWorkload.CHECK_CLASS)));
+    return results;
   }
 
   private void compareResults(Engine.Kind kind, Execution actual, Execution expected) {

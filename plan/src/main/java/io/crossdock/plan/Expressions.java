@@ -24,7 +24,7 @@ public final class Expressions {
     return conjuncts;
   }
 
-    /** Rewrites {@code p IS TRUE} to {@code p}, which selects the same rows. */
+  /** Rewrites {@code p IS TRUE} to {@code p}, which selects the same rows. */
   public static Expression removeTruthTest(Expression conjunct) {
     return conjunct instanceof Expression.Coalesce(List<Expression> operands)
             && operands.size() == 2
@@ -33,7 +33,7 @@ public final class Expressions {
         : conjunct;
   }
 
-public static @Nullable Expression combineConjuncts(Collection<Expression> conjuncts) {
+  public static @Nullable Expression combineConjuncts(Collection<Expression> conjuncts) {
     return switch (conjuncts.size()) {
       case 0 -> null;
       case 1 -> conjuncts.iterator().next();

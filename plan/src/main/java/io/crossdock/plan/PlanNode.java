@@ -119,8 +119,8 @@ public sealed interface PlanNode {
       implements PlanNode {}
 
   /**
-   * A hash join on the keys, if any, which also indexes the inequalities of its filter. A logical plan can have the whole
-   * condition in the filter.
+   * A hash join on the keys, if any, which also indexes the inequalities of its filter. A logical
+   * plan can have the whole condition in the filter.
    *
    * @param markColumn the mark of a {@link JoinType#MARK} join
    * @param outputs any of the columns that the type makes available, in any order

@@ -20,8 +20,13 @@ public final class Decimal128 {
 
   /** Sets a row of an integer or NUMERIC vector. */
   public boolean tryRead(FlatVector vector, int row) {
-    setUnscaled(Decimals.getHigh(vector, row), Decimals.getLow(vector, row), Decimals.getScale(vector, row));
-    return Decimals.fitsInt128(vector, row) && Decimals.countBits(high, low) <= MAX_BITS && scale <= Quotients.MAX_RESULT_SCALE;
+    setUnscaled(
+        Decimals.getHigh(vector, row),
+        Decimals.getLow(vector, row),
+        Decimals.getScale(vector, row));
+    return Decimals.fitsInt128(vector, row)
+        && Decimals.countBits(high, low) <= MAX_BITS
+        && scale <= Quotients.MAX_RESULT_SCALE;
   }
 
   public Decimal128 negate() {
@@ -31,7 +36,8 @@ public final class Decimal128 {
 
   /** May increase the scale of {@code other}. */
   public boolean tryAdd(Decimal128 other) {
-    if (scale != other.scale && !(scale < other.scale ? tryIncreaseScale(other.scale) : other.tryIncreaseScale(scale))) {
+    if (scale != other.scale
+        && !(scale < other.scale ? tryIncreaseScale(other.scale) : other.tryIncreaseScale(scale))) {
       return false;
     }
     high += other.high + Decimals.computeCarry(low, other.low);
@@ -62,21 +68,24 @@ public final class Decimal128 {
     return bitCount <= MAX_BITS;
   }
 
-  
-
-/** Rounds a value of at most 64 bits to the scale of {@code type}, or removes its trailing zeros if the type is unconstrained. */
-public boolean tryRoundLong(DataType type) {
-if (type.isUnconstrainedNumeric()) {
-    for (; scale > 0 && low % 10 == 0; scale--) { low /= 10; }
-    return true;
-}
-int shift = scale - type.scale();
-if (shift > 0 && shift <= DataType.MAX_LONG_PRECISION) {
-long rounded = Decimals.divideRounding(low, Decimals.getPowerOfTen(shift));
-setUnscaled(rounded >> 63, rounded, type.scale());
-}
-return scale <= type.scale() && tryIncreaseScale(type.scale());
-}
+  /**
+   * Rounds a value of at most 64 bits to the scale of {@code type}, or removes its trailing zeros
+   * if the type is unconstrained.
+   */
+  public boolean tryRoundLong(DataType type) {
+    if (type.isUnconstrainedNumeric()) {
+      for (; scale > 0 && low % 10 == 0; scale--) {
+        low /= 10;
+      }
+      return true;
+    }
+    int shift = scale - type.scale();
+    if (shift > 0 && shift <= DataType.MAX_LONG_PRECISION) {
+      long rounded = Decimals.divideRounding(low, Decimals.getPowerOfTen(shift));
+      setUnscaled(rounded >> 63, rounded, type.scale());
+    }
+    return scale <= type.scale() && tryIncreaseScale(type.scale());
+  }
 
   /** Appends to a NUMERIC vector that is unconstrained or has this scale. */
   public void appendTo(FlatVector vector) {

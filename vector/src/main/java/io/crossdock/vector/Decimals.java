@@ -34,10 +34,15 @@ public final class Decimals {
     return high == low >> 63;
   }
 
-    /** Returns the high word of a row of physical type INT, LONG or INT128, or of a NUMERIC that fits 128 bits. */
+  /**
+   * Returns the high word of a row of physical type INT, LONG or INT128, or of a NUMERIC that fits
+   * 128 bits.
+   */
   public static long getHigh(FlatVector vector, int row) {
-if (vector instanceof BytesVector numbers) { return ScaledDecimals.getHigh(numbers, row); }
- return vector instanceof Int128Vector wide ? wide.getHighs()[row] : getLow(vector, row) >> 63;
+    if (vector instanceof BytesVector numbers) {
+      return ScaledDecimals.getHigh(numbers, row);
+    }
+    return vector instanceof Int128Vector wide ? wide.getHighs()[row] : getLow(vector, row) >> 63;
   }
 
   /** Returns the low word of a row of physical type INT, LONG or INT128, or of any NUMERIC. */
@@ -66,22 +71,26 @@ if (vector instanceof BytesVector numbers) { return ScaledDecimals.getHigh(numbe
         : vector.getType().scale();
   }
 
-public static boolean fitsInt128(FlatVector vector, int row) { return !(vector instanceof BytesVector numbers) || ScaledDecimals.fitsInt128(numbers, row); }
+  public static boolean fitsInt128(FlatVector vector, int row) {
+    return !(vector instanceof BytesVector numbers) || ScaledDecimals.fitsInt128(numbers, row);
+  }
 
-/** Returns the length of a 128-bit integer without its sign bit. */
-static int countBits(long high, long low) {
-long sign = high >> 63;
-return high == sign ? Long.SIZE - Long.numberOfLeadingZeros(low ^ sign) : 2 * Long.SIZE - Long.numberOfLeadingZeros(high ^ sign);
-}
+  /** Returns the length of a 128-bit integer without its sign bit. */
+  static int countBits(long high, long low) {
+    long sign = high >> 63;
+    return high == sign
+        ? Long.SIZE - Long.numberOfLeadingZeros(low ^ sign)
+        : 2 * Long.SIZE - Long.numberOfLeadingZeros(high ^ sign);
+  }
 
-/** Returns 0 for zero. */
-static int countDigits(long high, long low) {
-// 1233 / 4096 approximates log10(2).
-int estimate = countBits(high, low) * 1233 / 4096;
-return fitsPrecision(high, low, estimate) ? estimate : estimate + 1;
-}
+  /** Returns 0 for zero. */
+  static int countDigits(long high, long low) {
+    // 1233 / 4096 approximates log10(2).
+    int estimate = countBits(high, low) * 1233 / 4096;
+    return fitsPrecision(high, low, estimate) ? estimate : estimate + 1;
+  }
 
-/** Returns true if the 128-bit integer has at most {@code precision} digits. */
+  /** Returns true if the 128-bit integer has at most {@code precision} digits. */
   public static boolean fitsPrecision(long high, long low, int precision) {
     long magnitudeHigh = high < 0 ? negateHigh(high, low) : high;
     long magnitudeLow = high < 0 ? -low : low;
@@ -139,16 +148,19 @@ return fitsPrecision(high, low, estimate) ? estimate : estimate + 1;
       // Both operands are exact, so the one division rounds correctly.
       return (double) low / DOUBLE_POWERS[scale];
     }
-    double estimate = new DoubleDouble().setDecimal(high, low, scale).roundToDouble(DoubleDouble.MAX_ERROR);
-return Double.isNaN(estimate) ? toBigDecimal(high, low, scale).doubleValue() : estimate;
+    double estimate =
+        new DoubleDouble().setDecimal(high, low, scale).roundToDouble(DoubleDouble.MAX_ERROR);
+    return Double.isNaN(estimate) ? toBigDecimal(high, low, scale).doubleValue() : estimate;
   }
 
   /** Returns the double nearest to a non-NULL row of an integer or NUMERIC vector. */
-public static double toDouble(FlatVector vector, int row) {
-return fitsInt128(vector, row) ? toDouble(getHigh(vector, row), getLow(vector, row), getScale(vector, row)) : toBigDecimal(vector, row).doubleValue();
-}
+  public static double toDouble(FlatVector vector, int row) {
+    return fitsInt128(vector, row)
+        ? toDouble(getHigh(vector, row), getLow(vector, row), getScale(vector, row))
+        : toBigDecimal(vector, row).doubleValue();
+  }
 
-/** Appends an unscaled value to a NUMERIC vector, or fails if it exceeds the precision. */
+  /** Appends an unscaled value to a NUMERIC vector, or fails if it exceeds the precision. */
   public static void appendUnscaled(FlatVector vector, long high, long low) {
     if (!fitsPrecision(high, low, vector.getType().precision())) {
       throw createOverflow(vector.getType());

@@ -2,6 +2,7 @@ package io.crossdock.vector;
 
 import java.math.BigDecimal;
 import java.util.stream.IntStream;
+
 /**
  * A mutable number of about 31 digits, the unevaluated sum of two doubles. It replaces {@link
  * BigDecimal} where an error bound shows that both round to the same result. Each operation changes
@@ -15,9 +16,13 @@ public final class DoubleDouble {
   public static final int MAX_SCALE = 44;
 
   private static final DoubleDouble[] POWERS_OF_TEN =
-      IntStream.rangeClosed(0, MAX_SCALE).mapToObj(exponent -> of(BigDecimal.TEN.pow(exponent))).toArray(DoubleDouble[]::new);
+      IntStream.rangeClosed(0, MAX_SCALE)
+          .mapToObj(exponent -> of(BigDecimal.TEN.pow(exponent)))
+          .toArray(DoubleDouble[]::new);
   private static final DoubleDouble[] INVERSE_POWERS_OF_TEN =
-      IntStream.rangeClosed(0, MAX_SCALE).mapToObj(exponent -> of(BigDecimal.valueOf(1, exponent))).toArray(DoubleDouble[]::new);
+      IntStream.rangeClosed(0, MAX_SCALE)
+          .mapToObj(exponent -> of(BigDecimal.valueOf(1, exponent)))
+          .toArray(DoubleDouble[]::new);
 
   private static final int PART_BITS = 43;
   private static final long PART_MASK = (1L << PART_BITS) - 1;
@@ -53,15 +58,25 @@ public final class DoubleDouble {
     return this;
   }
 
-  /** Sets a row of an integer or NUMERIC vector, or NaN if it exceeds 128 bits or the scale limit. */
+  /**
+   * Sets a row of an integer or NUMERIC vector, or NaN if it exceeds 128 bits or the scale limit.
+   */
   public DoubleDouble setDecimal(FlatVector vector, int row) {
-return Decimals.fitsInt128(vector, row) ? setDecimal(Decimals.getHigh(vector, row), Decimals.getLow(vector, row), Decimals.getScale(vector, row)) : setSum(Double.NaN, 0);
-}
+    return Decimals.fitsInt128(vector, row)
+        ? setDecimal(
+            Decimals.getHigh(vector, row),
+            Decimals.getLow(vector, row),
+            Decimals.getScale(vector, row))
+        : setSum(Double.NaN, 0);
+  }
 
-DoubleDouble setDecimal(long highWord, long lowWord, int scale) {
-if (scale > MAX_SCALE) { return setSum(Double.NaN, 0); }
+  DoubleDouble setDecimal(long highWord, long lowWord, int scale) {
+    if (scale > MAX_SCALE) {
+      return setSum(Double.NaN, 0);
+    }
     long middle = ((highWord << (Long.SIZE - PART_BITS)) | (lowWord >>> PART_BITS)) & PART_MASK;
-    return setSum((double) (highWord >> (2 * PART_BITS - Long.SIZE)) * 0x1p86, (double) middle * 0x1p43)
+    return setSum(
+            (double) (highWord >> (2 * PART_BITS - Long.SIZE)) * 0x1p86, (double) middle * 0x1p43)
         .add((double) (lowWord & PART_MASK), 0)
         .multiply(INVERSE_POWERS_OF_TEN[scale]);
   }
@@ -83,7 +98,8 @@ if (scale > MAX_SCALE) { return setSum(Double.NaN, 0); }
 
   public DoubleDouble multiply(double otherHigh, double otherLow) {
     double product = high * otherHigh;
-    return normalize(product, Math.fma(high, otherHigh, -product) + (high * otherLow + low * otherHigh));
+    return normalize(
+        product, Math.fma(high, otherHigh, -product) + (high * otherLow + low * otherHigh));
   }
 
   public DoubleDouble divide(DoubleDouble other) {
@@ -92,7 +108,8 @@ if (scale > MAX_SCALE) { return setSum(Double.NaN, 0); }
 
   public DoubleDouble divide(double otherHigh, double otherLow) {
     double quotient = high / otherHigh;
-    return normalize(quotient, (Math.fma(-quotient, otherHigh, high) + (low - quotient * otherLow)) / otherHigh);
+    return normalize(
+        quotient, (Math.fma(-quotient, otherHigh, high) + (low - quotient * otherLow)) / otherHigh);
   }
 
   /** The root of zero or a negative number is NaN. */
@@ -107,7 +124,9 @@ if (scale > MAX_SCALE) { return setSum(Double.NaN, 0); }
     return this;
   }
 
-  /** Returns the double that is nearest to all numbers within {@code relativeError}, or else NaN. */
+  /**
+   * Returns the double that is nearest to all numbers within {@code relativeError}, or else NaN.
+   */
   public double roundToDouble(double relativeError) {
     double error = high * relativeError;
     return high + (low + error) == high + (low - error) ? high : Double.NaN;
@@ -134,7 +153,9 @@ if (scale > MAX_SCALE) { return setSum(Double.NaN, 0); }
     long bottom = (long) (integer - top * 0x1p43) + (long) correction;
     long shiftedTop = (long) top << PART_BITS;
     result.setUnscaled(
-        ((long) top >> (Long.SIZE - PART_BITS)) + (bottom >> 63) + Decimals.computeCarry(shiftedTop, bottom),
+        ((long) top >> (Long.SIZE - PART_BITS))
+            + (bottom >> 63)
+            + Decimals.computeCarry(shiftedTop, bottom),
         shiftedTop + bottom,
         scale);
     return true;

@@ -18,12 +18,19 @@ public final class Quotients {
 
   /** Returns the power of 10,000 of the first nonzero group of four digits; 0 for zero. */
   public static int getWeight(BigDecimal value) {
-    return getWeight(value.signum() == 0 ? 0 : value.precision(), value.scale()); }
+    return getWeight(value.signum() == 0 ? 0 : value.precision(), value.scale());
+  }
 
-/** Like {@link #getWeight(BigDecimal)}. The result is arbitrary if the row exceeds 128 bits. */
-public static int getWeight(FlatVector vector, int row) { return getWeight(Decimals.countDigits(Decimals.getHigh(vector, row), Decimals.getLow(vector, row)), Decimals.getScale(vector, row)); }
+  /** Like {@link #getWeight(BigDecimal)}. The result is arbitrary if the row exceeds 128 bits. */
+  public static int getWeight(FlatVector vector, int row) {
+    return getWeight(
+        Decimals.countDigits(Decimals.getHigh(vector, row), Decimals.getLow(vector, row)),
+        Decimals.getScale(vector, row));
+  }
 
-private static int getWeight(int digitCount, int scale) { return digitCount == 0 ? 0 : Math.floorDiv(digitCount - scale - 1, GROUP_DIGITS); }
+  private static int getWeight(int digitCount, int scale) {
+    return digitCount == 0 ? 0 : Math.floorDiv(digitCount - scale - 1, GROUP_DIGITS);
+  }
 
   private static int selectScale(BigDecimal dividend, BigDecimal divisor) {
     return selectScale(
@@ -61,7 +68,9 @@ private static int getWeight(int digitCount, int scale) { return digitCount == 0
     if ((numerator | denominator) < 0 || operandScale > MAX_SHIFT) {
       return false;
     }
-    int numeratorDigits = Decimals.countDigits(0, numerator); int dividendWeight = getWeight(numeratorDigits, dividendScale); int divisorWeight = getWeight(Decimals.countDigits(0, denominator), divisorScale);
+    int numeratorDigits = Decimals.countDigits(0, numerator);
+    int dividendWeight = getWeight(numeratorDigits, dividendScale);
+    int divisorWeight = getWeight(Decimals.countDigits(0, denominator), divisorScale);
     int scale =
         selectScale(
             dividendWeight - divisorWeight,
@@ -99,9 +108,9 @@ private static int getWeight(int digitCount, int scale) { return digitCount == 0
     return value.abs().movePointLeft(getWeight(value) * GROUP_DIGITS).intValue();
   }
 
-/** Returns the first group of four digits of an unscaled value whose scale is at most 18. */
-public static long getFirstGroup(long value, int scale, int weight) {
-int digitCount = scale + weight * GROUP_DIGITS;
+  /** Returns the first group of four digits of an unscaled value whose scale is at most 18. */
+  public static long getFirstGroup(long value, int scale, int weight) {
+    int digitCount = scale + weight * GROUP_DIGITS;
     return digitCount < 0
         ? value * Decimals.getPowerOfTen(-digitCount)
         : value / Decimals.getPowerOfTen(digitCount);

@@ -1,8 +1,8 @@
 package io.crossdock.vector;
 
-import java.util.UUID;
 import io.crossdock.vector.text.JsonValue;
 import java.util.Arrays;
+import java.util.UUID;
 
 /**
  * The total order of each type, as in PostgreSQL: NULL is greatest, NaN equals NaN and exceeds

@@ -58,7 +58,7 @@ public final class FreightGenerator {
   private void writeTables(Shard shard) throws IOException, SQLException, InterruptedException {
     try (Statement statement = database.createStatement()) {
       statement.execute(SqlResources.readGeneratorMacros(model.seed()));
-statement.execute(renderSql("dimensions.sql", Map.of()));
+      statement.execute(renderSql("dimensions.sql", Map.of()));
     }
     List<Callable<Long>> writeTasks = new ArrayList<>();
     for (String table : List.of("hubs", "carriers", "customers", "routes")) {

@@ -1,7 +1,7 @@
 package io.crossdock.bench.data;
 
-import com.google.common.io.MoreFiles;
 import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import com.google.common.reflect.ClassPath;
 import io.crossdock.bench.BenchmarkException;
 import io.crossdock.bench.query.DuckDb;
@@ -34,7 +34,8 @@ public record ResourceWorkload(String name, List<Query> queries) {
             .flatMap(resourceName -> readQueries(name, resourceName).stream())
             .toList();
     if (queries.isEmpty()) {
-      throw new BenchmarkException("unknown workload '%s': no resources in %s".formatted(name, prefix));
+      throw new BenchmarkException(
+          "unknown workload '%s': no resources in %s".formatted(name, prefix));
     }
     return new ResourceWorkload(name, queries);
   }
@@ -60,18 +61,22 @@ public record ResourceWorkload(String name, List<Query> queries) {
             + SqlResources.readText("workloads/" + name + "/generate.sql");
     return Dataset.openOrGenerate(
         dataRoot.resolve(
-            "%s-scale-%s-seed-%d-%s".formatted(name, scale, seed, Hashing.crc32c().hashUnencodedChars(script))),
+            "%s-scale-%s-seed-%d-%s"
+                .formatted(name, scale, seed, Hashing.crc32c().hashUnencodedChars(script))),
         definitions,
         outputDirectory -> writeTables(script, outputDirectory));
   }
 
-  private static void writeTables(String script, Path outputDirectory) throws IOException, SQLException {
+  private static void writeTables(String script, Path outputDirectory)
+      throws IOException, SQLException {
     try (SqlClient client = new SqlClient(() -> DuckDb.openDatabase(new Properties()))) {
-      client.executeSql("SET temp_directory = " + SqlResources.quoteLiteral(outputDirectory.resolve("spill")));
+      client.executeSql(
+          "SET temp_directory = " + SqlResources.quoteLiteral(outputDirectory.resolve("spill")));
       client.executeSql(script);
       for (String table : client.mapRows("SHOW TABLES", row -> row.getString(1))) {
         Path tableDirectory = Files.createDirectory(outputDirectory.resolve(table));
-        client.executeSql(DuckDb.formatCopy("FROM " + table, tableDirectory.resolve("part.parquet")));
+        client.executeSql(
+            DuckDb.formatCopy("FROM " + table, tableDirectory.resolve("part.parquet")));
       }
     }
   }

@@ -48,9 +48,12 @@ public final class SqlResources {
   }
 
   /** Returns the DuckDB statements that define the macros that all generators share. */
-static String readGeneratorMacros(long seed) { return substituteParameters(readText("generator-macros.sql"), Map.of("hash_seed", seed % 1_000_000)); }
+  static String readGeneratorMacros(long seed) {
+    return substituteParameters(
+        readText("generator-macros.sql"), Map.of("hash_seed", seed % 1_000_000));
+  }
 
-public static String readStatement(String resourceName) {
+  public static String readStatement(String resourceName) {
     return readStatements(resourceName).getFirst();
   }
 

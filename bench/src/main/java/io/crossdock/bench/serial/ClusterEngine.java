@@ -29,8 +29,10 @@ public final class ClusterEngine implements Engine {
 
   @Override
   public Execution runQuery(Query query) throws SQLException {
-TableCreation creation = TableCreation.parseStatement(query);
-if (creation != null) { client.executeSql("DROP TABLE IF EXISTS " + creation.tableName()); }
+    TableCreation creation = TableCreation.parseStatement(query);
+    if (creation != null) {
+      client.executeSql("DROP TABLE IF EXISTS " + creation.tableName());
+    }
     return Execution.runQuery(client, query);
   }
 

@@ -1,8 +1,8 @@
 package io.crossdock.bench.serial;
 
-import io.crossdock.bench.cluster.LocalCluster;
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.data.Dataset;
 import io.crossdock.bench.data.SqlResources;
 import io.crossdock.bench.query.DuckDb;
@@ -95,27 +95,34 @@ public final class DuckDbEngine implements Engine {
   }
 
   /** {@code CREATE TABLE AS} writes one Parquet file, without a table commit. */
-@Override public Execution runQuery(Query query) throws SQLException {
-TableCreation creation = TableCreation.parseStatement(query);
-if (creation == null) { return Execution.runQuery(requireNonNull(client), query); }
-Path outputFile = getOutputDirectory().resolve(creation.tableName() + ".parquet");
-Execution execution = writeRows(query, creation.selectSql(), outputFile);
-requireNonNull(client).executeSql("CREATE OR REPLACE VIEW %s AS FROM %s".formatted(creation.tableName(), SqlResources.quoteLiteral(outputFile)));
-return execution;
-}
+  @Override
+  public Execution runQuery(Query query) throws SQLException {
+    TableCreation creation = TableCreation.parseStatement(query);
+    if (creation == null) {
+      return Execution.runQuery(requireNonNull(client), query);
+    }
+    Path outputFile = getOutputDirectory().resolve(creation.tableName() + ".parquet");
+    Execution execution = writeRows(query, creation.selectSql(), outputFile);
+    requireNonNull(client)
+        .executeSql(
+            "CREATE OR REPLACE VIEW %s AS FROM %s"
+                .formatted(creation.tableName(), SqlResources.quoteLiteral(outputFile)));
+    return execution;
+  }
 
-private Execution writeRows(Query query, String selectSql, Path outputFile) {
-return Execution.runQuery(requireNonNull(client), new Query(query.name(), query.queryClass(), DuckDb.formatCopy(selectSql, outputFile)));
-}
+  private Execution writeRows(Query query, String selectSql, Path outputFile) {
+    return Execution.runQuery(
+        requireNonNull(client),
+        new Query(query.name(), query.queryClass(), DuckDb.formatCopy(selectSql, outputFile)));
+  }
 
   /** Writes the job's rows to one Parquet file, without a table commit. */
   @Override
   public List<Execution> runNightlyJob() throws IOException {
     Path outputFile = directory.resolve("enriched_events.parquet");
-    
+
     try {
-      return List.of(
-          writeRows(NightlyJob.JOB_QUERY, NightlyJob.getSelectSql(), outputFile));
+      return List.of(writeRows(NightlyJob.JOB_QUERY, NightlyJob.getSelectSql(), outputFile));
     } finally {
       Files.deleteIfExists(outputFile);
     }
@@ -132,13 +139,15 @@ return Execution.runQuery(requireNonNull(client), new Query(query.name(), query.
       }
       client = null;
       Files.deleteIfExists(getFile());
-LocalCluster.deleteDirectory(getOutputDirectory());
+      LocalCluster.deleteDirectory(getOutputDirectory());
     }
   }
 
-  private Path getOutputDirectory() { return directory.resolve("output"); }
+  private Path getOutputDirectory() {
+    return directory.resolve("output");
+  }
 
-private Path getFile() {
+  private Path getFile() {
     return directory.resolve("tables.duckdb");
   }
 }

@@ -85,11 +85,17 @@ public record Timings(String workload, List<Row> statements, Row total) {
       text.addRow(row.name(), cells);
     }
     for (Engine.Kind kind : kinds) {
-if (kind != Engine.Kind.DUCKDB) {
-double meanLogarithm = statements.stream().mapToDouble(row -> Math.log(row.getRatio(kind))).average().orElse(Double.NaN);
-text.addValue("geometric mean, " + formatKind(kind), "%.2f".formatted(Math.exp(meanLogarithm)));
-}}
-text.addValue(
+      if (kind != Engine.Kind.DUCKDB) {
+        double meanLogarithm =
+            statements.stream()
+                .mapToDouble(row -> Math.log(row.getRatio(kind)))
+                .average()
+                .orElse(Double.NaN);
+        text.addValue(
+            "geometric mean, " + formatKind(kind), "%.2f".formatted(Math.exp(meanLogarithm)));
+      }
+    }
+    text.addValue(
         "largest ratios, " + formatKind(kinds.getFirst()),
         statements.stream()
             .sorted((a, b) ->

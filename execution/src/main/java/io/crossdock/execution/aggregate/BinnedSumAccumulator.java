@@ -1,8 +1,8 @@
 package io.crossdock.execution.aggregate;
 
-import io.crossdock.vector.DoubleDouble;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.DoubleDouble;
 import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
@@ -43,7 +43,8 @@ final class BinnedSumAccumulator extends AbstractAccumulator implements SumAccum
   private static final int NAN = POSITIVE_INFINITY | NEGATIVE_INFINITY;
 
   private final int binCount;
-  private final int stride; private final DoubleDouble totalScratch = new DoubleDouble();
+  private final int stride;
+  private final DoubleDouble totalScratch = new DoubleDouble();
 
   /** For each group, its header and then its totals. */
   private long[] words = new long[0];
@@ -90,13 +91,17 @@ final class BinnedSumAccumulator extends AbstractAccumulator implements SumAccum
       topBin = (lowestBit + FRACTION_BITS) / BIN_BITS;
       raiseTopBin(base, topBin);
     }
-long sign = bits >> 63;
-// The significand has digits in three bins. If the third is above the top bin, its digit is zero.
-int lowestBin = lowestBit / BIN_BITS;
-int shift = lowestBit - lowestBin * BIN_BITS;
-int position = 1 + topBin - lowestBin;
-long upperDigits = significand >>> (BIN_BITS - shift);
-long overflow = addDigit(base, position, (significand << shift) & DIGIT_MASK, sign) | addDigit(base, position - 1, upperDigits & DIGIT_MASK, sign) | addDigit(base, position - 2, upperDigits >>> BIN_BITS, sign);
+    long sign = bits >> 63;
+    // The significand has digits in three bins. If the third is above the top bin, its digit is
+    // zero.
+    int lowestBin = lowestBit / BIN_BITS;
+    int shift = lowestBit - lowestBin * BIN_BITS;
+    int position = 1 + topBin - lowestBin;
+    long upperDigits = significand >>> (BIN_BITS - shift);
+    long overflow =
+        addDigit(base, position, (significand << shift) & DIGIT_MASK, sign)
+            | addDigit(base, position - 1, upperDigits & DIGIT_MASK, sign)
+            | addDigit(base, position - 2, upperDigits >>> BIN_BITS, sign);
     if (overflow < 0) {
       for (int index = base + 1; index < base + stride; index++) {
         addTotal(index, 0, 0);
@@ -104,11 +109,16 @@ long overflow = addDigit(base, position, (significand << shift) & DIGIT_MASK, si
     }
   }
 
-/** Ignores a {@code position} after the last bin. Returns a negative number if the total has reached 2^62 in magnitude. */
-private long addDigit(int base, int position, long digit, long sign) {
-if (position > binCount) { return 0; }
-long total = words[base + position] + ((digit ^ sign) - sign);
-words[base + position] = total;
+  /**
+   * Ignores a {@code position} after the last bin. Returns a negative number if the total has
+   * reached 2^62 in magnitude.
+   */
+  private long addDigit(int base, int position, long digit, long sign) {
+    if (position > binCount) {
+      return 0;
+    }
+    long total = words[base + position] + ((digit ^ sign) - sign);
+    words[base + position] = total;
     return total + (1L << 62);
   }
 
@@ -214,8 +224,10 @@ words[base + position] = total;
               : flags == POSITIVE_INFINITY ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);
     } else {
       double total = estimateTotal(groupId, totalScratch).roundToDouble(DoubleDouble.MAX_ERROR);
-if (!Double.isFinite(total)) { total = Math.scalb(getUnscaledTotal(groupId, binCount).doubleValue(), getExponent(groupId)); }
-ExactValues.appendFinite(output, total / (double) rowCount);
+      if (!Double.isFinite(total)) {
+        total = Math.scalb(getUnscaledTotal(groupId, binCount).doubleValue(), getExponent(groupId));
+      }
+      ExactValues.appendFinite(output, total / (double) rowCount);
     }
   }
 
@@ -223,23 +235,27 @@ ExactValues.appendFinite(output, total / (double) rowCount);
     return (words[groupId * stride] & NAN) == 0;
   }
 
-  /** Sets {@code total} and returns it. It is NaN if the group is not finite or may have carries. */
-DoubleDouble estimateTotal(int groupId, DoubleDouble total) {
-total.setSum(carries == null && isFinite(groupId) ? 0 : Double.NaN, 0);
-int exponent = getExponent(groupId);
-double unit = exponent < Double.MIN_EXPONENT ? Double.NaN : Math.scalb(1.0, exponent);
-// Balanced digits are exact as doubles, and their sum has no cancellation.
-long carry = 0;
-for (int bin = binCount; bin >= 1; bin--) {
-long word = words[groupId * stride + bin] + carry;
-carry = (word + (1L << (BIN_BITS - 1))) >> BIN_BITS;
-if (word != 0) { total.add((double) (word - (carry << BIN_BITS)) * unit, 0); }
-unit *= 0x1p40;
-}
-return carry == 0 ? total : total.add((double) carry * unit, 0);
-}
+  /**
+   * Sets {@code total} and returns it. It is NaN if the group is not finite or may have carries.
+   */
+  DoubleDouble estimateTotal(int groupId, DoubleDouble total) {
+    total.setSum(carries == null && isFinite(groupId) ? 0 : Double.NaN, 0);
+    int exponent = getExponent(groupId);
+    double unit = exponent < Double.MIN_EXPONENT ? Double.NaN : Math.scalb(1.0, exponent);
+    // Balanced digits are exact as doubles, and their sum has no cancellation.
+    long carry = 0;
+    for (int bin = binCount; bin >= 1; bin--) {
+      long word = words[groupId * stride + bin] + carry;
+      carry = (word + (1L << (BIN_BITS - 1))) >> BIN_BITS;
+      if (word != 0) {
+        total.add((double) (word - (carry << BIN_BITS)) * unit, 0);
+      }
+      unit *= 0x1p40;
+    }
+    return carry == 0 ? total : total.add((double) carry * unit, 0);
+  }
 
-/** Returns the exact total of a finite group. */
+  /** Returns the exact total of a finite group. */
   BigDecimal getTotal(int groupId) {
     // The low bins of a sum of integers are zero.
     int lastBin = binCount;

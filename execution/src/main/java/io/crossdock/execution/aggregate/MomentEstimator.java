@@ -1,6 +1,7 @@
 package io.crossdock.execution.aggregate;
 
 import io.crossdock.vector.DoubleDouble;
+
 /**
  * Computes the common statistics of {@link Moments} in double-double precision, with an error bound
  * that shows whether the result is the double nearest to the exact value.
@@ -30,8 +31,13 @@ final class MomentEstimator {
     double conditionNumber = magnitudeX / Math.abs(spreadX.getHigh());
     if (sums.length > 2) {
       double magnitudeY = computeSpread(2, groupId, count, sumY, spreadY);
-      sums[4].estimateTotal(groupId, coSpread).multiply(count, 0).subtract(product.setValue(sumX).multiply(sumY));
-      conditionNumber += magnitudeY / Math.abs(spreadY.getHigh()) + Math.sqrt(magnitudeX * magnitudeY) / Math.abs(coSpread.getHigh());
+      sums[4]
+          .estimateTotal(groupId, coSpread)
+          .multiply(count, 0)
+          .subtract(product.setValue(sumX).multiply(sumY));
+      conditionNumber +=
+          magnitudeY / Math.abs(spreadY.getHigh())
+              + Math.sqrt(magnitudeX * magnitudeY) / Math.abs(coSpread.getHigh());
     }
     DoubleDouble value =
         switch (name) {
@@ -50,14 +56,17 @@ final class MomentEstimator {
   }
 
   /** Sets {@code sum} and {@code spread}, and returns the magnitude of the spread's terms. */
-  private double computeSpread(int sumIndex, int groupId, double count, DoubleDouble sum, DoubleDouble spread) {
+  private double computeSpread(
+      int sumIndex, int groupId, double count, DoubleDouble sum, DoubleDouble spread) {
     sums[sumIndex].estimateTotal(groupId, sum);
-    double magnitude = sums[sumIndex + 1].estimateTotal(groupId, spread).multiply(count, 0).getHigh();
+    double magnitude =
+        sums[sumIndex + 1].estimateTotal(groupId, spread).multiply(count, 0).getHigh();
     spread.subtract(product.setValue(sum).multiply(sum));
     return magnitude < MAX_MAGNITUDE && magnitude > 1 / MAX_MAGNITUDE ? magnitude : Double.NaN;
   }
 
-  private static DoubleDouble divideByPairs(DoubleDouble spread, double count, double degreesOfFreedom) {
+  private static DoubleDouble divideByPairs(
+      DoubleDouble spread, double count, double degreesOfFreedom) {
     return spread.divide(count, 0).divide(degreesOfFreedom, 0);
   }
 }

@@ -20,7 +20,8 @@ final class MomentsAccumulator extends CompositeAccumulator {
   private static final int BIN_COUNT = 5;
 
   private final Moments.Statistic statistic;
-  private final int scale; private final MomentEstimator estimator;
+  private final int scale;
+  private final MomentEstimator estimator;
   private final CountAccumulator counts = addPart(new CountAccumulator(new StateWords()), 1);
 
   /** The sums of x and x², and for two arguments those of y, y² and xy. */
@@ -35,7 +36,8 @@ final class MomentsAccumulator extends CompositeAccumulator {
     sums = new BinnedSumAccumulator[getSumCount(argumentTypes.size())];
     for (int i = 0; i < sums.length; i++) {
       sums[i] = addPart(new BinnedSumAccumulator(BIN_COUNT), BIN_COUNT + 1);
-    } estimator = new MomentEstimator(name, sums);
+    }
+    estimator = new MomentEstimator(name, sums);
   }
 
   static List<DataType> getStateTypes(int argumentCount) {
@@ -98,7 +100,9 @@ final class MomentsAccumulator extends CompositeAccumulator {
   private static void addProduct(BinnedSumAccumulator sum, int groupId, double left, double right) {
     double product = left * right;
     sum.addValue(groupId, product);
-    double error = Math.fma(left, right, -product); if (error != 0 && Double.isFinite(product)) { sum.addValue(groupId, error);
+    double error = Math.fma(left, right, -product);
+    if (error != 0 && Double.isFinite(product)) {
+      sum.addValue(groupId, error);
     }
   }
 
@@ -112,10 +116,13 @@ final class MomentsAccumulator extends CompositeAccumulator {
         continue;
       }
       if (results instanceof DoubleVector doubles) {
-double estimate = estimator.estimateStatistic(groupId, (double) counts.getCount(groupId));
-if (Double.isFinite(estimate)) { doubles.appendDouble(estimate); continue; }
-}
-BigDecimal value =
+        double estimate = estimator.estimateStatistic(groupId, (double) counts.getCount(groupId));
+        if (Double.isFinite(estimate)) {
+          doubles.appendDouble(estimate);
+          continue;
+        }
+      }
+      BigDecimal value =
           statistic.computeValue(readMoments(groupId, !(results instanceof DoubleVector)));
       if (value == null) {
         results.appendNull();

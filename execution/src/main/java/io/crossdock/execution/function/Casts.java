@@ -1,11 +1,8 @@
 package io.crossdock.execution.function;
 
-import io.crossdock.vector.LongVector;
 import static io.crossdock.execution.function.Kernels.copyFirstArgument;
 import static io.crossdock.execution.function.Kernels.createInvalidArgument;
-import static io.crossdock.vector.Decimals.getHigh;
 import static io.crossdock.execution.function.Kernels.getLongs;
-import static io.crossdock.vector.Decimals.getLow;
 import static io.crossdock.execution.function.Kernels.mapRows;
 import static io.crossdock.execution.function.Kernels.mapToDouble;
 import static io.crossdock.execution.function.Kernels.mapToInteger;
@@ -13,6 +10,8 @@ import static io.crossdock.execution.function.Kernels.resetDoubles;
 import static io.crossdock.execution.function.Kernels.resetInts;
 import static io.crossdock.execution.function.Kernels.resetLongs;
 import static io.crossdock.execution.function.Trait.DENSE;
+import static io.crossdock.vector.Decimals.getHigh;
+import static io.crossdock.vector.Decimals.getLow;
 import static io.crossdock.vector.text.Dates.MICROS_PER_DAY;
 
 import io.crossdock.plan.Column;
@@ -23,6 +22,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
 import io.crossdock.vector.PhysicalType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowVector;
@@ -155,8 +155,7 @@ public final class Casts {
       return switch (to.kind()) {
         case DOUBLE -> copyFirstArgument();
         case REAL -> mapToDouble(row -> narrowToReal(row.getDouble(0)));
-        case NUMERIC ->
-            _ -> Casts::convertFloatingPointToNumeric;
+        case NUMERIC -> _ -> Casts::convertFloatingPointToNumeric;
         default -> mapToInteger(row -> roundToLong(row.getDouble(0), to));
       };
     }
@@ -164,8 +163,7 @@ public final class Casts {
       return _ -> Casts::convertToUnconstrained;
     }
     return switch (to.kind()) {
-      case DOUBLE ->
-          _ -> Casts::convertToDouble;
+      case DOUBLE -> _ -> Casts::convertToDouble;
       case REAL -> mapToDouble(row -> row.getDecimal(0).floatValue());
       default ->
           _ ->
@@ -187,24 +185,34 @@ public final class Casts {
       return;
     }
     if (arguments[0] instanceof LongVector longs) {
-long[] input = longs.getValues(); int scale = longs.getType().scale();
-for (int i = 0; i < rowCount; i++) { output[i] = Decimals.toDouble(input[i] >> 63, input[i], scale); }
-return; }
-for (int i = 0; i < rowCount; i++) { output[i] = Decimals.toDouble(arguments[0], i);
+      long[] input = longs.getValues();
+      int scale = longs.getType().scale();
+      for (int i = 0; i < rowCount; i++) {
+        output[i] = Decimals.toDouble(input[i] >> 63, input[i], scale);
+      }
+      return;
+    }
+    for (int i = 0; i < rowCount; i++) {
+      output[i] = Decimals.toDouble(arguments[0], i);
     }
   }
 
-  private static void convertFloatingPointToNumeric(FlatVector[] arguments, int rowCount, FlatVector result) {
-DataType from = arguments[0].getType();
-int digitCount = getSignificantDigits(from).getPrecision();
-FixedPrecisionMath math = new FixedPrecisionMath();
-for (int i = 0; i < rowCount; i++) {
-double value = arguments[0].getDouble(i);
-if (math.tryConvertDouble(value, digitCount) && math.result.tryRoundLong(result.getType())) { math.result.appendTo(result); }
-else { Decimals.appendBigDecimal(result, convertToDecimal(value, from)); }
-}}
+  private static void convertFloatingPointToNumeric(
+      FlatVector[] arguments, int rowCount, FlatVector result) {
+    DataType from = arguments[0].getType();
+    int digitCount = getSignificantDigits(from).getPrecision();
+    FixedPrecisionMath math = new FixedPrecisionMath();
+    for (int i = 0; i < rowCount; i++) {
+      double value = arguments[0].getDouble(i);
+      if (math.tryConvertDouble(value, digitCount) && math.result.tryRoundLong(result.getType())) {
+        math.result.appendTo(result);
+      } else {
+        Decimals.appendBigDecimal(result, convertToDecimal(value, from));
+      }
+    }
+  }
 
-private static void convertToUnconstrained(
+  private static void convertToUnconstrained(
       FlatVector[] arguments, int rowCount, FlatVector result) {
     int scale = arguments[0].getType().scale();
     for (int i = 0; i < rowCount; i++) {
@@ -231,7 +239,8 @@ private static void convertToUnconstrained(
 
   /** Converts between integer and NUMERIC types, with rounding and a range check. */
   static void rescaleExact(FlatVector[] arguments, int rowCount, FlatVector result) {
-    DataType type = result.getType(); FixedPrecisionMath math = new FixedPrecisionMath();
+    DataType type = result.getType();
+    FixedPrecisionMath math = new FixedPrecisionMath();
     for (int i = 0; i < rowCount; i++) {
       int shift = type.scale() - Decimals.getScale(arguments[0], i);
       long high = getHigh(arguments[0], i);
@@ -239,8 +248,11 @@ private static void convertToUnconstrained(
       if (Math.abs(shift) > DataType.MAX_LONG_PRECISION
           || ((shift != 0 || arguments[0] instanceof BytesVector)
               && !Decimals.fitsLong(arguments[0], i))) {
-        if (!type.isInteger() && math.tryRound(arguments[0], i, type.scale())) { math.result.appendTo(result); continue; }
-BigInteger unscaled =
+        if (!type.isInteger() && math.tryRound(arguments[0], i, type.scale())) {
+          math.result.appendTo(result);
+          continue;
+        }
+        BigInteger unscaled =
             Decimals.toBigDecimal(arguments[0], i)
                 .setScale(type.scale(), RoundingMode.HALF_UP)
                 .unscaledValue();
@@ -287,13 +299,14 @@ BigInteger unscaled =
     if (!Double.isFinite(value)) {
       throw QueryException.createUnsupported("NaN and infinity in type numeric");
     }
-    return new BigDecimal(value, getSignificantDigits(from))
-        .stripTrailingZeros();
+    return new BigDecimal(value, getSignificantDigits(from)).stripTrailingZeros();
   }
 
-  private static MathContext getSignificantDigits(DataType type) { return type.kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS; }
+  private static MathContext getSignificantDigits(DataType type) {
+    return type.kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS;
+  }
 
-private static Object convertJsonScalar(String json, DataType to) {
+  private static Object convertJsonScalar(String json, DataType to) {
     if (to.kind() == TypeKind.BOOLEAN && (json.equals("true") || json.equals("false"))) {
       return json.equals("true");
     }

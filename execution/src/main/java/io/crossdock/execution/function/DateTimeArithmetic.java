@@ -2,10 +2,10 @@ package io.crossdock.execution.function;
 
 import static io.crossdock.execution.function.Kernels.createDivisionByZero;
 import static io.crossdock.execution.function.Kernels.getLongs;
-import static io.crossdock.vector.Decimals.getLow;
 import static io.crossdock.execution.function.Kernels.mapToInteger;
 import static io.crossdock.execution.function.Kernels.resetLongs;
 import static io.crossdock.execution.function.Trait.DENSE;
+import static io.crossdock.vector.Decimals.getLow;
 import static io.crossdock.vector.text.Dates.MICROS_PER_DAY;
 
 import io.crossdock.plan.Expression;

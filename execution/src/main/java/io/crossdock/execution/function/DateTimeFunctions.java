@@ -1,13 +1,13 @@
 package io.crossdock.execution.function;
 
 import static io.crossdock.execution.function.Kernels.createInvalidArgument;
-import static io.crossdock.vector.Decimals.getHigh;
 import static io.crossdock.execution.function.Kernels.getLongs;
-import static io.crossdock.vector.Decimals.getLow;
 import static io.crossdock.execution.function.Kernels.mapToInteger;
 import static io.crossdock.execution.function.Kernels.resetLongs;
 import static io.crossdock.execution.function.Trait.INFALLIBLE;
 import static io.crossdock.execution.function.Trait.VOLATILE;
+import static io.crossdock.vector.Decimals.getHigh;
+import static io.crossdock.vector.Decimals.getLow;
 import static io.crossdock.vector.text.Dates.MICROS_PER_DAY;
 import static io.crossdock.vector.text.Dates.MICROS_PER_HOUR;
 import static io.crossdock.vector.text.Dates.MICROS_PER_MINUTE;

@@ -2,15 +2,15 @@ package io.crossdock.execution.function;
 
 import static io.crossdock.execution.function.Kernels.copyFirstArgument;
 import static io.crossdock.execution.function.Kernels.createDivisionByZero;
-import static io.crossdock.vector.Decimals.getHigh;
 import static io.crossdock.execution.function.Kernels.getLongs;
-import static io.crossdock.vector.Decimals.getLow;
 import static io.crossdock.execution.function.Kernels.mapRows;
 import static io.crossdock.execution.function.Kernels.resetLongs;
 import static io.crossdock.execution.function.Trait.DENSE;
 import static io.crossdock.execution.function.Trait.INFALLIBLE;
 import static io.crossdock.execution.function.TypeCoercion.createNumericType;
 import static io.crossdock.execution.function.TypeCoercion.getIntegerDigits;
+import static io.crossdock.vector.Decimals.getHigh;
+import static io.crossdock.vector.Decimals.getLow;
 
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
@@ -125,7 +125,10 @@ final class DecimalArithmetic {
     int leftShift = site.resultType().scale() - site.getType(0).scale();
     int rightShift = site.resultType().scale() - site.getType(1).scale();
     Kernel general =
-        DecimalKernel.createFactory(sign < 0 ? FixedPrecisionMath::trySubtract : FixedPrecisionMath::tryAdd, operands -> operands.get(0).add(sign < 0 ? operands.get(1).negate() : operands.get(1)))
+        DecimalKernel.createFactory(
+                sign < 0 ? FixedPrecisionMath::trySubtract : FixedPrecisionMath::tryAdd,
+                operands ->
+                    operands.get(0).add(sign < 0 ? operands.get(1).negate() : operands.get(1)))
             .createKernel(site);
     if (site.resultType().isUnconstrainedNumeric()
         || Math.max(leftShift, rightShift) > DataType.MAX_LONG_PRECISION) {
@@ -179,7 +182,9 @@ final class DecimalArithmetic {
 
   private static Kernel createProductKernel(CallSite site) {
     Kernel general =
-        DecimalKernel.createFactory(FixedPrecisionMath::tryMultiply, operands -> operands.get(0).multiply(operands.get(1)))
+        DecimalKernel.createFactory(
+                FixedPrecisionMath::tryMultiply,
+                operands -> operands.get(0).multiply(operands.get(1)))
             .createKernel(site);
     if (site.resultType().isUnconstrainedNumeric()) {
       return general;
@@ -206,16 +211,22 @@ final class DecimalArithmetic {
     };
   }
 
-  private static void divide(FlatVector[] arguments, int rowCount, FlatVector result) { FixedPrecisionMath math = new FixedPrecisionMath();
+  private static void divide(FlatVector[] arguments, int rowCount, FlatVector result) {
+    FixedPrecisionMath math = new FixedPrecisionMath();
     for (int i = 0; i < rowCount; i++) {
       long divisor = getLow(arguments[1], i);
-      if (divisor != 0 && Decimals.fitsLong(arguments[0], i) && Decimals.fitsLong(arguments[1], i)) {
+      if (divisor != 0
+          && Decimals.fitsLong(arguments[0], i)
+          && Decimals.fitsLong(arguments[1], i)) {
         Quotients.appendQuotient(
             result,
             getLow(arguments[0], i),
             Decimals.getScale(arguments[0], i),
             divisor,
-            Decimals.getScale(arguments[1], i)); } else if (math.tryDivide(arguments, i)) { math.result.appendTo(result); } else {
+            Decimals.getScale(arguments[1], i));
+      } else if (math.tryDivide(arguments, i)) {
+        math.result.appendTo(result);
+      } else {
         Decimals.appendBigDecimal(
             result,
             Quotients.divide(

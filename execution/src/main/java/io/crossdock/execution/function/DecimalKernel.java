@@ -1,9 +1,10 @@
 package io.crossdock.execution.function;
 
-import java.util.Arrays;
-import java.math.BigDecimal;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
+import java.math.BigDecimal;
+import java.util.Arrays;
+
 /**
  * Computes a NUMERIC result per row. It first tries an implementation in fixed precision, which
  * gives exactly the result of the {@link BigDecimal} operation or declines the row.

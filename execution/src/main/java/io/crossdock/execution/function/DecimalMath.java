@@ -10,7 +10,6 @@ import io.crossdock.vector.SqlState;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -39,16 +38,20 @@ final class DecimalMath {
     return new MathContext(BASE_PRECISION + getMaxScale(operands));
   }
 
-private static int getMaxScale(BigDecimal... operands) {
-int scale = 0;
-for (BigDecimal operand : operands) { scale = Math.max(scale, operand.scale()); }
-return Math.min(scale, Quotients.MAX_RESULT_SCALE);
-}
+  private static int getMaxScale(BigDecimal... operands) {
+    int scale = 0;
+    for (BigDecimal operand : operands) {
+      scale = Math.max(scale, operand.scale());
+    }
+    return Math.min(scale, Quotients.MAX_RESULT_SCALE);
+  }
 
-/** {@code magnitude} estimates the power of ten of the first digit of the result. */
-static int selectScale(int magnitude, int operandScale) {
-return Math.min(Math.max(Quotients.MIN_SIGNIFICANT_DIGITS - magnitude, operandScale), Quotients.MAX_RESULT_SCALE);
-}
+  /** {@code magnitude} estimates the power of ten of the first digit of the result. */
+  static int selectScale(int magnitude, int operandScale) {
+    return Math.min(
+        Math.max(Quotients.MIN_SIGNIFICANT_DIGITS - magnitude, operandScale),
+        Quotients.MAX_RESULT_SCALE);
+  }
 
   static BigDecimal computeRoundedRoot(BigDecimal value) {
     return roundResult(value.sqrt(selectContext(value)), 2 * Quotients.getWeight(value) + 1, value);
@@ -65,7 +68,6 @@ return Math.min(Math.max(Quotients.MIN_SIGNIFICANT_DIGITS - magnitude, operandSc
     return roundResult(computeLn(value, selectContext(value)), estimateLnMagnitude(value), value);
   }
 
-  
   private static BigDecimal roundResult(BigDecimal result, int magnitude, BigDecimal... operands) {
     int scale = selectScale(magnitude, getMaxScale(operands));
     // Rescaling a value like 1e-999999 is expensive.

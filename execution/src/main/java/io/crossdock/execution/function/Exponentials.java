@@ -1,9 +1,10 @@
 package io.crossdock.execution.function;
 
-import java.math.BigDecimal;
 import io.crossdock.vector.DoubleDouble;
+import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.stream.Stream;
+
 /** The exponential and the logarithm of a {@link DoubleDouble}, in place. */
 final class Exponentials {
   /** Bounds the relative error of {@link #applyExp} and the absolute error of {@link #applyLn}. */
@@ -14,7 +15,8 @@ final class Exponentials {
   private static final MathContext TABLE_PRECISION = new MathContext(45);
 
   private static final DoubleDouble STEP =
-      DoubleDouble.of(new BigDecimal("0.693147180559945309417232121458176568")).divide(TABLE_SIZE, 0);
+      DoubleDouble.of(new BigDecimal("0.693147180559945309417232121458176568"))
+          .divide(TABLE_SIZE, 0);
 
   /** Entry {@code i} is e to the power {@code i * STEP}. */
   private static final DoubleDouble[] POWERS = computePowers();
@@ -22,7 +24,11 @@ final class Exponentials {
   private Exponentials() {}
 
   private static DoubleDouble[] computePowers() {
-    BigDecimal factor = Stream.iterate(BigDecimal.TWO, root -> root.sqrt(TABLE_PRECISION)).skip(TABLE_BITS).findFirst().orElseThrow();
+    BigDecimal factor =
+        Stream.iterate(BigDecimal.TWO, root -> root.sqrt(TABLE_PRECISION))
+            .skip(TABLE_BITS)
+            .findFirst()
+            .orElseThrow();
     return Stream.iterate(BigDecimal.ONE, power -> power.multiply(factor, TABLE_PRECISION))
         .limit(TABLE_SIZE)
         .map(DoubleDouble::of)
@@ -37,7 +43,12 @@ final class Exponentials {
     // The remainder is below 0.00034, so one double suffices for the Taylor terms after the square.
     double x = value.getHigh();
     double square = x * x;
-    double tail = square * x * (1.0 / 6 + x * (1.0 / 24) + square * (1.0 / 120 + x * (1.0 / 720) + square * (1.0 / 5040)));
+    double tail =
+        square
+            * x
+            * (1.0 / 6
+                + x * (1.0 / 24)
+                + square * (1.0 / 120 + x * (1.0 / 720) + square * (1.0 / 5040)));
     int index = (int) stepCount;
     return value
         .add(square / 2, Math.fma(x, x, -square) / 2 + (x + square / 2) * value.getLow() + tail)

@@ -1,12 +1,13 @@
 package io.crossdock.execution.function;
 
+import static io.crossdock.vector.Decimals.getScale;
+
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimal128;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.DoubleDouble;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Quotients;
-import static io.crossdock.vector.Decimals.getScale;
 
 /**
  * The fast paths of {@link DecimalKernel}. Each sets {@link #result} and returns true only if its
@@ -47,14 +48,19 @@ final class FixedPrecisionMath {
     int divisorWeight = Quotients.getWeight(arguments[1], row);
     long dividendGroup = findFirstGroup(arguments[0], row, first, dividendWeight);
     long divisorGroup = findFirstGroup(arguments[1], row, second, divisorWeight);
-    int scale = Quotients.selectScale(dividendWeight - divisorWeight, dividendGroup <= divisorGroup, getMaxScale(arguments, row));
+    int scale =
+        Quotients.selectScale(
+            dividendWeight - divisorWeight,
+            dividendGroup <= divisorGroup,
+            getMaxScale(arguments, row));
     return dividendGroup > 0 && divisorGroup > 0 && first.divide(second).tryRound(scale, 0, result);
   }
 
   /** Returns the leading digit in base 10,000, or 0 if it is uncertain. */
   private static long findFirstGroup(FlatVector vector, int row, DoubleDouble value, int weight) {
     if (Decimals.fitsLong(vector, row) && getScale(vector, row) <= DataType.MAX_LONG_PRECISION) {
-      return Math.abs(Quotients.getFirstGroup(Decimals.getLow(vector, row), getScale(vector, row), weight));
+      return Math.abs(
+          Quotients.getFirstGroup(Decimals.getLow(vector, row), getScale(vector, row), weight));
     }
     double estimate = Math.abs(value.getHigh());
     for (int i = 0; i < Math.abs(weight); i++) {
@@ -70,10 +76,14 @@ final class FixedPrecisionMath {
   /** Rounds to {@code digitCount} significant digits. */
   boolean tryConvertDouble(double value, int digitCount) {
     double magnitude = Math.log10(Math.abs(value));
-return !isNearInteger(magnitude) && first.setSum(value, 0).tryRound(digitCount - 1 - (int) Math.floor(magnitude), 0, result); }
+    return !isNearInteger(magnitude)
+        && first.setSum(value, 0).tryRound(digitCount - 1 - (int) Math.floor(magnitude), 0, result);
+  }
 
   boolean trySquareRoot(FlatVector[] arguments, int row) {
-    int scale = DecimalMath.selectScale(2 * Quotients.getWeight(arguments[0], row) + 1, getScale(arguments[0], row));
+    int scale =
+        DecimalMath.selectScale(
+            2 * Quotients.getWeight(arguments[0], row) + 1, getScale(arguments[0], row));
     return first.setDecimal(arguments[0], row).takeSquareRoot().tryRound(scale, 0, result);
   }
 
@@ -85,17 +95,28 @@ return !isNearInteger(magnitude) && first.setSum(value, 0).tryRound(digitCount -
   boolean tryLn(FlatVector[] arguments, int row) {
     double magnitude = applyLn(first.setDecimal(arguments[0], row));
     return !Double.isNaN(magnitude)
-        && first.tryRound(DecimalMath.selectScale((int) magnitude, getScale(arguments[0], row)), getLnError(first), result);
+        && first.tryRound(
+            DecimalMath.selectScale((int) magnitude, getScale(arguments[0], row)),
+            getLnError(first),
+            result);
   }
 
   /** The arguments are the base, which is 10 if omitted, and the value. */
   boolean tryLog(FlatVector[] arguments, int row) {
     double magnitude =
         applyLn(first.setDecimal(arguments[arguments.length - 1], row))
-            - applyLn(arguments.length == 1 ? second.setSum(10, 0) : second.setDecimal(arguments[0], row));
+            - applyLn(
+                arguments.length == 1
+                    ? second.setSum(10, 0)
+                    : second.setDecimal(arguments[0], row));
     double error = getLnError(first) + getLnError(second);
     return !Double.isNaN(magnitude)
-        && first.divide(second).tryRound(DecimalMath.selectScale((int) magnitude, getMaxScale(arguments, row)), error, result);
+        && first
+            .divide(second)
+            .tryRound(
+                DecimalMath.selectScale((int) magnitude, getMaxScale(arguments, row)),
+                error,
+                result);
   }
 
   boolean tryPower(FlatVector[] arguments, int row) {
@@ -108,7 +129,10 @@ return !isNearInteger(magnitude) && first.setSum(value, 0).tryRound(digitCount -
     }
     boolean hasNegativeBase = isInteger && first.getHigh() < 0;
     Exponentials.applyLn(hasNegativeBase ? first.multiply(-1, 0) : first).multiply(second);
-    int scale = isInteger ? DecimalMath.selectScale(0, getScale(arguments[0], row)) : selectExpScale(getMaxScale(arguments, row));
+    int scale =
+        isInteger
+            ? DecimalMath.selectScale(0, getScale(arguments[0], row))
+            : selectExpScale(getMaxScale(arguments, row));
     boolean isCertain = tryRoundExp(scale, Math.abs(exponent) * Exponentials.MAX_ERROR);
     if (hasNegativeBase && Math.round(exponent) % 2 != 0) {
       result.negate();
@@ -119,13 +143,16 @@ return !isNearInteger(magnitude) && first.setSum(value, 0).tryRound(digitCount -
   /** Returns the scale of e to the power {@link #first}, or -1 if it is uncertain. */
   private int selectExpScale(int operandScale) {
     double magnitude = first.getHigh() * DecimalMath.LOG10_E;
-    return Math.abs(magnitude) > 0.5 && isNearInteger(magnitude) ? -1 : DecimalMath.selectScale((int) magnitude, operandScale);
+    return Math.abs(magnitude) > 0.5 && isNearInteger(magnitude)
+        ? -1
+        : DecimalMath.selectScale((int) magnitude, operandScale);
   }
 
   /** {@code exponentError} bounds the absolute error of {@link #first}. */
   private boolean tryRoundExp(int scale, double exponentError) {
     return Math.abs(first.getHigh()) < MAX_EXPONENT
-        && Exponentials.applyExp(first).tryRound(scale, Exponentials.MAX_ERROR + exponentError, result);
+        && Exponentials.applyExp(first)
+            .tryRound(scale, Exponentials.MAX_ERROR + exponentError, result);
   }
 
   /**
@@ -139,7 +166,9 @@ return !isNearInteger(magnitude) && first.setSum(value, 0).tryRound(digitCount -
       double magnitude = Math.log10(offset);
       return isNearInteger(magnitude) ? Double.NaN : Math.floor(magnitude);
     }
-    if (Math.abs(logarithm - 0.1) < INTEGER_MARGIN || Math.abs(logarithm - 10) < INTEGER_MARGIN || !(logarithm < MAX_EXPONENT)) {
+    if (Math.abs(logarithm - 0.1) < INTEGER_MARGIN
+        || Math.abs(logarithm - 10) < INTEGER_MARGIN
+        || !(logarithm < MAX_EXPONENT)) {
       return Double.NaN;
     }
     return logarithm < 0.1 ? -1 : logarithm < 10 ? 0 : 1;

@@ -48,8 +48,10 @@ final class FunctionTable {
     }
 
     /** Adds a NUMERIC overload whose result is rounded to a scale that depends on the operands. */
-    Definition addInexact(String signature, DecimalKernel.FastPath fastPath, DecimalMath.Operation operation) {
-      return add(signature, (_, _) -> DataType.NUMERIC, DecimalKernel.createFactory(fastPath, operation));
+    Definition addInexact(
+        String signature, DecimalKernel.FastPath fastPath, DecimalMath.Operation operation) {
+      return add(
+          signature, (_, _) -> DataType.NUMERIC, DecimalKernel.createFactory(fastPath, operation));
     }
 
     /** Adds an overload whose kernel calls {@code function} once per row. */

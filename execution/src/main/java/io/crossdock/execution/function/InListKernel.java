@@ -1,7 +1,7 @@
 package io.crossdock.execution.function;
 
-import static io.crossdock.vector.Decimals.getLow;
 import static io.crossdock.execution.function.Kernels.resetBooleans;
+import static io.crossdock.vector.Decimals.getLow;
 
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;

@@ -51,7 +51,8 @@ final class MathFunctions {
         .add("double -> double", mapDouble(x -> Math.sqrt(checkRadicand(x))))
         .addInexact(
             "numeric -> numeric",
-            FixedPrecisionMath::trySquareRoot, operands -> {
+            FixedPrecisionMath::trySquareRoot,
+            operands -> {
               checkRadicand(operands.getFirst().signum());
               return DecimalMath.computeRoundedRoot(operands.getFirst());
             });
@@ -62,23 +63,29 @@ final class MathFunctions {
         .define("exp", "e to the given power.")
         .add("double -> double", mapDouble(x -> checkRange(StrictMath.exp(x), Double.isFinite(x))))
         .addInexact(
-            "numeric -> numeric", FixedPrecisionMath::tryExp, operands -> DecimalMath.computeRoundedExp(operands.getFirst()));
+            "numeric -> numeric",
+            FixedPrecisionMath::tryExp,
+            operands -> DecimalMath.computeRoundedExp(operands.getFirst()));
     table
         .define("ln", "Natural logarithm.")
         .add("double -> double", mapDouble(x -> StrictMath.log(checkLogarithmArgument(x))))
         .addInexact(
-            "numeric -> numeric", FixedPrecisionMath::tryLn, operands -> DecimalMath.computeRoundedLn(operands.getFirst()));
+            "numeric -> numeric",
+            FixedPrecisionMath::tryLn,
+            operands -> DecimalMath.computeRoundedLn(operands.getFirst()));
     table
         .define("log, log10", "Logarithm to base 10.")
         .add("double -> double", mapDouble(x -> StrictMath.log10(checkLogarithmArgument(x))))
         .addInexact(
             "numeric -> numeric",
-            FixedPrecisionMath::tryLog, operands -> DecimalMath.computeRoundedLog(BigDecimal.TEN, operands.getFirst()));
+            FixedPrecisionMath::tryLog,
+            operands -> DecimalMath.computeRoundedLog(BigDecimal.TEN, operands.getFirst()));
     table
         .define("log", "Logarithm of the second argument to the base of the first.")
         .addInexact(
             "numeric, numeric -> numeric",
-            FixedPrecisionMath::tryLog, operands -> DecimalMath.computeRoundedLog(operands.get(0), operands.get(1)));
+            FixedPrecisionMath::tryLog,
+            operands -> DecimalMath.computeRoundedLog(operands.get(0), operands.get(1)));
     table
         .define("^, power, pow", "Exponentiation.")
         .add(
@@ -86,7 +93,8 @@ final class MathFunctions {
             mapToDouble(row -> computePower(row.getDouble(0), row.getDouble(1))))
         .addInexact(
             "numeric, numeric -> numeric",
-            FixedPrecisionMath::tryPower, operands -> DecimalMath.computeRoundedPower(operands.get(0), operands.get(1)));
+            FixedPrecisionMath::tryPower,
+            operands -> DecimalMath.computeRoundedPower(operands.get(0), operands.get(1)));
     table
         .define("factorial", "Factorial, up to 33.")
         .add(

@@ -48,7 +48,8 @@ public final class BroadcastJoinSource extends SequentialSource {
             new JoinTableBuilder(
                 join,
                 new OperatorMemory(sharedBuilds.createReservation(), context),
-                JoinTableBuilder.OverflowPolicy.STOP, context.getEvaluationContext());
+                JoinTableBuilder.OverflowPolicy.STOP,
+                context.getEvaluationContext());
         buildSource = buildFactory.get();
         yield builder.createLoader(buildSource);
       }

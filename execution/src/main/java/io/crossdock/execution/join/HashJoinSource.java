@@ -103,7 +103,8 @@ public final class HashJoinSource extends SequentialSource {
             new OperatorMemory(context),
             blockOutcomes == null
                 ? JoinTableBuilder.OverflowPolicy.STOP
-                : JoinTableBuilder.OverflowPolicy.INDEX_PREFIX, context.getEvaluationContext());
+                : JoinTableBuilder.OverflowPolicy.INDEX_PREFIX,
+            context.getEvaluationContext());
     nextStep = this::startProbe;
     return builder.createLoader(buildSource);
   }

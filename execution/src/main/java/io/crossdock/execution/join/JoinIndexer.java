@@ -1,10 +1,10 @@
 package io.crossdock.execution.join;
 
-import io.crossdock.plan.EvaluationContext;
 import io.crossdock.execution.hash.GroupTable;
 import io.crossdock.execution.hash.ValueRange;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
@@ -29,7 +29,9 @@ final class JoinIndexer {
     FIND_PAGES,
     INSERT_KEYS,
     COUNT_ROWS,
-    PLACE_ROWS, SORT_ROWS, DONE
+    PLACE_ROWS,
+    SORT_ROWS,
+    DONE
   }
 
   private final PlanNode.Join join;
@@ -42,17 +44,27 @@ final class JoinIndexer {
   private final @Nullable KeySummary[] summaries;
   private final @Nullable PartialKeyIndex partialKeys;
   private final int[] sliceKeyIds;
-  private final long[] valueScratch; private final EvaluationContext context;
+  private final long[] valueScratch;
+  private final EvaluationContext context;
 
   /** The key id of each row; null while it equals the row. */
   private int @Nullable [] keyIds;
 
   private JoinTable.@Nullable RowIndex rowIndex;
-  private @Nullable RangeIndexer rangeIndexer; private @Nullable RangeIndex rangeIndex; private Phase phase = Phase.INSERT_KEYS;
+  private @Nullable RangeIndexer rangeIndexer;
+  private @Nullable RangeIndex rangeIndex;
+  private Phase phase = Phase.INSERT_KEYS;
   private int offset;
   private boolean hasNullKey;
 
-  JoinIndexer(PlanNode.Join join, BuildColumn[] columns, int rowCount, List<ValueRange> keyRanges, EvaluationContext context) { this.join = join; this.context = context;
+  JoinIndexer(
+      PlanNode.Join join,
+      BuildColumn[] columns,
+      int rowCount,
+      List<ValueRange> keyRanges,
+      EvaluationContext context) {
+    this.join = join;
+    this.context = context;
     this.columns = columns;
     this.rowCount = rowCount;
     keyIndexes = JoinSemantics.getBuildKeyIndexes(join);
@@ -85,7 +97,10 @@ final class JoinIndexer {
   /** Returns the bytes that indexing {@code rowCount} rows needs, besides a copy of the keys. */
   static long estimateBytes(PlanNode.Join join, int rowCount) {
     return GroupTable.estimateIndexBytes(rowCount)
-        + (long) rowCount * Long.BYTES + (RangeCondition.findCondition(join) == null ? 0 : (long) rowCount * RangeIndexer.BYTES_PER_ROW)
+        + (long) rowCount * Long.BYTES
+        + (RangeCondition.findCondition(join) == null
+            ? 0
+            : (long) rowCount * RangeIndexer.BYTES_PER_ROW)
         + (JoinSemantics.testsNullKeyPairs(join)
             ? PartialKeyIndex.estimateBytes(join.keys().size(), rowCount)
             : 0);
@@ -102,8 +117,11 @@ final class JoinIndexer {
       case INSERT_KEYS -> insertKeys(count);
       case COUNT_ROWS -> countRows(count);
       case PLACE_ROWS -> placeRows(count);
-      case SORT_ROWS -> { rangeIndex = Objects.requireNonNull(rangeIndexer).runStep(); return rangeIndex == null ? null : createTable(); }
-case DONE -> {
+      case SORT_ROWS -> {
+        rangeIndex = Objects.requireNonNull(rangeIndexer).runStep();
+        return rangeIndex == null ? null : createTable();
+      }
+      case DONE -> {
         return createTable();
       }
     }
@@ -181,14 +199,20 @@ case DONE -> {
     } else if (phase == Phase.COUNT_ROWS) {
       int[] offsets = Objects.requireNonNull(rowIndex).offsets();
       RangeCondition condition = RangeCondition.findCondition(join);
-if (condition != null && RangeIndexer.hasLargeGroups(offsets, rowCount)) { rangeIndexer = new RangeIndexer(join, condition, columns, Objects.requireNonNull(keyIds), rowIndex.rows(), context); }
-for (int i = 1; i < offsets.length; i++) {
+      if (condition != null && RangeIndexer.hasLargeGroups(offsets, rowCount)) {
+        rangeIndexer =
+            new RangeIndexer(
+                join, condition, columns, Objects.requireNonNull(keyIds), rowIndex.rows(), context);
+      }
+      for (int i = 1; i < offsets.length; i++) {
         offsets[i] += offsets[i - 1];
       }
       phase = Phase.PLACE_ROWS;
-if (rangeIndexer != null) {
-// Sorting does not advance the offsets.
-System.arraycopy(offsets, 1, offsets, 0, offsets.length - 1); phase = Phase.SORT_ROWS; }
+      if (rangeIndexer != null) {
+        // Sorting does not advance the offsets.
+        System.arraycopy(offsets, 1, offsets, 0, offsets.length - 1);
+        phase = Phase.SORT_ROWS;
+      }
     } else {
       phase = Phase.DONE;
     }
@@ -219,6 +243,13 @@ System.arraycopy(offsets, 1, offsets, 0, offsets.length - 1); phase = Phase.SORT
       partialKeys.linkEntries();
     }
     return new JoinTable(
-        keys, keptColumns, rowCount, rowIndex, rangeIndex, hasNullKey, partialKeys, List.copyOf(filters));
+        keys,
+        keptColumns,
+        rowCount,
+        rowIndex,
+        rangeIndex,
+        hasNullKey,
+        partialKeys,
+        List.copyOf(filters));
   }
 }

@@ -1,6 +1,5 @@
 package io.crossdock.execution.join;
 
-import java.util.Objects;
 import io.crossdock.execution.hash.KeyLookup;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.plan.EvaluationContext;
@@ -13,6 +12,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,8 @@ public final class JoinProbeOperator implements Operator {
   private final JoinTable table;
   private final KeyLookup lookup;
   private final int[] keyIndexes;
-  private final PairCursor cursor; private final @Nullable RangeCursor rangeCursor;
+  private final PairCursor cursor;
+  private final @Nullable RangeCursor rangeCursor;
   private final PairGatherer outputGatherer;
   private final @Nullable PairCondition condition;
   private final @Nullable ProbeOutcomes earlierOutcomes;
@@ -68,7 +69,15 @@ public final class JoinProbeOperator implements Operator {
     condition = predicate == null ? null : new PairCondition(join, table, predicate, context);
     needsOutcomes = type == JoinType.SEMI || JoinSemantics.keepsUnmatchedProbeRows(type);
     matchedBuildRows = new boolean[type.tracksBuildMatches() ? table.rowCount : 0];
-rangeCursor = table.rangeIndex == null ? null : new RangeCursor(join, table.rangeIndex, Objects.requireNonNull(table.rowIndex), matchedBuildRows, context);
+    rangeCursor =
+        table.rangeIndex == null
+            ? null
+            : new RangeCursor(
+                join,
+                table.rangeIndex,
+                Objects.requireNonNull(table.rowIndex),
+                matchedBuildRows,
+                context);
   }
 
   @Override
@@ -90,7 +99,10 @@ rangeCursor = table.rangeIndex == null ? null : new RangeCursor(join, table.rang
     cursor.reset();
     if (JoinSemantics.visitsPairs(join)) {
       Arrays.fill(outcomes, 0, rowCount, PairCursor.UNMATCHED);
-      phase = Phase.EQUAL_KEY_PAIRS; if (rangeCursor != null) { rangeCursor.startBatch(batch, keyIds); }
+      phase = Phase.EQUAL_KEY_PAIRS;
+      if (rangeCursor != null) {
+        rangeCursor.startBatch(batch, keyIds);
+      }
     } else {
       for (int row = 0; row < rowCount; row++) {
         outcomes[row] = (byte) (~(keyIds[row] >> 31) & PairCursor.MATCHED);
@@ -138,8 +150,11 @@ rangeCursor = table.rangeIndex == null ? null : new RangeCursor(join, table.rang
       markBuildKeys(batch.rowCount());
       input = null;
     } else {
-      count = rangeCursor != null ? rangeCursor.findPairs(cursor.probeRows, cursor.buildRows, outcomes) : cursor.findPairs(
-              keyIds, batch.rowCount(), needsOutcomes && !outputsPairs ? outcomes : null);
+      count =
+          rangeCursor != null
+              ? rangeCursor.findPairs(cursor.probeRows, cursor.buildRows, outcomes)
+              : cursor.findPairs(
+                  keyIds, batch.rowCount(), needsOutcomes && !outputsPairs ? outcomes : null);
       if (condition != null && count > 0) {
         count = condition.filterPairs(batch, cursor, count, outcomes);
       }

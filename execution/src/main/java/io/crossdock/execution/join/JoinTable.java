@@ -22,8 +22,8 @@ public final class JoinTable {
   /** The rows grouped by key id, or null if each key id is its only row. */
   final @Nullable RowIndex rowIndex;
 
-/** Null unless the filter has a {@link RangeCondition} and the keys have many rows each. */
-final @Nullable RangeIndex rangeIndex;
+  /** Null unless the filter has a {@link RangeCondition} and the keys have many rows each. */
+  final @Nullable RangeIndex rangeIndex;
 
   /** For a MARK join, whether a row has NULL in a key that does not match NULL. */
   final boolean hasNullKey;
@@ -43,13 +43,16 @@ final @Nullable RangeIndex rangeIndex;
       GroupTable keys,
       @Nullable BuildColumn[] columns,
       int rowCount,
-      @Nullable RowIndex rowIndex, @Nullable RangeIndex rangeIndex, boolean hasNullKey,
+      @Nullable RowIndex rowIndex,
+      @Nullable RangeIndex rangeIndex,
+      boolean hasNullKey,
       @Nullable PartialKeyIndex partialKeys,
       List<RuntimeFilter> runtimeFilters) {
     this.keys = keys;
     this.columns = columns;
     this.rowCount = rowCount;
-    this.rowIndex = rowIndex; this.rangeIndex = rangeIndex;
+    this.rowIndex = rowIndex;
+    this.rangeIndex = rangeIndex;
     this.hasNullKey = hasNullKey;
     this.partialKeys = partialKeys;
     this.runtimeFilters = runtimeFilters;
@@ -70,7 +73,7 @@ final @Nullable RangeIndex rangeIndex;
     long byteCount =
         keys.getRetainedBytes() + (partialKeys == null ? 0 : partialKeys.getRetainedBytes());
     byteCount += rangeIndex == null ? 0 : rangeIndex.getRetainedBytes();
-for (BuildColumn column : columns) {
+    for (BuildColumn column : columns) {
       byteCount += column == null ? 0 : column.getRetainedBytes();
     }
     for (RuntimeFilter filter : runtimeFilters) {

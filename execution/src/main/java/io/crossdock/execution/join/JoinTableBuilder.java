@@ -1,11 +1,11 @@
 package io.crossdock.execution.join;
 
-import io.crossdock.plan.EvaluationContext;
 import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.execution.hash.ValueRange;
 import io.crossdock.execution.operator.BatchSource;
 import io.crossdock.execution.operator.OperatorMemory;
 import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DictionaryVector;
@@ -39,7 +39,8 @@ public final class JoinTableBuilder implements AutoCloseable {
 
   private final PlanNode.Join join;
   private final OperatorMemory memory;
-  private final OverflowPolicy policy; private final EvaluationContext context;
+  private final OverflowPolicy policy;
+  private final EvaluationContext context;
   private final int[] keyIndexes;
   private final List<ValueRange> keyRanges = new ArrayList<>();
   private BuildColumn[] columns;
@@ -52,7 +53,9 @@ public final class JoinTableBuilder implements AutoCloseable {
   private @Nullable JoinTable table;
 
   /** Takes ownership of {@code memory}. */
-  public JoinTableBuilder(PlanNode.Join join, OperatorMemory memory, OverflowPolicy policy, EvaluationContext context) { this.context = context;
+  public JoinTableBuilder(
+      PlanNode.Join join, OperatorMemory memory, OverflowPolicy policy, EvaluationContext context) {
+    this.context = context;
     this.join = join;
     this.memory = memory;
     this.policy = policy;

@@ -1,18 +1,19 @@
 package io.crossdock.execution.join;
 
-import java.util.ArrayList;
+import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
-import java.util.Comparator;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
-import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.JoinType;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.crossdock.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The inequalities of a join's filter that a {@link RangeIndex} can search. The join still
  * evaluates its whole filter on the rows that the index returns.
@@ -25,11 +26,16 @@ import java.util.Set;
  */
 record RangeCondition(Bound end, @Nullable Bound start, @Nullable Bound secondary) {
   /** {@code buildOperand} is below {@code probeOperand} if {@code isUpper}, and otherwise above. */
-  record Bound(Expression buildOperand, Expression probeOperand, boolean isUpper, boolean isStrict) {}
+  record Bound(
+      Expression buildOperand, Expression probeOperand, boolean isUpper, boolean isStrict) {}
 
   /** Returns null if no conjunct of the filter is an inequality between the two inputs. */
   static @Nullable RangeCondition findCondition(PlanNode.Join join) {
-    List<Bound> bounds = listRequiredConjuncts(join).stream().map(conjunct -> parseBound(join, conjunct)).filter(Objects::nonNull).toList();
+    List<Bound> bounds =
+        listRequiredConjuncts(join).stream()
+            .map(conjunct -> parseBound(join, conjunct))
+            .filter(Objects::nonNull)
+            .toList();
     for (Bound end : bounds) {
       for (Bound start : bounds) {
         if (end.isUpper() && !start.isUpper() && start.buildOperand().equals(end.buildOperand())) {
@@ -37,7 +43,9 @@ record RangeCondition(Bound end, @Nullable Bound start, @Nullable Bound secondar
         }
       }
     }
-    return bounds.isEmpty() ? null : new RangeCondition(bounds.getFirst(), null, findSecondary(bounds, bounds.getFirst()));
+    return bounds.isEmpty()
+        ? null
+        : new RangeCondition(bounds.getFirst(), null, findSecondary(bounds, bounds.getFirst()));
   }
 
   /** Prefers the opposite direction, which the two ends of an interval have. */
@@ -64,7 +72,9 @@ record RangeCondition(Bound end, @Nullable Bound start, @Nullable Bound secondar
   }
 
   private static @Nullable Bound parseBound(PlanNode.Join join, Expression conjunct) {
-    if (!(conjunct instanceof Expression.Comparison(ComparisonOperator operator, Expression left, Expression right))
+    if (!(conjunct
+            instanceof
+            Expression.Comparison(ComparisonOperator operator, Expression left, Expression right))
         || operator.matchesOrder(-1) == operator.matchesOrder(1)
         || left.type().isNested()
         || !FunctionRegistry.isDeterministic(conjunct)) {

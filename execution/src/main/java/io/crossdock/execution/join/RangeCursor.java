@@ -1,11 +1,12 @@
 package io.crossdock.execution.join;
 
-import io.crossdock.plan.EvaluationContext;
 import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.execution.hash.IdSelection;
-import org.jspecify.annotations.Nullable;
+import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.RowBatch;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Enumerates the candidate pairs of a probe batch in a {@link RangeIndex}, from the end of each
  * row's range. If one match decides a row, it visits the undecided rows in rounds, with twice as
@@ -21,8 +22,8 @@ final class RangeCursor {
   private final boolean[] matchedBuildRows;
 
   /**
-   * Null unless the join outputs only build rows, which need not match twice. Entry {@code p} is
-   * a number of positions, from {@code p} down, whose rows are known to be matched.
+   * Null unless the join outputs only build rows, which need not match twice. Entry {@code p} is a
+   * number of positions, from {@code p} down, whose rows are known to be matched.
    */
   private final int @Nullable [] matchedRunLengths;
 
@@ -40,7 +41,12 @@ final class RangeCursor {
   private int keptCount;
   private int pairsPerRow;
 
-  RangeCursor(PlanNode.Join join, RangeIndex index, JoinTable.RowIndex rowIndex, boolean[] matchedBuildRows, EvaluationContext context) {
+  RangeCursor(
+      PlanNode.Join join,
+      RangeIndex index,
+      JoinTable.RowIndex rowIndex,
+      boolean[] matchedBuildRows,
+      EvaluationContext context) {
     this.index = index;
     this.rowIndex = rowIndex;
     this.matchedBuildRows = matchedBuildRows;
@@ -48,13 +54,18 @@ final class RangeCursor {
     matchedRunLengths = join.type().outputsLeftColumns() ? null : new int[matchedBuildRows.length];
     ExpressionCompiler compiler = new ExpressionCompiler(join.left().getOutputColumns(), context);
     RangeCondition.Bound end = index.condition.end();
-    endEncoder = new RangeKeyEncoder(compiler, end.probeOperand(), end.isUpper(), false, end.isStrict());
+    endEncoder =
+        new RangeKeyEncoder(compiler, end.probeOperand(), end.isUpper(), false, end.isStrict());
     startEncoder = createMinimumEncoder(compiler, index.condition.start());
     secondaryEncoder = createMinimumEncoder(compiler, index.condition.secondary());
   }
 
-  private static @Nullable RangeKeyEncoder createMinimumEncoder(ExpressionCompiler compiler, RangeCondition.@Nullable Bound bound) {
-    return bound == null ? null : new RangeKeyEncoder(compiler, bound.probeOperand(), !bound.isUpper(), true, bound.isStrict());
+  private static @Nullable RangeKeyEncoder createMinimumEncoder(
+      ExpressionCompiler compiler, RangeCondition.@Nullable Bound bound) {
+    return bound == null
+        ? null
+        : new RangeKeyEncoder(
+            compiler, bound.probeOperand(), !bound.isUpper(), true, bound.isStrict());
   }
 
   /** Finds the range of each row of {@code batch}. A row with a negative key id has none. */
@@ -117,10 +128,13 @@ final class RangeCursor {
     return count;
   }
 
-  /** Returns the last candidate of {@code row} up to {@code last}, or a position below its range. */
+  /**
+   * Returns the last candidate of {@code row} up to {@code last}, or a position below its range.
+   */
   private int findCandidate(int row, int last) {
     while (true) {
-      int position = secondaryEncoder == null ? last : index.findLastPosition(starts[row], last, keys[row]);
+      int position =
+          secondaryEncoder == null ? last : index.findLastPosition(starts[row], last, keys[row]);
       if (matchedRunLengths == null || position < starts[row] || !isMatched(position)) {
         return position;
       }

@@ -3,6 +3,7 @@ package io.crossdock.execution.join;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+
 /**
  * The search structures of a {@link RangeCondition}. A position is an index into the rows of the
  * table's {@link JoinTable.RowIndex}. Immutable.
@@ -10,6 +11,7 @@ import java.util.List;
 final class RangeIndex {
   /** The keys of one tree node fill a cache line. */
   private static final int FAN_OUT_BITS = 3;
+
   private static final int FAN_OUT = 1 << FAN_OUT_BITS;
 
   final RangeCondition condition;
@@ -20,10 +22,13 @@ final class RangeIndex {
   /** Level 0 has the secondary keys by position, and each further level the maxima of its nodes. */
   private final long[][] maxima;
 
-/** By position, the greatest secondary key since the first row of the equality key. */
-private final long[] runningMaxima;
+  /** By position, the greatest secondary key since the first row of the equality key. */
+  private final long[] runningMaxima;
 
-  RangeIndex(RangeCondition condition, long[] sortKeys, long[] secondaryKeys, long[] runningMaxima) { this.condition = condition; this.runningMaxima = runningMaxima;
+  RangeIndex(
+      RangeCondition condition, long[] sortKeys, long[] secondaryKeys, long[] runningMaxima) {
+    this.condition = condition;
+    this.runningMaxima = runningMaxima;
     this.sortKeys = sortKeys;
     List<long[]> levels = new ArrayList<>();
     levels.add(secondaryKeys);
@@ -44,16 +49,19 @@ private final long[] runningMaxima;
 
   /**
    * For each of the first {@code count} of {@code rows}, advances {@code positions[row]} past the
-   * sort keys below {@code keys[row]}, and equal ones if {@code skipsEqual}, by at most {@code lengths[row]}, which must be positive
-   * and is overwritten. The binary searches are interleaved so that their cache misses overlap.
+   * sort keys below {@code keys[row]}, and equal ones if {@code skipsEqual}, by at most {@code
+   * lengths[row]}, which must be positive and is overwritten. The binary searches are interleaved
+   * so that their cache misses overlap.
    */
-  void skipKeys(int[] rows, int count, long[] keys, boolean skipsEqual, int[] positions, int[] lengths) {
+  void skipKeys(
+      int[] rows, int count, long[] keys, boolean skipsEqual, int[] positions, int[] lengths) {
     for (int lengthBits = 2; lengthBits > 1; ) {
       lengthBits = 0;
       for (int i = 0; i < count; i++) {
         int row = rows[i];
         int half = lengths[row] >>> 1;
-        positions[row] += half & computeSkipMask(sortKeys[positions[row] + half], keys[row], skipsEqual);
+        positions[row] +=
+            half & computeSkipMask(sortKeys[positions[row] + half], keys[row], skipsEqual);
         lengths[row] -= half;
         lengthBits |= lengths[row];
       }
@@ -64,9 +72,11 @@ private final long[] runningMaxima;
     }
   }
 
-  private static int computeSkipMask(long sortKey, long key, boolean skipsEqual) { return skipsEqual ? ~computeLessMask(key, sortKey) : computeLessMask(sortKey, key); }
+  private static int computeSkipMask(long sortKey, long key, boolean skipsEqual) {
+    return skipsEqual ? ~computeLessMask(key, sortKey) : computeLessMask(sortKey, key);
+  }
 
-/** Returns -1 if {@code left < right} and otherwise 0, without a branch. */
+  /** Returns -1 if {@code left < right} and otherwise 0, without a branch. */
   private static int computeLessMask(long left, long right) {
     long difference = left - right;
     return (int) ((difference ^ ((left ^ right) & (difference ^ left))) >> 63);
@@ -77,12 +87,17 @@ private final long[] runningMaxima;
    * {@code minKey}, or a position below {@code start}.
    */
   int findLastPosition(int start, int last, long minKey) {
-    if (last < start || runningMaxima[last] < minKey) { return -1; }
-return maxima[0][last] >= minKey ? last : searchTree(last, minKey); }
+    if (last < start || runningMaxima[last] < minKey) {
+      return -1;
+    }
+    return maxima[0][last] >= minKey ? last : searchTree(last, minKey);
+  }
 
-/** Requires a position up to {@code last} whose secondary key is at least {@code minKey}. */
-private int searchTree(int last, long minKey) {
-int level = 0; int index = last; while (true) {
+  /** Requires a position up to {@code last} whose secondary key is at least {@code minKey}. */
+  private int searchTree(int last, long minKey) {
+    int level = 0;
+    int index = last;
+    while (true) {
       if (maxima[level][index] >= minKey) {
         if (level == 0) {
           return index;
@@ -95,9 +110,13 @@ int level = 0; int index = last; while (true) {
       } else {
         index--;
       }
-    } }
+    }
+  }
 
- long getRetainedBytes() {
-    return Long.BYTES * ((long) sortKeys.length + runningMaxima.length + Arrays.stream(maxima).mapToLong(level -> level.length).sum());
+  long getRetainedBytes() {
+    return Long.BYTES
+        * ((long) sortKeys.length
+            + runningMaxima.length
+            + Arrays.stream(maxima).mapToLong(level -> level.length).sum());
   }
 }

@@ -1,21 +1,22 @@
 package io.crossdock.execution.join;
 
-import java.util.Arrays;
+import io.crossdock.execution.expression.ExpressionCompiler;
+import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.sort.BatchSorter;
 import io.crossdock.plan.Column;
-import io.crossdock.execution.operator.ColumnLayout;
-import io.crossdock.vector.DataType;
 import io.crossdock.plan.EvaluationContext;
-import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.plan.Expressions;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
-import java.util.List;
 import io.crossdock.vector.LongVector;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.RowBatch;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Sorts a build side by equality key and range key, in steps of bounded size. */
 final class RangeIndexer {
   /** Both keys by row and by position, the running maxima, and the sorter's words. */
@@ -25,7 +26,8 @@ final class RangeIndexer {
   private static final int MIN_ROWS_PER_KEY = 16;
 
   private static final List<Column> SORT_COLUMNS =
-      List.of(new Column(0, "key_id", DataType.INTEGER), new Column(1, "sort_key", DataType.BIGINT));
+      List.of(
+          new Column(0, "key_id", DataType.INTEGER), new Column(1, "sort_key", DataType.BIGINT));
 
   private final RangeCondition condition;
   private final BuildColumn[] columns;
@@ -44,7 +46,13 @@ final class RangeIndexer {
   private int gatheredCount;
 
   /** Fills {@code rows} with the build rows in order. {@code keyIds} has the key id of each row. */
-  RangeIndexer(PlanNode.Join join, RangeCondition condition, BuildColumn[] buildColumns, int[] keyIds, int[] rows, EvaluationContext context) {
+  RangeIndexer(
+      PlanNode.Join join,
+      RangeCondition condition,
+      BuildColumn[] buildColumns,
+      int[] keyIds,
+      int[] rows,
+      EvaluationContext context) {
     this.condition = condition;
     this.keyIds = keyIds;
     this.rows = rows;
@@ -53,11 +61,19 @@ final class RangeIndexer {
     Set<Column> operandColumns = Expressions.findColumns(end.buildOperand());
     Expressions.collectColumns(secondary == null ? null : secondary.buildOperand(), operandColumns);
     List<Column> layout = List.copyOf(operandColumns);
-    columns = layout.stream().map(column -> buildColumns[ColumnLayout.getIndex(join.right().getOutputColumns(), column)]).toArray(BuildColumn[]::new);
+    columns =
+        layout.stream()
+            .map(column ->
+                buildColumns[ColumnLayout.getIndex(join.right().getOutputColumns(), column)])
+            .toArray(BuildColumn[]::new);
     slices = layout.stream().map(column -> FlatVector.create(column.type())).toList();
     ExpressionCompiler compiler = new ExpressionCompiler(layout, context);
     sortEncoder = new RangeKeyEncoder(compiler, end.buildOperand(), end.isUpper(), true, false);
-    secondaryEncoder = secondary == null ? null : new RangeKeyEncoder(compiler, secondary.buildOperand(), !secondary.isUpper(), false, false);
+    secondaryEncoder =
+        secondary == null
+            ? null
+            : new RangeKeyEncoder(
+                compiler, secondary.buildOperand(), !secondary.isUpper(), false, false);
     sortKeysByRow.reset(rows.length);
     sortKeys = new long[rows.length];
     secondaryKeys = new long[secondary == null ? 0 : rows.length];
@@ -67,7 +83,8 @@ final class RangeIndexer {
 
   /** Weights each key by its rows, because a frequent build key is often a frequent probe key. */
   static boolean hasLargeGroups(int[] rowCountsByKey, int rowCount) {
-    return Arrays.stream(rowCountsByKey).mapToLong(count -> (long) count * count).sum() >= (long) MIN_ROWS_PER_KEY * rowCount;
+    return Arrays.stream(rowCountsByKey).mapToLong(count -> (long) count * count).sum()
+        >= (long) MIN_ROWS_PER_KEY * rowCount;
   }
 
   /** Does one step, and returns the index after the last. */

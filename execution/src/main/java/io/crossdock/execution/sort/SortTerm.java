@@ -1,6 +1,5 @@
 package io.crossdock.execution.sort;
 
-import java.util.UUID;
 import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
@@ -13,6 +12,7 @@ import io.crossdock.vector.Intervals;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.ValueOrder;
 import io.crossdock.vector.text.Utf8;
+import java.util.UUID;
 
 /**
  * One column of a row order, and its normalized key: a sequence of 64-bit words whose signed order
@@ -21,7 +21,8 @@ import io.crossdock.vector.text.Utf8;
  * @param isBitwise true to order by representation, which separates equal values that print
  *     differently: -0.0 and 0.0, or 1 day and 24 hours
  */
-public record SortTerm(int columnIndex, boolean isAscending, boolean nullsFirst, boolean isBitwise) {
+public record SortTerm(
+    int columnIndex, boolean isAscending, boolean nullsFirst, boolean isBitwise) {
   private static final int BYTES_PER_WORD = 7;
 
   int compareRows(ColumnVector left, int leftRow, ColumnVector right, int rightRow) {

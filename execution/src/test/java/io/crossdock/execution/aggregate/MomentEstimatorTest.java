@@ -1,17 +1,18 @@
 package io.crossdock.execution.aggregate;
 
-import java.util.Collections;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.execution.testing.TestRows;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.FlatVector;
-import java.util.stream.IntStream;
+import io.crossdock.vector.RowBatch;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import io.crossdock.vector.RowBatch;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import io.crossdock.execution.testing.TestRows;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class MomentEstimatorTest {
   private static final int GROUP_COUNT = 1_000;
@@ -25,15 +26,23 @@ class MomentEstimatorTest {
 
   /** The estimator declines an unknown name, so that accumulator always computes exactly. */
   private static void checkStatistic(String name, Moments.Statistic statistic, int argumentCount) {
-    assertThat(computeResults(name, statistic, argumentCount)).as(name).isEqualTo(computeResults("unknown", statistic, argumentCount));
+    assertThat(computeResults(name, statistic, argumentCount))
+        .as(name)
+        .isEqualTo(computeResults("unknown", statistic, argumentCount));
   }
 
-  private static List<List<Object>> computeResults(String name, Moments.Statistic statistic, int argumentCount) {
+  private static List<List<Object>> computeResults(
+      String name, Moments.Statistic statistic, int argumentCount) {
     Random random = new Random(1);
     int[] groupIds = random.ints(ROW_COUNT, 0, GROUP_COUNT).toArray();
-    Accumulator accumulator = new MomentsAccumulator(name, Collections.nCopies(argumentCount, DataType.DOUBLE), statistic);
+    Accumulator accumulator =
+        new MomentsAccumulator(
+            name, Collections.nCopies(argumentCount, DataType.DOUBLE), statistic);
     accumulator.ensureGroupCount(GROUP_COUNT);
-    accumulator.addRows(groupIds, Stream.generate(() -> generateValues(groupIds, random)).limit(argumentCount).toList(), ROW_COUNT);
+    accumulator.addRows(
+        groupIds,
+        Stream.generate(() -> generateValues(groupIds, random)).limit(argumentCount).toList(),
+        ROW_COUNT);
     FlatVector results = FlatVector.create(DataType.DOUBLE);
     accumulator.readResults(IntStream.range(0, GROUP_COUNT).toArray(), GROUP_COUNT, results);
     return TestRows.readRows(RowBatch.of(GROUP_COUNT, results));
@@ -47,7 +56,11 @@ class MomentEstimatorTest {
       switch (random.nextInt(100)) {
         case 0 -> values.appendNull();
         case 1 -> values.appendDouble(Double.NaN);
-        default -> values.appendDouble(Math.scalb(offset + (groupId % 2 == 0 ? random.nextInt(-2, 3) : random.nextGaussian()), (groupId % 41 - 20) * 11));
+        default ->
+            values.appendDouble(
+                Math.scalb(
+                    offset + (groupId % 2 == 0 ? random.nextInt(-2, 3) : random.nextGaussian()),
+                    (groupId % 41 - 20) * 11));
       }
     }
     return values;

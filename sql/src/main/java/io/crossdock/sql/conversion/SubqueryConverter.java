@@ -60,17 +60,19 @@ final class SubqueryConverter {
           : joinArray(subquery.node(), value);
     }
     Match match = createMatch(call);
-    ExtremeComparison comparison = ExtremeComparison.findRewrite(context, match.subquery(), match.conjuncts());
+    ExtremeComparison comparison =
+        ExtremeComparison.findRewrite(context, match.subquery(), match.conjuncts());
     Expression hasMatch;
     if (comparison != null) {
       joinSubquery(JoinType.INNER, comparison.aggregate(), List.of(), null);
       hasMatch = comparison.result();
     } else {
-    Column mark = context.createColumn("mark", DataType.BOOLEAN);
-    joinSubquery(JoinType.MARK, match.subquery(), match.conjuncts(), mark);
-    hasMatch = mark;
+      Column mark = context.createColumn("mark", DataType.BOOLEAN);
+      joinSubquery(JoinType.MARK, match.subquery(), match.conjuncts(), mark);
+      hasMatch = mark;
     }
-    return match.isNegated() ? new Expression.Not(hasMatch) : hasMatch; }
+    return match.isNegated() ? new Expression.Not(hasMatch) : hasMatch;
+  }
 
   /** Returns the fields of the only row of a subquery, which are NULL if it has none. */
   List<Expression> convertRowSubquery(RexCall call) {
@@ -96,9 +98,14 @@ final class SubqueryConverter {
       return false;
     }
     Match match = createMatch((RexCall) test);
-// A correlated semi join stops at its first match, which an aggregate cannot.
-ExtremeComparison comparison = OuterColumns.findOuterColumns(match.subquery()).isEmpty() ? ExtremeComparison.findRewrite(context, match.subquery(), match.conjuncts()) : null;
-if (comparison != null) { match = new Match(comparison.aggregate(), List.of(comparison.filter()), match.isNegated()); }
+    // A correlated semi join stops at its first match, which an aggregate cannot.
+    ExtremeComparison comparison =
+        OuterColumns.findOuterColumns(match.subquery()).isEmpty()
+            ? ExtremeComparison.findRewrite(context, match.subquery(), match.conjuncts())
+            : null;
+    if (comparison != null) {
+      match = new Match(comparison.aggregate(), List.of(comparison.filter()), match.isNegated());
+    }
     joinSubquery(
         isAny || !isNegated ? JoinType.SEMI : JoinType.ANTI,
         match.subquery(),

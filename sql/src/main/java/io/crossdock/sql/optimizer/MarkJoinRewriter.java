@@ -2,7 +2,6 @@ package io.crossdock.sql.optimizer;
 
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
-import io.crossdock.plan.Expression.Coalesce;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.Expression.Not;
 import io.crossdock.plan.Expressions;
@@ -42,11 +41,11 @@ final class MarkJoinRewriter {
             join.left(),
             join.right(),
             condition.stream()
-                .flatMap(conjunct -> Expressions.splitConjuncts(Expressions.removeTruthTest(conjunct)).stream())
+                .flatMap(conjunct ->
+                    Expressions.splitConjuncts(Expressions.removeTruthTest(conjunct)).stream())
                 .toList(),
             null);
     return Plans.addColumns(
         filtering, List.of(new Assignment(mark, Literal.ofBoolean(requiresTrue))));
   }
-
 }

@@ -86,7 +86,10 @@ final class JoinTables implements AutoCloseable {
   private void startBuild(PlanNode.Join join, StepQueue steps) {
     JoinTableBuilder builder =
         new JoinTableBuilder(
-            join, new OperatorMemory(context), JoinTableBuilder.OverflowPolicy.WAIT, context.getEvaluationContext());
+            join,
+            new OperatorMemory(context),
+            JoinTableBuilder.OverflowPolicy.WAIT,
+            context.getEvaluationContext());
     builders.put(join, builder);
     nestedBuilds = new SharedJoinBuilds(context::createReservation);
     source =
