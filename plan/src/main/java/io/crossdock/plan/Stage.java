@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param isIndeterminate true if a rerun of a task can produce different rows
  * @param keepsPages true if the only partition key is an integer whose runs of consecutive values
  *     go to one partition. It is the same for all stages that one stage reads by partition
+ * @param cacheLayout not null if workers keep the stage's partitions for later jobs. It identifies
+ *     the table, columns and keys. Such a stage is one scan without a filter, and has one consumer
  */
 public record Stage(
     int id,
@@ -30,14 +32,23 @@ public record Stage(
     int partitionCount,
     boolean isIndeterminate,
     @Nullable RangePartitioning ranges,
-    boolean keepsPages) {
+    boolean keepsPages,
+    @Nullable String cacheLayout) {
   public Stage(
       int id,
       PlanNode root,
       List<Column> partitionKeys,
       int partitionCount,
       boolean isIndeterminate) {
-    this(id, root, partitionKeys, partitionCount, isIndeterminate, null, false);
+    this(id, root, partitionKeys, partitionCount, isIndeterminate, null, false, null);
+  }
+
+  /**
+   * Returns this stage as an ordinary shuffle, which neither reads nor fills the partition cache.
+   */
+  public Stage withoutCaching() {
+    return new Stage(
+        id, root, partitionKeys, partitionCount, isIndeterminate, ranges, keepsPages, null);
   }
 
   public List<PlanNode.TableScan> getScans() {

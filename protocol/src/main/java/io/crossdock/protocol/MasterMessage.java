@@ -56,6 +56,8 @@ public sealed interface MasterMessage {
    *     took it
    * @param inlineLimitBytes an output up to this size is returned in {@code TaskFinished} and not
    *     stored
+   * @param cachedExchanges by stage id, for this stage and its inputs if workers keep their
+   *     partitions
    */
   record StartStage(
       String jobId,
@@ -68,7 +70,8 @@ public sealed interface MasterMessage {
       Map<Integer, List<SegmentRef>> inputs,
       boolean hasSmallInputs,
       Replication replication,
-      int inlineLimitBytes)
+      int inlineLimitBytes,
+      Map<Integer, CachedExchange> cachedExchanges)
       implements MasterMessage {}
 
   /** Starts attempts. The worker queues those that exceed its task slots for their class. */

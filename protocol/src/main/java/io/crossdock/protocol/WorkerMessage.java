@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * worker connects to every master, and registers again on a new connection whenever one closes.
  */
 public sealed interface WorkerMessage {
-  /** Raised for a change that is not the addition of a record component. */
-  int PROTOCOL_VERSION = 1;
+  /** Raised for any change but the addition of a record component that a receiver may ignore. */
+  int PROTOCOL_VERSION = 2;
 
   /** The first message of a connection. A master closes the connection to refuse it. */
   record Register(int protocolVersion, WorkerInfo worker) implements WorkerMessage {}
@@ -33,7 +33,8 @@ public sealed interface WorkerMessage {
       ClassUsage usage,
       int taskCount,
       boolean isDraining,
-      List<StalledAttempt> stalledAttempts)
+      List<StalledAttempt> stalledAttempts,
+      List<CachedPartitions> cachedPartitions)
       implements WorkerMessage {}
 
   /** An attempt that has waited for {@code stalledMillis}, during which nothing advanced it. */

@@ -5,10 +5,14 @@ import io.crossdock.exchange.SealedSegment;
 import io.crossdock.exchange.SegmentOptions;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.exchange.SegmentWriter;
+import io.crossdock.execution.join.CachedJoinBuild;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.Pipeline;
+import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.pipeline.TaskOperatorFactory;
+import io.crossdock.execution.shuffle.PartitionFilter;
 import io.crossdock.execution.shuffle.RowPartitioner;
 import io.crossdock.execution.shuffle.ShuffleReadOperator;
 import io.crossdock.execution.shuffle.ShuffleWriteOperator;
@@ -17,6 +21,7 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.WriteResult;
+import io.crossdock.protocol.CachedExchange;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskAssignment.ProducerRange;
@@ -44,6 +49,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
   private final StartStage stage;
   private final TaskAssignment assignment;
   private final TaskContext context;
+  private final CachedInputs cachedInputs;
   private final List<WriteResult> writeResults = new CopyOnWriteArrayList<>();
   private final AtomicLong inputRowCount = new AtomicLong();
   private @Nullable ShuffleWriteOperator sink;
@@ -54,6 +60,8 @@ final class StageTaskFactory implements TaskOperatorFactory {
     this.stage = stage;
     this.assignment = assignment;
     this.context = context;
+    cachedInputs =
+        new CachedInputs(worker.joinInputCache(), stage, assignment.firstPartition(), context);
   }
 
   /** Returns the output segment. Requires that the task has finished. */
@@ -80,8 +88,24 @@ final class StageTaskFactory implements TaskOperatorFactory {
         ranges == null || scan.isReplicated()
             ? scan
             : ranges.restrictScan(scan, assignment.firstPartition());
-    return new CountingSource(
-        worker.connectors().createScan(restricted, splits, runtimeFilters, context), inputRowCount);
+    SourceOperator rows =
+        new CountingSource(
+            worker.connectors().createScan(restricted, splits, runtimeFilters, context),
+            inputRowCount);
+    CachedExchange output = stage.cachedExchanges().get(stage.stage().id());
+    return output == null || assignment.attempt().taskIndex() >= output.fillTaskCount()
+        ? rows
+        : new Pipeline(
+            rows,
+            new PartitionFilter(
+                scan.getOutputTypes(),
+                createPartitioner(scan.outputs()),
+                output.shuffledPartitions()));
+  }
+
+  @Override
+  public @Nullable CachedJoinBuild findCachedBuild(PlanNode.Join join) {
+    return cachedInputs.findBuild(join);
   }
 
   @Override
@@ -92,6 +116,22 @@ final class StageTaskFactory implements TaskOperatorFactory {
             () ->
                 "stage %d has no commit list for input stage %d"
                     .formatted(stage.stage().id(), read.stageId()));
+    CachedExchange exchange = stage.cachedExchanges().get(read.stageId());
+    if (exchange == null) {
+      return readSegments(read, segments);
+    }
+    int fillCount = exchange.fillOutputCount();
+    return SequentialSource.concatenate(
+        List.of(
+            () ->
+                cachedInputs.openPartition(
+                    exchange,
+                    read.getOutputTypes(),
+                    () -> readSegments(read, segments.subList(0, fillCount))),
+            () -> readSegments(read, segments.subList(fillCount, segments.size()))));
+  }
+
+  private SourceOperator readSegments(PlanNode.ExchangeRead read, List<SegmentRef> segments) {
     int prefetchBytes = (int) getBufferBytes(MAX_PREFETCH_BYTES);
     ReadOptions options =
         new ReadOptions(0, Integer.MAX_VALUE, context.getIoClass(), false, prefetchBytes);
@@ -125,11 +165,6 @@ final class StageTaskFactory implements TaskOperatorFactory {
   @Override
   public Operator createSink(List<Column> columns) {
     List<DataType> types = columns.stream().map(Column::type).toList();
-    List<Integer> columnIds = columns.stream().map(Column::id).toList();
-    int[] keyIndexes =
-        stage.stage().partitionKeys().stream()
-            .mapToInt(key -> columnIds.indexOf(key.id()))
-            .toArray();
     int partitionCount = stage.stage().partitionCount();
     SegmentOptions options =
         SegmentOptions.forShuffle(
@@ -143,10 +178,20 @@ final class StageTaskFactory implements TaskOperatorFactory {
         new ShuffleWriteOperator(
             writer,
             types,
-            new RowPartitioner(keyIndexes, partitionCount, stage.stage().keepsPages()),
+            createPartitioner(columns),
             getBufferBytes(MAX_SHUFFLE_BUFFER_BYTES),
             context.createReservation());
     return sink;
+  }
+
+  private RowPartitioner createPartitioner(List<Column> columns) {
+    List<Integer> columnIds = columns.stream().map(Column::id).toList();
+    int[] keyIndexes =
+        stage.stage().partitionKeys().stream()
+            .mapToInt(key -> columnIds.indexOf(key.id()))
+            .toArray();
+    return new RowPartitioner(
+        keyIndexes, stage.stage().partitionCount(), stage.stage().keepsPages());
   }
 
   /** Scales a task's buffer with the memory per core. */

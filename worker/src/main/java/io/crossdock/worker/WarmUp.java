@@ -62,7 +62,8 @@ final class WarmUp {
             shared.blobStore(),
             shared.segmentStore(),
             shared.channels(),
-            connectors);
+            connectors,
+            shared.joinInputCache());
   }
 
   /** Runs rounds of tasks until {@code duration} has passed, and returns the number of tasks. */
@@ -122,7 +123,8 @@ final class WarmUp {
             Map.of(0, inputs),
             false,
             Replication.NONE,
-            16 * 1024);
+            16 * 1024,
+            Map.of());
     Map<Integer, List<Split>> scanSplits =
         Map.of(
             WarmUpPlans.SCAN_ID,

@@ -5,6 +5,7 @@ import io.crossdock.connectors.cache.ClusterCache;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.exchange.channel.ChannelManager;
+import io.crossdock.execution.operator.JoinInputCache;
 import io.crossdock.execution.scheduler.CpuScheduler;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.ClassUsage;
@@ -133,7 +134,8 @@ public final class WorkerServer implements AutoCloseable {
             blobStore,
             store,
             new ChannelManager(transport),
-            connectors);
+            connectors,
+            new JoinInputCache(memoryPool, Ticker.systemTicker()));
 
     tasks = new TaskManager(context);
     streams = new StreamWorker(context);
@@ -279,6 +281,7 @@ public final class WorkerServer implements AutoCloseable {
       cpuNanos.put(workloadClass, context.cpuScheduler().getClassCpuNanos(workloadClass));
       memoryBytes.put(workloadClass, pool.getUsedBytes(MemoryClass.of(workloadClass)));
     }
+    context.joinInputCache().evictIdleEntries();
     Heartbeat heartbeat =
         new Heartbeat(
             pool.getUsedBytes(),
@@ -295,7 +298,8 @@ public final class WorkerServer implements AutoCloseable {
             tasks.getTaskCount(),
             isDraining,
             stallDetector.checkAttempts(
-                tasks.listStartedAttempts().stream().map(TaskAttempt::sampleProgress).toList()));
+                tasks.listStartedAttempts().stream().map(TaskAttempt::sampleProgress).toList()),
+            CachedInputs.listPartitions(context.joinInputCache()));
     listMasters().forEach(master -> master.send(Lane.CONTROL, heartbeat));
   }
 

@@ -137,7 +137,8 @@ class WorkerServerTest {
             Map.of(0, inputs),
             false,
             replication,
-            0));
+            0,
+            Map.of()));
     worker.send(
         Lane.CONTROL,
         new StartTasks(

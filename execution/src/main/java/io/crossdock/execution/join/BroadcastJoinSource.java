@@ -8,6 +8,7 @@ import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.RowBatch;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public final class BroadcastJoinSource extends SequentialSource {
   private final HashJoinSource.ProbeFactory probeFactory;
   private final SharedJoinBuilds sharedBuilds;
   private final OperatorContext context;
+  private Consumer<JoinTable> tableListener = _ -> {};
   private @Nullable SourceOperator buildSource;
   private @Nullable JoinTableBuilder builder;
   private boolean holdsClaim;
@@ -34,6 +36,15 @@ public final class BroadcastJoinSource extends SequentialSource {
     this.probeFactory = probeFactory;
     this.sharedBuilds = sharedBuilds;
     this.context = context;
+  }
+
+  /**
+   * Passes the table to {@code listener} if this source builds it from the whole build input.
+   * Returns this source.
+   */
+  public BroadcastJoinSource withTableListener(Consumer<JoinTable> listener) {
+    tableListener = listener;
+    return this;
   }
 
   @Override
@@ -78,6 +89,9 @@ public final class BroadcastJoinSource extends SequentialSource {
         finishedBuilder.isOverflowed()
             ? new SharedJoinBuilds.Claim.Oversized()
             : new SharedJoinBuilds.Claim.Built(finishedBuilder.getTable(), finishedBuilder);
+    if (result instanceof SharedJoinBuilds.Claim.Built built) {
+      tableListener.accept(built.table());
+    }
     SourceOperator source = buildSource;
     buildSource = null;
     builder = null;

@@ -10,6 +10,7 @@ import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public final class HashJoinSource extends SequentialSource {
   private final @Nullable ProbeOutcomes blockOutcomes;
 
   private Supplier<@Nullable SourceOperator> nextStep = this::loadBuild;
+  private Consumer<JoinTable> tableListener = _ -> {};
   private @Nullable SourceOperator buildSource;
   private @Nullable JoinTableBuilder builder;
   private @Nullable PartitionedRows buildRows;
@@ -80,6 +82,15 @@ public final class HashJoinSource extends SequentialSource {
     }
     JoinProbeOperator probe = new JoinProbeOperator(join, table, context.getEvaluationContext());
     return new Pipeline(probeFactory.openProbe(table.getRuntimeFilters()), probe);
+  }
+
+  /**
+   * Passes the table to {@code listener} if this source builds it from the whole build input.
+   * Returns this source.
+   */
+  public HashJoinSource withTableListener(Consumer<JoinTable> listener) {
+    tableListener = listener;
+    return this;
   }
 
   @Override
@@ -130,6 +141,7 @@ public final class HashJoinSource extends SequentialSource {
       return buildRows.createLoader(finishedBuilder.openRows());
     }
     takeBuildSource().close();
+    tableListener.accept(finishedBuilder.getTable());
     return probeTable(join, finishedBuilder.getTable(), probeFactory, context);
   }
 

@@ -84,7 +84,7 @@ final class JoinIndexer {
     boolean filtersScans =
         !JoinSemantics.keepsUnmatchedProbeRows(join.type())
             && rowCount <= MAX_FILTERED_ROW_COUNT
-            && !join.left().findNodes(PlanNode.TableScan.class).isEmpty();
+            && JoinSemantics.probesScan(join);
     for (int i = 0; filtersScans && i < summaries.length; i++) {
       if (!join.keys().get(i).matchesNull()
           && !keyTypes.get(i).isNested()
@@ -219,8 +219,7 @@ final class JoinIndexer {
   }
 
   private JoinTable createTable() {
-    Set<Column> readColumns = Expressions.findColumns(JoinSemantics.getPairCondition(join));
-    readColumns.addAll(join.outputs());
+    Set<Column> readColumns = JoinSemantics.findReadColumns(join);
     List<Column> layout = join.right().getOutputColumns();
     @Nullable BuildColumn[] keptColumns = new BuildColumn[columns.length];
     for (Column column : readColumns) {

@@ -1,6 +1,7 @@
 package io.crossdock.execution.join;
 
 import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
@@ -10,6 +11,7 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the type and condition of a join require of its operators. */
@@ -64,6 +66,18 @@ final class JoinSemantics {
     }
     terms.addAll(Expressions.splitConjuncts(join.filter()));
     return Expressions.combineConjuncts(terms);
+  }
+
+  /** Returns the columns that the join reads from a pair of rows. */
+  static Set<Column> findReadColumns(PlanNode.Join join) {
+    Set<Column> columns = Expressions.findColumns(getPairCondition(join));
+    columns.addAll(join.outputs());
+    return columns;
+  }
+
+  /** Returns true if the probe side has a scan, which can apply runtime filters. */
+  static boolean probesScan(PlanNode.Join join) {
+    return !join.left().findNodes(PlanNode.TableScan.class).isEmpty();
   }
 
   static int[] getProbeKeyIndexes(PlanNode.Join join) {

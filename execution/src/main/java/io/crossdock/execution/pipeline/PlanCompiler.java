@@ -1,7 +1,9 @@
 package io.crossdock.execution.pipeline;
 
 import io.crossdock.execution.join.BroadcastJoinSource;
+import io.crossdock.execution.join.CachedJoinBuild;
 import io.crossdock.execution.join.HashJoinSource;
+import io.crossdock.execution.join.JoinTable;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.join.SharedJoinBuilds;
 import io.crossdock.execution.operator.BatchSource;
@@ -15,6 +17,7 @@ import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -121,8 +124,20 @@ public final class PlanCompiler {
           probeFilters.addAll(RuntimeFilterPushdown.pushFilters(join, 0, filters));
           return createSource(join.left(), probeFilters);
         };
+    CachedJoinBuild cachedBuild =
+        RuntimeFilterPushdown.pushFilters(join, 1, filters).isEmpty()
+            ? factory.findCachedBuild(join)
+            : null;
+    SourceOperator cachedJoin =
+        cachedBuild == null ? null : cachedBuild.openJoin(probeFactory, context);
+    if (cachedJoin != null) {
+      return cachedJoin;
+    }
+    Consumer<JoinTable> tableListener = cachedBuild == null ? _ -> {} : cachedBuild::storeTable;
     return join.isBroadcast()
         ? new BroadcastJoinSource(join, buildFactory, probeFactory, sharedBuilds, context)
-        : new HashJoinSource(join, buildFactory, probeFactory, context);
+            .withTableListener(tableListener)
+        : new HashJoinSource(join, buildFactory, probeFactory, context)
+            .withTableListener(tableListener);
   }
 }

@@ -1,11 +1,13 @@
 package io.crossdock.execution.pipeline;
 
+import io.crossdock.execution.join.CachedJoinBuild;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the operators through which one task reads and writes. Called on the task's thread, when
@@ -34,4 +36,12 @@ public interface TaskOperatorFactory {
    * columns, above a table write.
    */
   Operator createSink(List<Column> columns);
+
+  /**
+   * Returns null unless other queries can reuse the hash table that this task builds for {@code
+   * join}.
+   */
+  default @Nullable CachedJoinBuild findCachedBuild(PlanNode.Join join) {
+    return null;
+  }
 }

@@ -3,6 +3,7 @@ package io.crossdock.master.job;
 import io.crossdock.master.cluster.Membership;
 import io.crossdock.master.query.JobPlan;
 import io.crossdock.master.query.JobSpec;
+import io.crossdock.master.query.PartitionCachePolicy;
 import io.crossdock.master.query.QueryScheduler;
 import io.crossdock.master.query.RecentQueries;
 import io.crossdock.master.query.RunningJob;
@@ -234,5 +235,9 @@ public final class JobRegistry {
                       job.startedAt == null ? JobState.QUEUED : JobState.RUNNING, null)));
       return summaries;
     }
+  }
+
+  public PartitionCachePolicy getPartitionCachePolicy() {
+    return scheduler.getPartitionCachePolicy();
   }
 }

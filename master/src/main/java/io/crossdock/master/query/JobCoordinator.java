@@ -11,6 +11,7 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.CachedExchange;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.JobInventory;
 import io.crossdock.protocol.TaskMetrics;
@@ -316,6 +317,11 @@ final class JobCoordinator {
             if (hadCurrentInputs && report.lostInput() != null) {
               stage.inputs.forEach(input -> input.handleUnreadableSegment(report.lostInput()));
             }
+            if (stage.cachedInputs != null
+                && report.lostInput() != null
+                && report.lostInput().name().equals(CachedExchange.MISSING_SEGMENT_NAME)) {
+              stage.cachedInputs.handleMiss(task, workers.values());
+            }
             yield ++task.lostInputCount >= MAX_LOST_INPUTS_PER_TASK;
           }
         };
@@ -513,6 +519,10 @@ final class JobCoordinator {
         RESULT_TASKS_AHEAD_PER_CORE * available.stream().mapToInt(LiveWorker::coreCount).sum();
     if (spec.durability() == null) {
       stage.createTasks(layout);
+      if (!stage.hasCompleteInputs()) {
+        // The layout cannot use cached partitions, so their stages are needed again.
+        eventSink.accept(() -> {});
+      }
       return;
     }
     stage.hasChosenLayout = true;

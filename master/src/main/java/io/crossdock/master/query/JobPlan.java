@@ -52,7 +52,9 @@ public record JobPlan(
         .forEach(scan ->
             splits.put(
                 scan.scanId(), getSplits(scan.scanId()).stream().filter(isSelected).toList()));
-    return new JobPlan(plan, splits, keyBoundsByScanId, sizeFactor);
+    List<Stage> stages = plan.stages().stream().map(Stage::withoutCaching).toList();
+    return new JobPlan(
+        new DistributedPlan(stages, plan.context()), splits, keyBoundsByScanId, sizeFactor);
   }
 
   List<Split> getSplits(int scanId) {

@@ -9,6 +9,7 @@ import io.crossdock.master.cluster.Membership;
 import io.crossdock.master.job.JobCounters;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.CachedPartitions;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
@@ -56,6 +57,8 @@ public final class QueryScheduler implements Membership.Listener {
   private final Map<NodeAddress, WorkerSlots> workers = new LinkedHashMap<>();
   private final Map<String, JobCoordinator> jobs = new LinkedHashMap<>();
   private final Queue<Runnable> deferredEvents = new ArrayDeque<>();
+  private final PartitionCachePolicy partitionCachePolicy =
+      new PartitionCachePolicy(this::listCachedPartitions);
   private boolean isHandlingEvent;
   private boolean isBatchThrottled;
 
@@ -152,6 +155,14 @@ public final class QueryScheduler implements Membership.Listener {
     return jobs.values().stream().flatMap(job -> job.summarizeStages().stream()).toList();
   }
 
+  public PartitionCachePolicy getPartitionCachePolicy() {
+    return partitionCachePolicy;
+  }
+
+  private synchronized List<CachedPartitions> listCachedPartitions() {
+    return WorkerSlots.listCachedPartitions(workers.values());
+  }
+
   public synchronized boolean hasJob(String jobId) {
     return jobs.containsKey(jobId);
   }
@@ -225,6 +236,7 @@ public final class QueryScheduler implements Membership.Listener {
 
   private void handleHeartbeat(Heartbeat heartbeat, WorkerSlots worker) {
     worker.getStreamLoad().recordHeartbeat(heartbeat);
+    worker.setCachedPartitions(heartbeat.cachedPartitions());
     boolean acceptsMoreTasks = worker.recordHeartbeat(heartbeat.stalledAttempts());
     acceptsMoreTasks |= worker.getCpuSlowdown().recordHeartbeat(heartbeat.usage());
     for (StalledAttempt stalled : heartbeat.stalledAttempts()) {

@@ -3,6 +3,7 @@ package io.crossdock.master.query;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
@@ -11,7 +12,9 @@ import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.CachedExchange;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskAssignment;
@@ -56,6 +59,9 @@ final class StageRun {
   /** About the time that a task loses by reading its columns from a busy blob store. */
   private static final int LOCALITY_WAIT_TICKS = 10;
 
+  /** A task that leaves the owner of its cached partition causes a scan of the whole table. */
+  private static final int PARTITION_OWNER_WAIT_TICKS = 50;
+
   final Stage stage;
   final List<StageRun> inputs = new ArrayList<>();
   final List<StageRun> consumers = new ArrayList<>();
@@ -72,6 +78,12 @@ final class StageRun {
 
   /** Set when the stage cancels an attempt; the scheduler clears it. */
   boolean hasCancelledAttempts;
+
+  /** Set before the layout of a stage whose partitions workers keep. */
+  @Nullable CachedOutput cachedOutput;
+
+  /** Set together with the {@link #cachedOutput} of this stage's inputs. */
+  @Nullable CachedStageInputs cachedInputs;
 
   long retriedTaskCount;
   long lostOutputCount;
@@ -202,6 +214,15 @@ final class StageRun {
 
   /** Requires complete inputs. */
   StageLayout chooseLayout(TaskSizer sizer, Map<NodeAddress, WorkerSlots> workers) {
+    if (stage.cacheLayout() != null && cachedOutput == null && job.durability() == null) {
+      StageRun consumer = Iterables.getOnlyElement(consumers);
+      consumer.cachedInputs = new CachedStageInputs(consumer, job.plan(), workers.values());
+    }
+    StageLayout layout = divideInput(sizer, workers);
+    return cachedOutput == null ? layout : cachedOutput.separateFillTasks(layout);
+  }
+
+  private StageLayout divideInput(TaskSizer sizer, Map<NodeAddress, WorkerSlots> workers) {
     List<Integer> scanIds = listDividedScanIds();
     RangePartitioning ranges = stage.ranges();
     if (ranges != null) {
@@ -238,14 +259,20 @@ final class StageRun {
             .orElse(null);
     long inputBytes = Arrays.stream(partitionBytes).sum();
     long taskCount = sizer.choosePartitionTaskCount(inputBytes, bytesByWorker.size());
-    return SkewSplitter.findProbeStageId(stage)
-        .flatMap(stageId ->
-            SkewSplitter.splitHotPartitions(
-                stageId,
-                getInput(stageId).outputSizes,
-                partitionBytes,
-                SkewSplitter.limitTaskCount(stage, taskCount, inputBytes)))
-        .orElseGet(() -> TaskSizer.dividePartitions(partitionBytes, taskCount, inputHolder));
+    Optional<StageLayout> splitLayout =
+        SkewSplitter.findProbeStageId(stage)
+            .filter(stageId -> getInput(stageId).cachedOutput == null)
+            .flatMap(stageId ->
+                SkewSplitter.splitHotPartitions(
+                    stageId, getInput(stageId).outputSizes, partitionBytes, SkewSplitter.limitTaskCount(stage, taskCount, inputBytes)));
+    if (cachedInputs != null) {
+      if (splitLayout.isEmpty()) {
+        return cachedInputs.getLayout();
+      }
+      cachedInputs.disableCaching();
+    }
+    return splitLayout.orElseGet(
+        () -> TaskSizer.dividePartitions(partitionBytes, taskCount, inputHolder));
   }
 
   private StageRun getInput(int stageId) {
@@ -274,11 +301,40 @@ final class StageRun {
     for (StageLayout.TaskInput input : layout.tasks()) {
       tasks.add(new Task(tasks.size(), input));
     }
+    if (cachedOutput != null && !cachedOutput.needsFillTasks()) {
+      // They would output no rows.
+      for (Task task : tasks.subList(0, cachedOutput.getFillTaskCount())) {
+        recordCommit(
+            task,
+            new Task.Commit(
+                new AttemptId(job.jobId(), job.getEpoch(), stage.id(), task.index, 0),
+                0,
+                WriteResult.combineResults(List.of())));
+      }
+    }
     rebuildPendingTasks();
   }
 
+  /**
+   * Runs the tasks before {@code endIndex} again with a new start message, because their output
+   * must change.
+   */
+  void restartTasksBefore(int endIndex) {
+    stopOnWorkers();
+    startMessage = null;
+    outputVersion++;
+    tasks.stream()
+        .limit(endIndex)
+        .filter(task -> task.committed != null)
+        .forEach(this::discardOutput);
+  }
+
   void rebuildPendingTasks() {
-    pending = new PendingTasks(needsCacheAffinity ? LOCALITY_WAIT_TICKS : 0);
+    pending =
+        new PendingTasks(
+            cachedInputs != null
+                ? PARTITION_OWNER_WAIT_TICKS
+                : needsCacheAffinity ? LOCALITY_WAIT_TICKS : 0);
     tasks.stream()
         .filter(task -> task.attempts.isEmpty() && task.committed == null)
         .forEach(pending::addTask);
@@ -552,7 +608,8 @@ final class StageRun {
             commitLists,
             hasSmallInputs(),
             chooseReplication(),
-            getInlineLimitBytes());
+            getInlineLimitBytes(),
+            describeCachedExchanges());
     startMessageVersion = inputVersion;
     startMessage =
         tasks.size() >= MIN_TASK_COUNT_FOR_COMPRESSION && !inputs.isEmpty()
@@ -566,6 +623,19 @@ final class StageRun {
         inputs.stream().mapToLong(input -> input.getMeanOutputBytes() * input.tasks.size()).sum();
     return job.workloadClass() == WorkloadClass.INTERACTIVE
         && inputBytes <= MAX_SMALL_INPUT_BYTES_PER_TASK * tasks.size();
+  }
+
+  private Map<Integer, CachedExchange> describeCachedExchanges() {
+    Map<Integer, CachedExchange> exchanges = new HashMap<>();
+    for (StageRun run : Iterables.concat(inputs, List.of(this))) {
+      CachedOutput output = run.cachedOutput;
+      if (output != null) {
+        exchanges.put(
+            run.stage.id(),
+            output.describeExchange(run.countOutputsBefore(output.getFillTaskCount())));
+      }
+    }
+    return exchanges;
   }
 
   private Replication chooseReplication() {

@@ -2,6 +2,7 @@ package io.crossdock.master.query;
 
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.CachedPartitions;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.WorkerInfo;
@@ -9,6 +10,7 @@ import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.rpc.Lane;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,7 @@ final class WorkerSlots {
   private final Map<String, Integer> countsByJob = new HashMap<>();
   private final List<TaskAssignment> unsentTasks = new ArrayList<>();
   private Set<AttemptId> stalledAttempts = Set.of();
+  private List<CachedPartitions> cachedPartitions = List.of();
   private int remainingExclusionHeartbeats;
   private boolean isDraining;
   private boolean isWarmingUp;
@@ -98,6 +101,15 @@ final class WorkerSlots {
     stalledAttempts = stalled.stream().map(StalledAttempt::attempt).collect(Collectors.toSet());
     boolean endsExclusion = remainingExclusionHeartbeats > 0 && --remainingExclusionHeartbeats == 0;
     return hasRecovered || endsExclusion;
+  }
+
+  void setCachedPartitions(List<CachedPartitions> partitions) {
+    cachedPartitions = partitions;
+  }
+
+  /** Returns what the last heartbeats of {@code workers} listed. */
+  static List<CachedPartitions> listCachedPartitions(Collection<WorkerSlots> workers) {
+    return workers.stream().flatMap(worker -> worker.cachedPartitions.stream()).toList();
   }
 
   boolean hasStalledAttempts() {

@@ -7,6 +7,7 @@ import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.ParsedQuery;
@@ -15,6 +16,7 @@ import io.crossdock.sql.SqlPlanner;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.optimizer.Optimizer;
 import io.crossdock.sql.optimizer.OptimizerSettings;
+import io.crossdock.sql.optimizer.PartitionCacheAdvisor;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -80,7 +82,17 @@ record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
             Math.max(1, workers.stream().mapToInt(LiveWorker::coreCount).sum()),
             workers.stream().mapToLong(LiveWorker::memoryBytes).min().orElse(1L << 30),
             scope.settings().getDisabledRewrites());
-    return new Optimizer(scope.getScanPlanner(), ids, scope.getEvaluationContext(), settings)
-        .optimize(root);
+    ScanPlanner scanPlanner = scope.getScanPlanner();
+    // Another master can adopt a write, and would not know which partitions its tasks have output.
+    PartitionCacheAdvisor cacheAdvisor =
+        root instanceof PlanNode.TableWrite
+            ? null
+            : scope
+                .services()
+                .jobs()
+                .getPartitionCachePolicy()
+                .createAdvisor(scanPlanner::planSplits, settings.coreCount());
+    return new Optimizer(scanPlanner, ids, scope.getEvaluationContext(), settings)
+        .optimize(root, cacheAdvisor);
   }
 }

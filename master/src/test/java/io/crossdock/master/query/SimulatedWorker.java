@@ -140,7 +140,8 @@ final class SimulatedWorker implements Connection {
       }
     }
     outbox.add(
-        new WorkerMessage.Heartbeat(0, 0, 0, 0, ClassUsage.NONE, running.size(), false, stalled));
+        new WorkerMessage.Heartbeat(
+            0, 0, 0, 0, ClassUsage.NONE, running.size(), false, stalled, List.of()));
   }
 
   long countRunningAttempts(String jobId) {

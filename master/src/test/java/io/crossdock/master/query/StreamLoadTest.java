@@ -39,6 +39,7 @@ class StreamLoadTest {
                   Map.of()),
               0,
               false,
+              List.of(),
               List.of()));
     }
     return load.isBusy();

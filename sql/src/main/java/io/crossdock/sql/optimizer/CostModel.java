@@ -22,6 +22,10 @@ final class CostModel {
   private static final long CACHE_PARTITION_BYTES = 4L << 20;
   private static final long MAX_PARTITION_BYTES = 128L << 20;
   private static final int MAX_PARTITION_COUNT = 8192;
+  private static final double MAX_CACHE_PARTITIONS_PER_CORE = 4;
+
+  /** Each cached partition is a task, and a smaller one does not pay the task's overhead. */
+  private static final double MIN_CACHED_PARTITION_ROW_COUNT = 20_000;
 
   /**
    * A producer divides its buffer between the partitions. With less memory than this for each, a
@@ -63,7 +67,10 @@ final class CostModel {
     double coreMemoryBytes =
         (double) settings.workerMemoryBytes() * settings.workerCount() / settings.coreCount();
     double forMemory = byteCount / Math.clamp(coreMemoryBytes / 8, 1 << 20, MAX_PARTITION_BYTES);
-    double forCache = Math.min(byteCount / CACHE_PARTITION_BYTES, 4.0 * settings.coreCount());
+    double forCache =
+        Math.min(
+            byteCount / CACHE_PARTITION_BYTES,
+            MAX_CACHE_PARTITIONS_PER_CORE * settings.coreCount());
     // The coordinator merges partitions that turn out small, so the minimum allows for a low
     // estimate.
     int minimum = Math.min(settings.coreCount(), 64);
@@ -90,6 +97,29 @@ final class CostModel {
         + (allowsBroadcast
             ? Math.min(probeCost, getBroadcastCost(build) - getBuildCost(build))
             : probeCost);
+  }
+
+  /**
+   * Returns true if filtering all rows of {@code table} in memory costs less than shuffling {@code
+   * shuffledRows}.
+   */
+  boolean prefersCachedPartitions(InputSize table, InputSize shuffledRows) {
+    // Encoded rows have less than half of the estimated size, and the cache has a quarter of the
+    // memory.
+    return table.rowCount() * table.rowBytes()
+            <= (double) settings.workerMemoryBytes() * settings.workerCount() / 4
+        && table.rowCount()
+            >= Math.max(
+                SINGLE_TASK_ROW_COUNT, MIN_CACHED_PARTITION_ROW_COUNT * settings.coreCount())
+        && getScanCost(table.rowCount()) < getShuffleCost(shuffledRows);
+  }
+
+  /**
+   * Returns true if an exchange has {@code partitionCount} partitions because fewer would not fit
+   * in memory.
+   */
+  boolean isMemoryBound(int partitionCount) {
+    return partitionCount > (MAX_CACHE_PARTITIONS_PER_CORE + 1) * settings.coreCount();
   }
 
   double getScanCost(double rowCount) {

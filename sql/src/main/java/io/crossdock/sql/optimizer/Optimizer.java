@@ -7,6 +7,7 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.table.TableColumn;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the optimization passes on the plan of one statement. Not thread-safe. */
 public final class Optimizer {
@@ -31,8 +32,17 @@ public final class Optimizer {
    * plan}, in order.
    */
   public DistributedPlan optimize(PlanNode plan) {
+    return optimize(plan, null);
+  }
+
+  /**
+   * Like {@link #optimize(PlanNode)}, and reads the cached partitions that {@code cacheAdvisor}
+   * admits.
+   */
+  public DistributedPlan optimize(PlanNode plan, @Nullable PartitionCacheAdvisor cacheAdvisor) {
     CardinalityEstimator estimator = new CardinalityEstimator(scanPlanner, false);
-    StagePlanner stagePlanner = new StagePlanner(scanPlanner, estimator, settings, idAllocator);
+    StagePlanner stagePlanner =
+        new StagePlanner(scanPlanner, estimator, settings, idAllocator, cacheAdvisor);
     PlanNode result =
         new MaterializationPlanner(
                 input -> stagePlanner.planSharedStage(rewritePlan(input, estimator, stagePlanner)))

@@ -79,6 +79,7 @@ public final class PlanPrinter {
                           stage.keepsPages() ? "pages of " : "",
                           formatList(stage.partitionKeys())))
               + formatRanges(stage.ranges())
+              + (stage.cacheLayout() == null ? "" : " (cached)")
               + (stage.isIndeterminate() ? " (indeterminate)" : ""));
       appendTree(stage.root(), 1, suffixFormatter, lines);
     }

@@ -4,6 +4,7 @@ package io.crossdock.sql.optimizer;
 public enum Rewrite {
   AGGREGATION_PUSHDOWN,
   PAGE_PARTITIONING,
+  PARTITION_CACHE,
   RANGE_PARTITIONING,
   RANK_LIMIT,
   SEMI_JOIN_REDUCTION,

@@ -4,11 +4,14 @@ import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.execution.hash.PagedIndex;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode.ExchangeRead;
+import io.crossdock.plan.PlanNode.TableScan;
 import io.crossdock.plan.Stage;
 import io.crossdock.sql.optimizer.Fragment.Distribution;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +29,12 @@ final class StageList {
 
   private record Entry(Fragment fragment, List<Column> keys, double byteCount) {}
 
+  private record CachedOutput(String cacheLayout, int partitionCount) {}
+
   private final CostModel costModel;
   private final Function<Column, @Nullable ColumnEstimate> keyEstimator;
   private final List<Entry> entries = new ArrayList<>();
+  private final Map<Integer, CachedOutput> cachedOutputsByStageId = new HashMap<>();
 
   StageList(CostModel costModel, Function<Column, @Nullable ColumnEstimate> keyEstimator) {
     this.keyEstimator = keyEstimator;
@@ -46,6 +52,17 @@ final class StageList {
             ? existing.stageId()
             : addStage(input, keys, byteCount);
     return createReader(stageId, input.root().getOutputColumns(), keys);
+  }
+
+  /**
+   * Like {@link #addExchange} for a scan whose partitions the workers keep. It sets the partition
+   * count of its reader.
+   */
+  Fragment addCachedExchange(
+      TableScan scan, List<Column> keys, String cacheLayout, int partitionCount) {
+    int stageId = addStage(new Fragment(scan, Distribution.SPLITS, List.of()), keys, 0);
+    cachedOutputsByStageId.put(stageId, new CachedOutput(cacheLayout, partitionCount));
+    return createReader(stageId, scan.outputs(), keys);
   }
 
   /** Returns a fragment that reads a stage which is partitioned by {@code keys}. */
@@ -87,6 +104,14 @@ final class StageList {
         groupPartitionCounts[groupId] = partitionCount;
       }
     }
+    Map<Integer, String> cacheLayouts = new HashMap<>();
+    cachedOutputsByStageId.forEach((id, output) -> {
+      int groupId = findGroup(groupIds, id);
+      if (!costModel.isMemoryBound(groupPartitionCounts[groupId])) {
+        groupPartitionCounts[groupId] = output.partitionCount();
+        cacheLayouts.put(id, output.cacheLayout());
+      }
+    });
     BitSet hashedGroups = new BitSet();
     for (int id = 0; id < entries.size(); id++) {
       int groupId = findGroup(groupIds, id);
@@ -105,7 +130,8 @@ final class StageList {
               groupPartitionCounts[findGroup(groupIds, stages.size())],
               Determinism.isIndeterminate(fragment.root()),
               fragment.ranges(),
-              !hashedGroups.get(findGroup(groupIds, stages.size()))));
+              !hashedGroups.get(findGroup(groupIds, stages.size())),
+              cacheLayouts.get(stages.size())));
     }
     return List.copyOf(stages);
   }

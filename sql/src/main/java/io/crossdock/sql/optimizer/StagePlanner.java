@@ -54,6 +54,7 @@ final class StagePlanner {
   private final IdAllocator idAllocator;
   private final RangeAligner rangeAligner;
   private final StageList stages;
+  private final PartitionCachePlanner cachePlanner;
 
   /** The fragment that starts with each read of a shared stage. */
   private final Map<ExchangeRead, Fragment> sharedReaders = new HashMap<>();
@@ -65,7 +66,8 @@ final class StagePlanner {
       ScanPlanner scanPlanner,
       CardinalityEstimator estimator,
       OptimizerSettings settings,
-      IdAllocator idAllocator) {
+      IdAllocator idAllocator,
+      @Nullable PartitionCacheAdvisor cacheAdvisor) {
     this.estimator = estimator;
     this.settings = settings;
     this.idAllocator = idAllocator;
@@ -80,6 +82,12 @@ final class StagePlanner {
                 settings.isEnabled(Rewrite.PAGE_PARTITIONING)
                     ? estimator.findScanEstimate(key)
                     : null);
+    cachePlanner =
+        new PartitionCachePlanner(
+            settings.isEnabled(Rewrite.PARTITION_CACHE) ? cacheAdvisor : null,
+            estimator,
+            costModel,
+            stages);
   }
 
   List<Stage> planStages(PlanNode plan) {
@@ -194,9 +202,7 @@ final class StagePlanner {
     Fragment input = preferSingleTask(planNode(aggregate.input()));
     List<Column> keys = aggregate.groupKeys();
     if (!input.isGroupedBy(keys) && !prefersSingleFinalStep(aggregate)) {
-      input =
-          rangeAligner.alignGroups(
-              input, keys, estimateStates(aggregate), estimator.getSize(aggregate));
+      input = alignGroups(input, keys, estimateStates(aggregate), estimator.getSize(aggregate));
     }
     if (input.isGroupedBy(keys) || !aggregate.calls().stream().allMatch(Plans::isMergeable)) {
       return applyNode(aggregate, groupBy(input, aggregate.input(), keys));
@@ -335,8 +341,14 @@ final class StagePlanner {
     if (partitionKeys.isEmpty()) {
       partitionKeys = keys;
     }
-    probe = partitionBy(probe, join.left(), partitionKeys.stream().map(JoinKey::left).toList());
-    build = partitionBy(build, join.right(), partitionKeys.stream().map(JoinKey::right).toList());
+    List<Column> probeKeys = partitionKeys.stream().map(JoinKey::left).toList();
+    List<Column> buildKeys = partitionKeys.stream().map(JoinKey::right).toList();
+    if (probeKeys.stream().anyMatch(cachePlanner::hasFewRowsPerValue)) {
+      probe = cachePlanner.partitionRows(probe, probeKeys, estimator.getSize(join.left()));
+      build = cachePlanner.partitionRows(build, buildKeys, estimator.getSize(join.right()));
+    }
+    probe = partitionBy(probe, join.left(), probeKeys);
+    build = partitionBy(build, join.right(), buildKeys);
     return new Fragment(
         Plans.replaceInputs(join, probe.root(), build.root(), false),
         Distribution.PARTITIONS,
@@ -425,10 +437,20 @@ final class StagePlanner {
       return single;
     }
     InputSize size = estimator.getSize(logicalNode);
-    Fragment aligned = rangeAligner.alignGroups(input, keys, size, size);
+    Fragment aligned = alignGroups(input, keys, size, size);
     return aligned.isGroupedBy(keys)
         ? aligned
         : stages.addExchange(input, keys, estimator.getByteCount(logicalNode));
+  }
+
+  /**
+   * Returns {@code input} grouped by {@code keys} if that needs no shuffle in each execution, or
+   * else unchanged.
+   */
+  private Fragment alignGroups(
+      Fragment input, List<Column> keys, InputSize shuffledRows, InputSize heldRows) {
+    return cachePlanner.partitionGroups(
+        rangeAligner.alignGroups(input, keys, shuffledRows, heldRows), keys, shuffledRows);
   }
 
   private Fragment gatherRows(Fragment input, PlanNode logicalNode) {

@@ -2,6 +2,7 @@ package io.crossdock.worker.context;
 
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.exchange.channel.ChannelManager;
+import io.crossdock.execution.operator.JoinInputCache;
 import io.crossdock.execution.scheduler.CpuScheduler;
 import io.crossdock.rpc.Transport;
 import io.crossdock.storage.BlobStore;
@@ -18,4 +19,5 @@ public record WorkerContext(
     BlobStore blobStore,
     SegmentStore segmentStore,
     ChannelManager channels,
-    Connectors connectors) {}
+    Connectors connectors,
+    JoinInputCache joinInputCache) {}
