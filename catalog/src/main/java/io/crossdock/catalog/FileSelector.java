@@ -1,5 +1,9 @@
 package io.crossdock.catalog;
 
+import io.crossdock.plan.FileBuckets;
+import com.google.common.collect.Iterables;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.parquet.pruning.StatisticsFilter;
 import io.crossdock.parquet.pruning.StatisticsFilter.EqualityConstraint;
@@ -10,6 +14,7 @@ import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.ScalarValue.LongValue;
 import io.crossdock.vector.TypeKind;
+import com.google.common.math.IntMath;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,7 +39,9 @@ import org.jspecify.annotations.Nullable;
  * exclude files. Not thread-safe.
  */
 final class FileSelector {
-  private record BucketFilter(int partitionIndex, Set<Object> buckets) {}
+  private static final Pattern BUCKET_TRANSFORM = Pattern.compile("bucket\\[(\\d+)]");
+
+private record BucketFilter(int partitionIndex, Set<Object> buckets) {}
 
   private final IcebergTable table;
   private final @Nullable Expression filter;
@@ -88,6 +95,34 @@ final class FileSelector {
           }
         });
     return unboundedFiles.isEmpty() ? result : List.of();
+  }
+
+  /** See {@link io.crossdock.plan.ScanPlanner#findFileBuckets}. */
+  @Nullable FileBuckets findFileBuckets(Column key) {
+    NestedField field = fields.get(key);
+    if (field == null || !key.hasExactEquality()
+        || table.getMetadata().spec().fields().stream().allMatch(partitionField -> getBucketCount(partitionField, field) == 0)) {
+      return null;
+    }
+    int commonCount = 0;
+    List<KeyBounds> files = new ArrayList<>();
+    for (DataFile file : selectFiles()) {
+      List<PartitionField> partitionFields = table.getMetadata().spec(file.specId()).fields();
+      int index = Iterables.indexOf(partitionFields, partitionField -> getBucketCount(partitionField, field) > 0);
+      if (index < 0) {
+        return null;
+      }
+      commonCount = IntMath.gcd(commonCount, getBucketCount(partitionFields.get(index), field));
+      int bucket = Objects.requireNonNullElse(file.partition().get(index, Integer.class), 0);
+      files.add(new KeyBounds(file.location(), file.recordCount(), bucket, bucket));
+    }
+    return files.isEmpty() ? null : new FileBuckets(commonCount, files);
+  }
+
+  /** Returns 0 unless {@code partitionField} is a bucket of {@code source}. Iceberg has the count only in the transform's name. */
+  private static int getBucketCount(PartitionField partitionField, NestedField source) {
+    Matcher name = BUCKET_TRANSFORM.matcher(partitionField.transform().toString());
+    return partitionField.sourceId() == source.fieldId() && name.matches() ? Integer.parseInt(name.group(1)) : 0;
   }
 
   /**
@@ -157,8 +192,7 @@ final class FileSelector {
       NestedField field = constraint == null ? null : fields.get(constraint.column());
       for (int i = 0; constraint != null && field != null && i < partitionFields.size(); i++) {
         PartitionField partitionField = partitionFields.get(i);
-        if (partitionField.sourceId() == field.fieldId()
-            && partitionField.transform().toString().startsWith("bucket")) {
+        if (getBucketCount(partitionField, field) > 0) {
           bucketFilters.add(
               new BucketFilter(
                   i, computeBuckets(partitionField.transform(), field.type(), constraint)));

@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import io.crossdock.plan.FileBuckets;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -105,6 +106,11 @@ public final class IcebergTable {
   /** See {@link io.crossdock.plan.ScanPlanner#listKeyBounds}. */
   public List<KeyBounds> listKeyBounds(PlanNode.TableScan scan, Column key) {
     return new FileSelector(this, scan).listKeyBounds(key);
+  }
+
+  /** See {@link io.crossdock.plan.ScanPlanner#findFileBuckets}. */
+  public @Nullable FileBuckets findFileBuckets(PlanNode.TableScan scan, Column key) {
+    return new FileSelector(this, scan).findFileBuckets(key);
   }
 
   /** Returns a target whose files go to the directory {@code data/<writeId>} of the table. */

@@ -1,5 +1,6 @@
 package io.crossdock.plan;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /** Supplies the metadata of scans. Calls can block on I/O. */
@@ -16,5 +17,10 @@ public interface ScanPlanner {
    */
   default List<KeyBounds> listKeyBounds(PlanNode.TableScan scan, Column key) {
     return List.of();
+  }
+
+/** Returns null unless the scan has files, and each is in a {@code bucket} partition of {@code key}. */
+  default @Nullable FileBuckets findFileBuckets(PlanNode.TableScan scan, Column key) {
+    return null;
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.master.query;
 
+import io.crossdock.plan.Column;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.DistributedPlan;
@@ -36,7 +37,8 @@ public record JobPlan(
       for (PlanNode.TableScan scan : stage.getScans()) {
         splits.put(scan.scanId(), scanPlanner.planSplits(scan));
         if (ranges != null && !scan.isReplicated()) {
-          keyBounds.put(scan.scanId(), scanPlanner.listKeyBounds(scan, ranges.getKey(scan)));
+          Column key = ranges.getKey(scan);
+ keyBounds.put(scan.scanId(), ranges.bucketCount() == 0 ? scanPlanner.listKeyBounds(scan, key) : requireNonNull(scanPlanner.findFileBuckets(scan, key)).mergeBuckets(ranges.bucketCount()));
         }
       }
     }

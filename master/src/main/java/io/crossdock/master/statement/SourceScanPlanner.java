@@ -1,5 +1,7 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.plan.FileBuckets;
+import org.jspecify.annotations.Nullable;
 import com.google.common.math.LongMath;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.Column;
@@ -52,12 +54,16 @@ record SourceScanPlanner(TableStore files, StreamService streams, int sizeFactor
   @Override
   public List<KeyBounds> listKeyBounds(PlanNode.TableScan scan, Column key) {
     return scan.source() instanceof ScanSource.IcebergTable table
-        ? files.loadTable(table.metadataLocation()).listKeyBounds(scan, key).stream()
-            .map(file ->
-                new KeyBounds(
-                    file.filePath(), scaleCount(file.rowCount()), file.minimum(), file.maximum()))
-            .toList()
-        : List.of();
+        ? scaleRowCounts(files.loadTable(table.metadataLocation()).listKeyBounds(scan, key)) : List.of(); }
+
+  @Override
+  public @Nullable FileBuckets findFileBuckets(PlanNode.TableScan scan, Column key) {
+    FileBuckets buckets = scan.source() instanceof ScanSource.IcebergTable table ? files.loadTable(table.metadataLocation()).findFileBuckets(scan, key) : null;
+    return buckets == null ? null : new FileBuckets(buckets.bucketCount(), scaleRowCounts(buckets.files()));
+  }
+
+  private List<KeyBounds> scaleRowCounts(List<KeyBounds> bounds) {
+    return bounds.stream().map(file -> new KeyBounds(file.filePath(), scaleCount(file.rowCount()), file.minimum(), file.maximum())).toList();
   }
 
   private long scaleCount(long count) {

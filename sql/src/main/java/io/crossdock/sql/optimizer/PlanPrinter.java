@@ -89,9 +89,7 @@ public final class PlanPrinter {
   private static String formatRanges(@Nullable RangePartitioning ranges) {
     return ranges == null
         ? ""
-        : " (%d key ranges of %s)"
-            .formatted(
-                ranges.getRangeCount(),
+        : " (%d %s ranges of %s)".formatted(ranges.getRangeCount(), ranges.bucketCount() == 0 ? "key" : "bucket",
                 formatList(List.copyOf(new TreeMap<>(ranges.keysByScanId()).values())));
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer;
 
+import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.JoinKey;
 import io.crossdock.plan.PlanNode.Join;
@@ -11,22 +12,21 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Divides fragments that scan tables by key range, if that saves the shuffle of an operator. */
+/** Divides fragments that scan tables by ranges of a key or of its buckets, if that saves the shuffle of an operator. */
 final class RangeAligner {
   private final RangePlanner rangePlanner;
   private final CardinalityEstimator estimator;
   private final CostModel costModel;
-  private final boolean isEnabled;
+  private final BucketPlanner bucketPlanner; private final OptimizerSettings settings;
 
-  RangeAligner(
-      RangePlanner rangePlanner,
+  RangeAligner(ScanPlanner scanPlanner,
       CardinalityEstimator estimator,
       CostModel costModel,
       OptimizerSettings settings) {
-    this.rangePlanner = rangePlanner;
+    rangePlanner = new RangePlanner(scanPlanner, estimator, costModel); bucketPlanner = new BucketPlanner(scanPlanner, costModel);
     this.estimator = estimator;
     this.costModel = costModel;
-    isEnabled = settings.isEnabled(Rewrite.RANGE_PARTITIONING);
+    this.settings = settings;
   }
 
   /**
@@ -42,7 +42,7 @@ final class RangeAligner {
       RangePartitioning ranges =
           scanKeys.isEmpty()
               ? null
-              : rangePlanner.planRanges(
+              : planRanges(
                   scanKeys,
                   CostModel.getShuffleCost(shuffledRows),
                   CostModel.getHashTableBytes(heldRows));
@@ -88,11 +88,16 @@ final class RangeAligner {
       return null;
     }
     InputSize build = estimator.getSize(join.right());
-    return rangePlanner.planRanges(
+    return planRanges(
         Plans.concatenate(probeKeys, buildKeys),
         costModel.getExchangeCost(
             estimator.getSize(join.left()), build, !join.type().tracksBuildMatches()),
         CostModel.getHashTableBytes(build));
+  }
+
+  private @Nullable RangePartitioning planRanges(List<ScanKey> scanKeys, double shuffleCost, double stateBytes) {
+    RangePartitioning buckets = settings.isEnabled(Rewrite.BUCKET_PARTITIONING) ? bucketPlanner.planRanges(scanKeys, shuffleCost, stateBytes) : null;
+    return buckets == null && settings.isEnabled(Rewrite.RANGE_PARTITIONING) ? rangePlanner.planRanges(scanKeys, shuffleCost, stateBytes) : buckets;
   }
 
   private static Fragment withRanges(Fragment input, Column key, RangePartitioning ranges) {
@@ -115,8 +120,7 @@ final class RangeAligner {
     }
     // Such a fragment never extends the rows of its only divided scan with NULLs.
     ScanKey scanKey =
-        isEnabled
-                && fragment.distribution() == Distribution.SPLITS
+        fragment.distribution() == Distribution.SPLITS
                 && fragment.listDividedScans().size() == 1
             ? rangePlanner.findScanKey(fragment.root(), key)
             : null;

@@ -27,9 +27,9 @@ final class RangePlanner {
   private static final double MAX_IMBALANCE = 2;
 
   /** Bounds the work that a lost task repeats. */
-  private static final double MAX_RANGE_ROW_COUNT = 32e6;
+  static final double MAX_RANGE_ROW_COUNT = 32e6;
 
-  private static final double PREFERRED_RANGE_ROW_COUNT = 2e6;
+  static final double PREFERRED_RANGE_ROW_COUNT = 2e6;
 
   private static final double PREFERRED_REPEATED_FRACTION = 0.3;
 
@@ -91,7 +91,7 @@ final class RangePlanner {
     while (true) {
       int rangeCount = costModel.getTaskCount(waveCount);
       RangePartitioning ranges =
-          new RangePartitioning(keys, findBoundaries(files, rowCount, rangeCount));
+          new RangePartitioning(keys, findBoundaries(files, rowCount, rangeCount), 0);
       DoubleSummaryStatistics readCounts =
           Arrays.stream(countReadRows(files, ranges)).summaryStatistics();
       double repeatedRowCount =
@@ -124,7 +124,7 @@ final class RangePlanner {
         MIN_REPEATED_FRACTION * (readCount - rowCount), readCount - rowCount - prunedRowCount);
   }
 
-  private static double countRows(List<KeyBounds> files) {
+  static double countRows(List<KeyBounds> files) {
     return files.stream().mapToDouble(KeyBounds::rowCount).sum();
   }
 
@@ -166,7 +166,7 @@ final class RangePlanner {
   }
 
   /** Returns, for each range, the rows of the files that overlap it. */
-  private static double[] countReadRows(List<KeyBounds> files, RangePartitioning ranges) {
+  static double[] countReadRows(List<KeyBounds> files, RangePartitioning ranges) {
     double[] counts = new double[ranges.getRangeCount()];
     for (KeyBounds file : files) {
       counts[ranges.findRangeIndex(file.minimum())] += (double) file.rowCount();

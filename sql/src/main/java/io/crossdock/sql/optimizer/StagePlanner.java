@@ -74,7 +74,7 @@ final class StagePlanner {
     costModel = new CostModel(settings);
     rangeAligner =
         new RangeAligner(
-            new RangePlanner(scanPlanner, estimator, costModel), estimator, costModel, settings);
+            scanPlanner, estimator, costModel, settings);
     stages =
         new StageList(
             costModel,
