@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
  * exclude files. Not thread-safe.
  */
 final class FileSelector {
-  private static final Pattern BUCKET_TRANSFORM = Pattern.compile("bucket\\[(\\d+)]");
 
 private record BucketFilter(int partitionIndex, Set<Object> buckets) {}
 
@@ -121,8 +120,8 @@ private record BucketFilter(int partitionIndex, Set<Object> buckets) {}
 
   /** Returns 0 unless {@code partitionField} is a bucket of {@code source}. Iceberg has the count only in the transform's name. */
   private static int getBucketCount(PartitionField partitionField, NestedField source) {
-    Matcher name = BUCKET_TRANSFORM.matcher(partitionField.transform().toString());
-    return partitionField.sourceId() == source.fieldId() && name.matches() ? Integer.parseInt(name.group(1)) : 0;
+    Matcher name = TableOptions.TRANSFORM_NAME.matcher(partitionField.transform().toString());
+    return partitionField.sourceId() == source.fieldId() && name.matches() && name.group(1).equals("bucket") ? Integer.parseInt(name.group(2)) : 0;
   }
 
   /**

@@ -51,7 +51,7 @@ final class TableOptions {
               + ")(?:\\s+(?<direction>asc|desc))?(?:\\s+nulls\\s+(?<nulls>first|last))?"
               + SEPARATOR,
           Pattern.CASE_INSENSITIVE);
-  private static final Pattern TRANSFORM_NAME = Pattern.compile("([a-z]+)(?:\\[(\\d+)])?");
+  static final Pattern TRANSFORM_NAME = Pattern.compile("([a-z]+)(?:\\[(\\d+)])?");
   private static final Map<String, Compression> CODECS =
       Map.of(
           "zstd",

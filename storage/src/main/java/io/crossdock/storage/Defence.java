@@ -67,6 +67,10 @@ public enum Defence {
 
   /** A scan moves splits from its most loaded workers to their second owners. */
   SCAN_BALANCING,
+  /** Workers keep the key-partitioned columns of repeatedly shuffled tables. */
+  PARTITION_CACHE,
+  /** Workers keep the hash tables of table data for later joins. */
+  HASH_TABLE_CACHE,
 
   /** Shuffle output and spills are compressed if the cluster has workers on other hosts. */
   SHUFFLE_COMPRESSION,

@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.storage.Defence;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.exchange.SegmentId;
@@ -112,7 +113,7 @@ final class CachedInputs {
   /** A job with a limit on operator memory builds its own tables, to which the limit applies. */
   @Nullable CachedJoinBuild findBuild(PlanNode.Join join) {
     Object inputKey =
-        context.getEvaluationContext().operatorMemoryBytes() > 0 || join.keys().isEmpty()
+        context.getEvaluationContext().operatorMemoryBytes() > 0 || join.keys().isEmpty() || !Defence.HASH_TABLE_CACHE.isEnabled()
             ? null
             : findInputKey(join.right());
     return inputKey == null ? null : new CachedJoinBuild(cache, join, inputKey);

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.storage.Defence;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.session.ResultColumn;
@@ -81,11 +82,11 @@ record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
             Math.max(1, workers.size()),
             Math.max(1, workers.stream().mapToInt(LiveWorker::coreCount).sum()),
             workers.stream().mapToLong(LiveWorker::memoryBytes).min().orElse(1L << 30),
-            scope.settings().getDisabledRewrites());
+            (int) workers.stream().map(worker -> worker.address().host()).distinct().count(), scope.settings().getDisabledRewrites());
     ScanPlanner scanPlanner = scope.getScanPlanner();
     // Another master can adopt a write, and would not know which partitions its tasks have output.
     PartitionCacheAdvisor cacheAdvisor =
-        root instanceof PlanNode.TableWrite
+        root instanceof PlanNode.TableWrite || !Defence.PARTITION_CACHE.isEnabled()
             ? null
             : scope
                 .services()

@@ -44,7 +44,7 @@ final class RangeAligner {
               ? null
               : planRanges(
                   scanKeys,
-                  CostModel.getShuffleCost(shuffledRows),
+                  costModel.getShuffleCost(shuffledRows),
                   CostModel.getHashTableBytes(heldRows));
       if (ranges != null) {
         return withRanges(input, key, ranges);
@@ -91,7 +91,7 @@ final class RangeAligner {
     return planRanges(
         Plans.concatenate(probeKeys, buildKeys),
         costModel.getExchangeCost(
-            estimator.getSize(join.left()), build, !join.type().tracksBuildMatches()),
+            estimator.getSize(join.left()), build, estimator.isScannedLocally(join.right(), costModel), !join.type().tracksBuildMatches()),
         CostModel.getHashTableBytes(build));
   }
 

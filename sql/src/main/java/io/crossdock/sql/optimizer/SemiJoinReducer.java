@@ -169,7 +169,7 @@ final class SemiJoinReducer {
     return node.isBroadcast()
         || (!node.type().tracksBuildMatches()
             && costModel.prefersBroadcast(
-                estimator.getSize(node.left()), estimator.getSize(node.right()), false));
+                estimator.getSize(node.left()), estimator.getSize(node.right()), estimator.isScannedLocally(node.right(), costModel), false));
   }
 
   private static List<JoinKey> retainKeys(List<JoinKey> keys, List<Column> columns) {

@@ -315,8 +315,7 @@ final class StagePlanner {
             || join.isBroadcast()
             || costModel.prefersBroadcast(
                 estimator.getSize(join.left()),
-                estimator.getSize(join.right()),
-                isProbePartitioned);
+                estimator.getSize(join.right()), estimator.isScannedLocally(join.right(), costModel), isProbePartitioned);
     boolean isSmall =
         preferSingleTask(probe).distribution() == Distribution.SINGLE
             && preferSingleTask(build).distribution() == Distribution.SINGLE
@@ -482,9 +481,7 @@ final class StagePlanner {
     boolean isLocal =
         root.findNodes(ExchangeRead.class).isEmpty()
             && !Determinism.isIndeterminate(root)
-            && estimator.countScannedRows(root)
-                <= Math.max(
-                    2 * CostModel.SINGLE_TASK_ROW_COUNT, 2 * estimator.getRowCount(logicalNode));
+            && costModel.prefersLocalScan(estimator.countScannedRows(root), estimator.getSize(logicalNode));
     return isLocal ? replicateScans(root) : stages.addExchange(input, List.of(), 0).root();
   }
 

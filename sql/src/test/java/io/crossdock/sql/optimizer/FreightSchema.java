@@ -1,5 +1,7 @@
 package io.crossdock.sql.optimizer;
 
+import io.crossdock.plan.FileBuckets;
+import org.jspecify.annotations.Nullable;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
@@ -101,10 +103,30 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
                       createText("segment", 6),
                       createText("country", 16))));
 
+  /** Counts from this size on are those of events and shipments. */
+  private static final long MIN_SCALED_COUNT = 4_000_000;
+
+  private final int historyFactor;
+  private final Map<String, Integer> bucketCountsByColumn;
+
+  /**
+   * Creates the tables.
+   *
+   * @param historyFactor multiplies the events and shipments
+   * @param bucketCountsByColumn the bucket partitions, by {@code table.column}
+   */
+  FreightSchema(int historyFactor, Map<String, Integer> bucketCountsByColumn) {
+    this.historyFactor = historyFactor;
+    this.bucketCountsByColumn = bucketCountsByColumn;
+  }
+
   /** Returns the {@code EXPLAIN} text of a query. */
   static String explainQuery(String sql) {
     return explainPlan(sql, plan -> plan);
   }
+
+static String explainQuery(String sql, FreightSchema schema, OptimizerSettings settings, @Nullable PartitionCacheAdvisor cacheAdvisor) {
+ return explainPlan(sql, plan -> plan, schema, settings, cacheAdvisor); }
 
   /** Returns the {@code EXPLAIN} text of a write of a query's rows to {@code directory}. */
   static String explainWrite(String directory, String sql) {
@@ -123,7 +145,9 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
   }
 
   private static String explainPlan(String sql, UnaryOperator<PlanNode> addRoot) {
-    FreightSchema schema = new FreightSchema();
+    return explainPlan(sql, addRoot, new FreightSchema(1, Map.of()), new OptimizerSettings(4, 16, 8L << 30), null); }
+
+ private static String explainPlan(String sql, UnaryOperator<PlanNode> addRoot, FreightSchema schema, OptimizerSettings settings, @Nullable PartitionCacheAdvisor cacheAdvisor) {
     IdAllocator idAllocator = new IdAllocator();
     EvaluationContext context = new EvaluationContext(0, 0, "UTC", "analyst");
     PlanNode plan =
@@ -131,8 +155,7 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
             .planQuery(SqlParser.parseQuery(sql), List.of())
             .root();
     DistributedPlan stages =
-        new Optimizer(schema, idAllocator, context, new OptimizerSettings(4, 16, 8L << 30))
-            .optimize(addRoot.apply(plan));
+        new Optimizer(schema, idAllocator, context, settings).optimize(addRoot.apply(plan), cacheAdvisor);
     return String.join("\n", PlanPrinter.formatPlan(stages)) + "\n";
   }
 
@@ -155,10 +178,28 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
   @Override
   public TableStatistics getStatistics(ScanSource source) {
     TestTable table = TABLES.get(((ScanSource.IcebergTable) source).name());
-    return new TableStatistics(
-        table.rowCount(),
+    return new TableStatistics(scaleCount(table.rowCount()),
         table.columns().stream()
-            .collect(Collectors.toMap(TestColumn::name, TestColumn::statistics)));
+            .collect(Collectors.toMap(TestColumn::name, column -> scaleStatistics(column.statistics())))); }
+
+  private long scaleCount(long count) {
+    return count < MIN_SCALED_COUNT ? count : count * historyFactor;
+  }
+
+  private ColumnStatistics scaleStatistics(ColumnStatistics column) {
+    long distinctCount = scaleCount(column.distinctCount());
+    boolean isId = column.maximum().equals(new LongValue(column.distinctCount()));
+    return new ColumnStatistics(distinctCount, 0, column.minimum(), isId ? new LongValue(distinctCount) : column.maximum());
+  }
+
+  @Override
+  public @Nullable FileBuckets findFileBuckets(PlanNode.TableScan scan, Column key) {
+    Integer bucketCount = bucketCountsByColumn.get(((ScanSource.IcebergTable) scan.source()).name() + "." + key.name());
+    if (bucketCount == null) {
+      return null;
+    }
+    long rowCount = getStatistics(scan.source()).rowCount() / bucketCount;
+    return new FileBuckets(bucketCount, LongStream.range(0, bucketCount).mapToObj(bucket -> new KeyBounds("bucket-" + bucket, rowCount, bucket, bucket)).toList());
   }
 
   @Override
@@ -173,7 +214,7 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
         ((ScanSource.IcebergTable) scan.source()).name().equals("shipment_events")
             && key.name().equals("shipment_id");
     return LongStream.range(0, isClustered ? 90 : 0)
-        .mapToObj(day -> new KeyBounds("day-" + day, 555_000, day * 70_000, (day + 4) * 70_000))
+        .mapToObj(day -> new KeyBounds("day-" + day, 555_000L * historyFactor, day * 70_000 * historyFactor, (day + 4) * 70_000 * historyFactor))
         .toList();
   }
 
