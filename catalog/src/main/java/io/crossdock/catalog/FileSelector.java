@@ -1,20 +1,18 @@
 package io.crossdock.catalog;
 
-import io.crossdock.plan.FileBuckets;
 import com.google.common.collect.Iterables;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import com.google.common.math.IntMath;
 import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.parquet.pruning.StatisticsFilter;
 import io.crossdock.parquet.pruning.StatisticsFilter.EqualityConstraint;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
+import io.crossdock.plan.FileBuckets;
 import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.ScalarValue.LongValue;
 import io.crossdock.vector.TypeKind;
-import com.google.common.math.IntMath;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.regex.Matcher;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionField;
@@ -40,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FileSelector {
 
-private record BucketFilter(int partitionIndex, Set<Object> buckets) {}
+  private record BucketFilter(int partitionIndex, Set<Object> buckets) {}
 
   private final IcebergTable table;
   private final @Nullable Expression filter;
@@ -99,15 +98,19 @@ private record BucketFilter(int partitionIndex, Set<Object> buckets) {}
   /** See {@link io.crossdock.plan.ScanPlanner#findFileBuckets}. */
   @Nullable FileBuckets findFileBuckets(Column key) {
     NestedField field = fields.get(key);
-    if (field == null || !key.hasExactEquality()
-        || table.getMetadata().spec().fields().stream().allMatch(partitionField -> getBucketCount(partitionField, field) == 0)) {
+    if (field == null
+        || !key.hasExactEquality()
+        || table.getMetadata().spec().fields().stream()
+            .allMatch(partitionField -> getBucketCount(partitionField, field) == 0)) {
       return null;
     }
     int commonCount = 0;
     List<KeyBounds> files = new ArrayList<>();
     for (DataFile file : selectFiles()) {
       List<PartitionField> partitionFields = table.getMetadata().spec(file.specId()).fields();
-      int index = Iterables.indexOf(partitionFields, partitionField -> getBucketCount(partitionField, field) > 0);
+      int index =
+          Iterables.indexOf(
+              partitionFields, partitionField -> getBucketCount(partitionField, field) > 0);
       if (index < 0) {
         return null;
       }
@@ -118,10 +121,17 @@ private record BucketFilter(int partitionIndex, Set<Object> buckets) {}
     return files.isEmpty() ? null : new FileBuckets(commonCount, files);
   }
 
-  /** Returns 0 unless {@code partitionField} is a bucket of {@code source}. Iceberg has the count only in the transform's name. */
+  /**
+   * Returns 0 unless {@code partitionField} is a bucket of {@code source}. Iceberg has the count
+   * only in the transform's name.
+   */
   private static int getBucketCount(PartitionField partitionField, NestedField source) {
     Matcher name = TableOptions.TRANSFORM_NAME.matcher(partitionField.transform().toString());
-    return partitionField.sourceId() == source.fieldId() && name.matches() && name.group(1).equals("bucket") ? Integer.parseInt(name.group(2)) : 0;
+    return partitionField.sourceId() == source.fieldId()
+            && name.matches()
+            && name.group(1).equals("bucket")
+        ? Integer.parseInt(name.group(2))
+        : 0;
   }
 
   /**

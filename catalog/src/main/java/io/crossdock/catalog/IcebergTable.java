@@ -1,6 +1,5 @@
 package io.crossdock.catalog;
 
-import io.crossdock.plan.FileBuckets;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -8,6 +7,7 @@ import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.FileBuckets;
 import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;

@@ -15,9 +15,11 @@ import java.util.Objects;
  *
  * @param keysByScanId the key of each scan that is not replicated; it is never NULL
  * @param boundaries strictly ascending; the smallest key of each range but the first
- * @param bucketCount if not 0, the ranges are of the key's {@link FileBuckets}, so no file overlaps two and the key can be NULL
+ * @param bucketCount if not 0, the ranges are of the key's {@link FileBuckets}, so no file overlaps
+ *     two and the key can be NULL
  */
-public record RangePartitioning(Map<Integer, Column> keysByScanId, List<Long> boundaries, int bucketCount) {
+public record RangePartitioning(
+    Map<Integer, Column> keysByScanId, List<Long> boundaries, int bucketCount) {
   public int getRangeCount() {
     return boundaries.size() + 1;
   }
@@ -33,7 +35,10 @@ public record RangePartitioning(Map<Integer, Column> keysByScanId, List<Long> bo
 
   /** Returns {@code scan} with a filter that also selects the rows of one range. */
   public TableScan restrictScan(TableScan scan, int rangeIndex) {
-    if (bucketCount > 0) { return scan; } Column key = getKey(scan);
+    if (bucketCount > 0) {
+      return scan;
+    }
+    Column key = getKey(scan);
     List<Expression> conjuncts = new ArrayList<>();
     if (rangeIndex > 0) {
       conjuncts.add(compareKey(key, ComparisonOperator.GREATER_OR_EQUAL, rangeIndex - 1));

@@ -1,7 +1,7 @@
 package io.crossdock.plan;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Supplies the metadata of scans. Calls can block on I/O. */
 public interface ScanPlanner {
@@ -19,7 +19,10 @@ public interface ScanPlanner {
     return List.of();
   }
 
-/** Returns null unless the scan has files, and each is in a {@code bucket} partition of {@code key}. */
+  /**
+   * Returns null unless the scan has files, and each is in a {@code bucket} partition of {@code
+   * key}.
+   */
   default @Nullable FileBuckets findFileBuckets(PlanNode.TableScan scan, Column key) {
     return null;
   }

@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.storage.Defence;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.exchange.SegmentId;
@@ -24,6 +23,7 @@ import io.crossdock.protocol.CachedPartitions;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.PartitionCacheKey;
 import io.crossdock.storage.Counter;
+import io.crossdock.storage.Defence;
 import io.crossdock.vector.DataType;
 import java.util.HashMap;
 import java.util.List;
@@ -113,7 +113,9 @@ final class CachedInputs {
   /** A job with a limit on operator memory builds its own tables, to which the limit applies. */
   @Nullable CachedJoinBuild findBuild(PlanNode.Join join) {
     Object inputKey =
-        context.getEvaluationContext().operatorMemoryBytes() > 0 || join.keys().isEmpty() || !Defence.HASH_TABLE_CACHE.isEnabled()
+        context.getEvaluationContext().operatorMemoryBytes() > 0
+                || join.keys().isEmpty()
+                || !Defence.HASH_TABLE_CACHE.isEnabled()
             ? null
             : findInputKey(join.right());
     return inputKey == null ? null : new CachedJoinBuild(cache, join, inputKey);

@@ -110,6 +110,10 @@ final class StageTaskFactory implements TaskOperatorFactory {
 
   @Override
   public SourceOperator createExchangeRead(PlanNode.ExchangeRead read) {
+    return new CountingSource(openExchange(read), inputRowCount);
+  }
+
+  private SourceOperator openExchange(PlanNode.ExchangeRead read) {
     List<SegmentRef> segments =
         Objects.requireNonNull(
             stage.inputs().get(read.stageId()),
@@ -147,14 +151,12 @@ final class StageTaskFactory implements TaskOperatorFactory {
       segments =
           producers == null ? segments : segments.subList(producers.first(), producers.end());
     }
-    return new CountingSource(
-        new ShuffleReadOperator(
-            worker.segmentStore().getClient(),
-            segments,
-            read.getOutputTypes(),
-            stage.hasSmallInputs() ? options.withLane(Lane.SHORT_QUERY) : options,
-            context.createReservation()),
-        inputRowCount);
+    return new ShuffleReadOperator(
+        worker.segmentStore().getClient(),
+        segments,
+        read.getOutputTypes(),
+        stage.hasSmallInputs() ? options.withLane(Lane.SHORT_QUERY) : options,
+        context.createReservation());
   }
 
   @Override

@@ -82,7 +82,8 @@ public final class CachedJoinBuild {
 
   /** Offers the finished table of the whole build input to the cache. */
   public void storeTable(JoinTable table) {
-    if (table.getRowCount() >= MIN_ROW_COUNT) {
+    // The key omits the join's filter, on which the arrangement of the rows of one key may depend.
+    if (table.getRowCount() >= MIN_ROW_COUNT && (join.filter() == null || table.rowIndex == null)) {
       cache.putValue(tableKey, new StoredTable(table, probeKeys), table.getRetainedBytes());
     }
   }

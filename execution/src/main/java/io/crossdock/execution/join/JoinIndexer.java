@@ -5,7 +5,6 @@ import io.crossdock.execution.hash.ValueRange;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
-import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.ConstantVector;

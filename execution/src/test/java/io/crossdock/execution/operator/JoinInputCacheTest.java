@@ -1,16 +1,19 @@
 package io.crossdock.execution.operator;
 
-import java.util.Collection;
-import java.time.Duration;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.vector.memory.MemoryReservation;
+import java.time.Duration;
+import java.util.Collection;
 import org.junit.jupiter.api.Test;
-import com.google.common.base.Ticker;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
+
 final class JoinInputCacheTest {
-  private record TextKey(String name, JoinInputCache.Kind kind) implements JoinInputCache.Key<String> {
+  private record TextKey(String name, JoinInputCache.Kind kind)
+      implements JoinInputCache.Key<String> {
     @Override
     public JoinInputCache.Kind getKind() {
       return kind;
@@ -24,12 +27,15 @@ final class JoinInputCacheTest {
 
   private long nowNanos;
   private final MemoryPool pool = new MemoryPool(1200);
-  private final JoinInputCache cache = new JoinInputCache(pool, new Ticker() {
-    @Override
-    public long read() {
-      return nowNanos;
-    }
-  });
+  private final JoinInputCache cache =
+      new JoinInputCache(
+          pool,
+          new Ticker() {
+            @Override
+            public long read() {
+              return nowNanos;
+            }
+          });
 
   @Test
   void evictsHashTablesFirstAndNeverAPartitionForAHashTable() {

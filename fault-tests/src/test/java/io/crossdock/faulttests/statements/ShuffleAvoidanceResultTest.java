@@ -1,22 +1,26 @@
 package io.crossdock.faulttests.statements;
 
-import java.sql.SQLException;
+import static io.crossdock.faulttests.statements.StatementCluster.executeSql;
+import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.faulttests.TestCluster;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.Test;
-import io.crossdock.faulttests.TestCluster;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.crossdock.faulttests.statements.StatementCluster.executeSql;
-import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
 
-/** Compares plans on cached partitions, cached hash tables and buckets with plans that shuffle and build. */
+/**
+ * Compares plans on cached partitions, cached hash tables and buckets with plans that shuffle and
+ * build.
+ */
 final class ShuffleAvoidanceResultTest {
   /** A limit on operator memory also bypasses the cached hash tables. */
   private static final String REFERENCE_SETTINGS =
@@ -25,15 +29,17 @@ final class ShuffleAvoidanceResultTest {
   private static final String FULL_JOIN =
       "SELECT count(*), count(s.id), count(p.id), sum(s.amount * p.weight) FROM scans s FULL JOIN parcels p ON s.id = p.id";
 
-  private static final List<String> QUERIES = List.of(
-      FULL_JOIN,
-      "SELECT count(*), sum(s.amount * p.weight) FROM scans s JOIN parcels p USING (id) WHERE s.amount > 10",
-      "SELECT count(*), sum(s.amount * p.weight) FROM scans s JOIN parcels p USING (id) WHERE s.amount > 20 AND p.weight < 80",
-      "SELECT count(*), sum(p.weight) FROM scans s LEFT JOIN parcels p ON s.id IS NOT DISTINCT FROM p.id AND s.amount > p.weight",
-      "SELECT count(*), sum(amount) FROM scans s WHERE NOT EXISTS (SELECT 1 FROM parcels p WHERE p.id = s.id)",
-      "SELECT count(*), count(id), max(total), sum(total % 7) FROM (SELECT id, sum(amount) AS total FROM scans GROUP BY id) t",
-      "SELECT count(*), sum(total) FROM (SELECT id, sum(amount) AS total FROM scans GROUP BY id) t JOIN parcels USING (id) WHERE total > weight",
-      "SELECT sum(r * amount) FROM (SELECT amount, rank() OVER (PARTITION BY id ORDER BY amount) AS r FROM scans) t");
+  private static final List<String> QUERIES =
+      List.of(
+          FULL_JOIN,
+          "SELECT count(*), sum(s.amount * p.weight) FROM scans s JOIN parcels p USING (id) WHERE s.amount > 10",
+          "SELECT count(*), sum(s.amount * p.weight) FROM scans s JOIN parcels p USING (id) WHERE s.amount > 45",
+          "SELECT count(*), sum(s.amount * p.weight) FROM scans s JOIN parcels p USING (id) WHERE s.amount > 20 AND p.weight < 80",
+          "SELECT count(*), sum(p.weight) FROM scans s LEFT JOIN parcels p ON s.id IS NOT DISTINCT FROM p.id AND s.amount > p.weight",
+          "SELECT count(*), sum(amount) FROM scans s WHERE NOT EXISTS (SELECT 1 FROM parcels p WHERE p.id = s.id)",
+          "SELECT count(*), count(id), max(total), sum(total % 7) FROM (SELECT id, sum(amount) AS total FROM scans GROUP BY id) t",
+          "SELECT count(*), sum(total) FROM (SELECT id, sum(amount) AS total FROM scans GROUP BY id) t FULL JOIN parcels p ON t.id = p.id AND total > weight",
+          "SELECT sum(r * amount) FROM (SELECT amount, rank() OVER (PARTITION BY id ORDER BY amount) AS r FROM scans) t");
 
   @RegisterExtension static final StatementCluster CLUSTER = new StatementCluster("--workers=3");
 
@@ -51,14 +57,17 @@ final class ShuffleAvoidanceResultTest {
     try (Connection connection = createTables("changed", "text", "", "")) {
       runUntilCached(connection, FULL_JOIN);
       executeSql(connection, "INSERT INTO parcels VALUES ('7', 1000), (NULL, 5), ('new', 3)");
-      assertThat(queryRows(connection, FULL_JOIN)).isEqualTo(queryExpectedRows(connection, FULL_JOIN));
-      assertThat(analyzeQuery(connection, FULL_JOIN)).containsPattern("Scan changed.parcels \\[id, weight]  \\(rows=3 ");
-      for (String change : List.of(
-          "DELETE FROM scans WHERE amount = 3",
-          "UPDATE parcels SET weight = weight + 1",
-          "INSERT OVERWRITE parcels SELECT id, 100 - weight FROM parcels",
-          "BEGIN; UPDATE parcels SET weight = 1",
-          "ROLLBACK")) {
+      assertThat(queryRows(connection, FULL_JOIN))
+          .isEqualTo(queryExpectedRows(connection, FULL_JOIN));
+      assertThat(analyzeQuery(connection, FULL_JOIN))
+          .containsPattern("Scan changed.parcels \\[id, weight]  \\(rows=3 ");
+      for (String change :
+          List.of(
+              "DELETE FROM scans WHERE amount = 3",
+              "UPDATE parcels SET weight = weight + 1",
+              "INSERT OVERWRITE parcels SELECT id, 100 - weight FROM parcels",
+              "BEGIN; UPDATE parcels SET weight = 1",
+              "ROLLBACK")) {
         executeSql(connection, change);
         runUntilCached(connection, FULL_JOIN);
       }
@@ -71,10 +80,11 @@ final class ShuffleAvoidanceResultTest {
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
       runUntilCached(connection, FULL_JOIN);
       List<String> expectedRows = queryExpectedRows(connection, FULL_JOIN);
-      Future<?> kill = executor.submit(() -> {
-        CLUSTER.getCluster().destroyNode("worker-2");
-        return null;
-      });
+      Future<?> kill =
+          executor.submit(() -> {
+            CLUSTER.getCluster().destroyNode("worker-2");
+            return null;
+          });
       do {
         assertThat(queryRows(connection, FULL_JOIN)).isEqualTo(expectedRows);
       } while (!kill.isDone());
@@ -89,18 +99,28 @@ final class ShuffleAvoidanceResultTest {
   @Test
   void broadcastJoinsShareAHashTableOnlyForEqualRowsAndColumns() throws Exception {
     try (Connection connection = createTables("broadcast", "bigint", "", "")) {
-      executeSql(connection, "CREATE TABLE depots AS SELECT nullif(i, 5)::bigint AS id, i % 7 AS zone, i % 3 AS tier FROM generate_series(1, 20000) t(i)");
-      for (String change : List.of("SELECT 1", "INSERT INTO depots VALUES (9, 100, 100)", "DELETE FROM depots WHERE id IS NULL OR id < 100")) {
+      executeSql(
+          connection,
+          "CREATE TABLE depots AS SELECT nullif(i, 5)::bigint AS id, i % 7 AS zone, i % 3 AS tier FROM generate_series(1, 20000) t(i)");
+      for (String change :
+          List.of(
+              "SELECT 1",
+              "INSERT INTO depots VALUES (9, 100, 100)",
+              "DELETE FROM depots WHERE id IS NULL OR id < 100")) {
         executeSql(connection, change);
-        for (String query : List.of(
-            "SELECT sum(zone * amount) FROM scans JOIN depots USING (id)",
-            "SELECT sum(weight * zone) FROM depots JOIN parcels USING (id)",
-            "SELECT sum(tier * amount) FROM scans JOIN depots USING (id)",
-            "SELECT sum(tier * amount) FROM scans JOIN depots USING (id) WHERE zone > 1",
-            "SELECT sum(tier * amount) FROM scans JOIN depots USING (id) WHERE zone > 2",
-            "SELECT sum(coalesce(zone, amount)) FROM scans LEFT JOIN depots USING (id)",
-            "SELECT count(*) FROM scans WHERE id NOT IN (SELECT id FROM depots)")) {
-          assertThat(queryRows(connection, query)).as(query).isEqualTo(queryRows(connection, query)).isEqualTo(queryExpectedRows(connection, query));
+        for (String query :
+            List.of(
+                "SELECT sum(zone * amount) FROM scans JOIN depots USING (id)",
+                "SELECT sum(weight * zone) FROM depots JOIN parcels USING (id)",
+                "SELECT sum(tier * amount) FROM scans JOIN depots USING (id)",
+                "SELECT sum(tier * amount) FROM scans JOIN depots USING (id) WHERE zone > 1",
+                "SELECT sum(tier * amount) FROM scans JOIN depots USING (id) WHERE zone > 2",
+                "SELECT sum(coalesce(zone, amount)) FROM scans LEFT JOIN depots USING (id)",
+                "SELECT count(*) FROM scans WHERE id NOT IN (SELECT id FROM depots)")) {
+          assertThat(queryRows(connection, query))
+              .as(query)
+              .isEqualTo(queryRows(connection, query))
+              .isEqualTo(queryExpectedRows(connection, query));
           assertThat(analyzeQuery(connection, query)).contains("(all splits)\n");
         }
       }
@@ -110,46 +130,74 @@ final class ShuffleAvoidanceResultTest {
   @ParameterizedTest
   @ValueSource(strings = {"bigint", "text"})
   void bucketsGiveTheResultsOfAShuffle(String keyType) throws SQLException {
-    try (Connection connection = createTables("bucketed_" + keyType, keyType, "WITH (partitioning = 'bucket(id, 12)')", "WITH (partitioning = 'bucket(id, 8)')")) {
-      executeSql(connection, "DELETE FROM scans WHERE amount = 3; INSERT INTO parcels VALUES ('7', 1000), (NULL, 5)");
+    try (Connection connection =
+        createTables(
+            "bucketed_" + keyType,
+            keyType,
+            "WITH (partitioning = 'bucket(id, 12)')",
+            "WITH (partitioning = 'bucket(id, 8)')")) {
+      executeSql(
+          connection,
+          "DELETE FROM scans WHERE amount = 3; INSERT INTO parcels VALUES ('7', 1000), (NULL, 5)");
       for (String query : QUERIES) {
-        assertThat(analyzeQuery(connection, query)).contains("bucket ranges of id").doesNotContain("partitions by");
-        assertThat(queryRows(connection, query)).as(query).isEqualTo(queryExpectedRows(connection, query));
+        assertThat(analyzeQuery(connection, query))
+            .contains("bucket ranges of id")
+            .doesNotContain("partitions by");
+        assertThat(queryRows(connection, query))
+            .as(query)
+            .isEqualTo(queryExpectedRows(connection, query));
       }
       // The NULL keys of one bucket affect the rows of all others.
-      assertThat(queryRows(connection, "SELECT count(*) FROM scans WHERE id NOT IN (SELECT id FROM parcels)")).containsExactly("0");
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT count(*) FROM scans WHERE id NOT IN (SELECT id FROM parcels)"))
+          .containsExactly("0");
     }
   }
 
-  /** Returns a connection in a new schema. Both tables have NULL keys, and keys that the other lacks. */
-  private static Connection createTables(String schemaName, String keyType, String scanOptions, String parcelOptions) throws SQLException {
+  /**
+   * Returns a connection in a new schema. Both tables have NULL keys, and keys that the other
+   * lacks.
+   */
+  private static Connection createTables(
+      String schemaName, String keyType, String scanOptions, String parcelOptions)
+      throws SQLException {
     Connection connection = CLUSTER.connectAdmin();
-    executeSql(connection, """
+    executeSql(
+        connection,
+        """
         CREATE SCHEMA %1$s; SET search_path = %1$s;
         CREATE TABLE scans (id %2$s, amount int) %3$s;
         CREATE TABLE parcels (id %2$s, weight int) %4$s;
         INSERT INTO scans SELECT nullif(i::bigint * 7919 %% 200003, 77)::%2$s, i %% 101 FROM generate_series(1, 450000) t(i);
         INSERT INTO parcels SELECT nullif(i::bigint * 104729 %% 300007 + 5, 88)::%2$s, i %% 97 FROM generate_series(1, 300007) t(i)
-        """.formatted(schemaName, keyType, scanOptions, parcelOptions));
+        """
+            .formatted(schemaName, keyType, scanOptions, parcelOptions));
     return connection;
   }
 
-  /** Checks the result of each execution, until no execution scans more than a few appended rows. */
+  /**
+   * Checks the result of each execution, until no execution scans more than a few appended rows.
+   */
   private static void runUntilCached(Connection connection, String query) throws Exception {
     List<String> expectedRows = queryExpectedRows(connection, query);
     Pattern largeScan = Pattern.compile("Scan .*rows=\\d\\d");
-    TestCluster.waitUntil("the inputs are cached for " + query, () -> {
-      String plan = analyzeQuery(connection, query);
-      assertThat(queryRows(connection, query)).as(plan).isEqualTo(expectedRows);
-      return !largeScan.matcher(plan).find();
-    });
+    TestCluster.waitUntil(
+        "the inputs are cached for " + query,
+        () -> {
+          String plan = analyzeQuery(connection, query);
+          assertThat(queryRows(connection, query)).as(plan).isEqualTo(expectedRows);
+          return !largeScan.matcher(plan).find();
+        });
   }
 
   private static String analyzeQuery(Connection connection, String query) throws SQLException {
     return String.join("\n", queryRows(connection, "EXPLAIN ANALYZE " + query));
   }
 
-  private static List<String> queryExpectedRows(Connection connection, String query) throws SQLException {
+  private static List<String> queryExpectedRows(Connection connection, String query)
+      throws SQLException {
     executeSql(connection, REFERENCE_SETTINGS);
     List<String> rows = queryRows(connection, query);
     executeSql(connection, "RESET disabled_rewrites; RESET operator_memory_kb");

@@ -1,8 +1,8 @@
 package io.crossdock.master.query;
 
-import io.crossdock.plan.Column;
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.plan.Column;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
@@ -38,7 +38,12 @@ public record JobPlan(
         splits.put(scan.scanId(), scanPlanner.planSplits(scan));
         if (ranges != null && !scan.isReplicated()) {
           Column key = ranges.getKey(scan);
- keyBounds.put(scan.scanId(), ranges.bucketCount() == 0 ? scanPlanner.listKeyBounds(scan, key) : requireNonNull(scanPlanner.findFileBuckets(scan, key)).mergeBuckets(ranges.bucketCount()));
+          keyBounds.put(
+              scan.scanId(),
+              ranges.bucketCount() == 0
+                  ? scanPlanner.listKeyBounds(scan, key)
+                  : requireNonNull(scanPlanner.findFileBuckets(scan, key))
+                      .mergeBuckets(ranges.bucketCount()));
         }
       }
     }

@@ -215,7 +215,7 @@ final class StageRun {
   /** Requires complete inputs. */
   StageLayout chooseLayout(TaskSizer sizer, Map<NodeAddress, WorkerSlots> workers) {
     if (stage.cacheLayout() != null && cachedOutput == null && job.durability() == null) {
-      StageRun consumer = Iterables.getOnlyElement(consumers);
+      StageRun consumer = requireNonNull(Iterables.getOnlyElement(consumers));
       consumer.cachedInputs = new CachedStageInputs(consumer, job.plan(), workers.values());
     }
     StageLayout layout = divideInput(sizer, workers);
@@ -264,7 +264,10 @@ final class StageRun {
             .filter(stageId -> getInput(stageId).cachedOutput == null)
             .flatMap(stageId ->
                 SkewSplitter.splitHotPartitions(
-                    stageId, getInput(stageId).outputSizes, partitionBytes, SkewSplitter.limitTaskCount(stage, taskCount, inputBytes)));
+                    stageId,
+                    getInput(stageId).outputSizes,
+                    partitionBytes,
+                    SkewSplitter.limitTaskCount(stage, taskCount, inputBytes)));
     if (cachedInputs != null) {
       if (splitLayout.isEmpty()) {
         return cachedInputs.getLayout();
@@ -301,18 +304,35 @@ final class StageRun {
     for (StageLayout.TaskInput input : layout.tasks()) {
       tasks.add(new Task(tasks.size(), input));
     }
-    if (cachedOutput != null && !cachedOutput.needsFillTasks()) {
-      // They would output no rows.
-      for (Task task : tasks.subList(0, cachedOutput.getFillTaskCount())) {
-        recordCommit(
-            task,
-            new Task.Commit(
-                new AttemptId(job.jobId(), job.getEpoch(), stage.id(), task.index, 0),
-                0,
-                WriteResult.combineResults(List.of())));
-      }
+    for (Task task : tasks.subList(0, countEmptyTasks())) {
+      recordCommit(
+          task,
+          new Task.Commit(
+              new AttemptId(job.jobId(), job.getEpoch(), stage.id(), task.index, 0),
+              0,
+              WriteResult.combineResults(List.of())));
     }
     rebuildPendingTasks();
+  }
+
+  /**
+   * Returns how many of the first tasks would output no rows, and so are committed without an
+   * attempt.
+   */
+  private int countEmptyTasks() {
+    if (cachedOutput != null) {
+      return cachedOutput.needsFillTasks() ? 0 : cachedOutput.getFillTaskCount();
+    }
+    boolean isEmpty =
+        !isRoot()
+            && hasCompleteInputs()
+            && EmptyPlans.isEmpty(stage.root(), stageId -> getInput(stageId).hasNoRows());
+    return isEmpty ? tasks.size() : 0;
+  }
+
+  /** Requires that the stage is complete. The rows of cached partitions are in no output. */
+  private boolean hasNoRows() {
+    return cachedOutput == null && tasks.stream().allMatch(task -> task.output == null);
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.storage.Defence;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.session.ResultColumn;
@@ -18,6 +17,7 @@ import io.crossdock.sql.Statement;
 import io.crossdock.sql.optimizer.Optimizer;
 import io.crossdock.sql.optimizer.OptimizerSettings;
 import io.crossdock.sql.optimizer.PartitionCacheAdvisor;
+import io.crossdock.storage.Defence;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -82,7 +82,8 @@ record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
             Math.max(1, workers.size()),
             Math.max(1, workers.stream().mapToInt(LiveWorker::coreCount).sum()),
             workers.stream().mapToLong(LiveWorker::memoryBytes).min().orElse(1L << 30),
-            (int) workers.stream().map(worker -> worker.address().host()).distinct().count(), scope.settings().getDisabledRewrites());
+            (int) workers.stream().map(worker -> worker.address().host()).distinct().count(),
+            scope.settings().getDisabledRewrites());
     ScanPlanner scanPlanner = scope.getScanPlanner();
     // Another master can adopt a write, and would not know which partitions its tasks have output.
     PartitionCacheAdvisor cacheAdvisor =

@@ -1,10 +1,9 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.plan.FileBuckets;
-import org.jspecify.annotations.Nullable;
 import com.google.common.math.LongMath;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.FileBuckets;
 import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the scans of every kind of source.
@@ -54,16 +54,27 @@ record SourceScanPlanner(TableStore files, StreamService streams, int sizeFactor
   @Override
   public List<KeyBounds> listKeyBounds(PlanNode.TableScan scan, Column key) {
     return scan.source() instanceof ScanSource.IcebergTable table
-        ? scaleRowCounts(files.loadTable(table.metadataLocation()).listKeyBounds(scan, key)) : List.of(); }
+        ? scaleRowCounts(files.loadTable(table.metadataLocation()).listKeyBounds(scan, key))
+        : List.of();
+  }
 
   @Override
   public @Nullable FileBuckets findFileBuckets(PlanNode.TableScan scan, Column key) {
-    FileBuckets buckets = scan.source() instanceof ScanSource.IcebergTable table ? files.loadTable(table.metadataLocation()).findFileBuckets(scan, key) : null;
-    return buckets == null ? null : new FileBuckets(buckets.bucketCount(), scaleRowCounts(buckets.files()));
+    FileBuckets buckets =
+        scan.source() instanceof ScanSource.IcebergTable table
+            ? files.loadTable(table.metadataLocation()).findFileBuckets(scan, key)
+            : null;
+    return buckets == null
+        ? null
+        : new FileBuckets(buckets.bucketCount(), scaleRowCounts(buckets.files()));
   }
 
   private List<KeyBounds> scaleRowCounts(List<KeyBounds> bounds) {
-    return bounds.stream().map(file -> new KeyBounds(file.filePath(), scaleCount(file.rowCount()), file.minimum(), file.maximum())).toList();
+    return bounds.stream()
+        .map(file ->
+            new KeyBounds(
+                file.filePath(), scaleCount(file.rowCount()), file.minimum(), file.maximum()))
+        .toList();
   }
 
   private long scaleCount(long count) {

@@ -1,25 +1,28 @@
 package io.crossdock.sql.optimizer;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import com.google.common.math.IntMath;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.FileBuckets;
-import java.util.HashMap;
 import io.crossdock.plan.KeyBounds;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.plan.RangePartitioning;
-import io.crossdock.sql.optimizer.RangePlanner.ScanKey;
 import io.crossdock.plan.ScanPlanner;
-import com.google.common.math.IntMath;
+import io.crossdock.sql.optimizer.RangePlanner.ScanKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** Finds ranges of buckets that can replace a shuffle, if all tables are partitioned by {@code bucket} of the key. */
+/**
+ * Finds ranges of buckets that can replace a shuffle, if all tables are partitioned by {@code
+ * bucket} of the key.
+ */
 final class BucketPlanner {
   /**
-   * The most rows of one task, relative to an even division among all cores. A shuffle multiplies the work per row by
-   * about this factor. Few buckets or a hot key exceed it.
+   * The most rows of one task, relative to an even division among all cores. A shuffle multiplies
+   * the work per row by about this factor. Few buckets or a hot key exceed it.
    */
   private static final double MAX_IMBALANCE = 4;
 
@@ -32,7 +35,8 @@ final class BucketPlanner {
   }
 
   /** Like {@link RangePlanner#planRanges}, where the cost is that of the cores that stay idle. */
-  @Nullable RangePartitioning planRanges(List<ScanKey> scanKeys, double shuffleCost, double stateBytes) {
+  @Nullable RangePartitioning planRanges(
+      List<ScanKey> scanKeys, double shuffleCost, double stateBytes) {
     List<FileBuckets> bucketsByScan = new ArrayList<>();
     Map<Integer, Column> keys = new HashMap<>();
     for (ScanKey scanKey : scanKeys) {
@@ -43,14 +47,33 @@ final class BucketPlanner {
       bucketsByScan.add(buckets);
       keys.put(scanKey.scan().scanId(), scanKey.key());
     }
-    int bucketCount = bucketsByScan.stream().mapToInt(FileBuckets::bucketCount).reduce(0, IntMath::gcd);
-    List<KeyBounds> files = bucketsByScan.stream().flatMap(buckets -> buckets.mergeBuckets(bucketCount).stream()).toList();
+    int bucketCount =
+        bucketsByScan.stream().mapToInt(FileBuckets::bucketCount).reduce(0, IntMath::gcd);
+    List<KeyBounds> files =
+        bucketsByScan.stream()
+            .flatMap(buckets -> buckets.mergeBuckets(bucketCount).stream())
+            .toList();
     double rowCount = RangePlanner.countRows(files);
-    int minTaskCount = costModel.getTaskCount(costModel.countWaves(stateBytes, rowCount / RangePlanner.MAX_RANGE_ROW_COUNT));
-    int taskCount = costModel.getTaskCount(costModel.countWaves(stateBytes, rowCount / RangePlanner.PREFERRED_RANGE_ROW_COUNT));
+    int minTaskCount =
+        costModel.getTaskCount(
+            costModel.countWaves(stateBytes, rowCount / RangePlanner.MAX_RANGE_ROW_COUNT));
+    int taskCount =
+        costModel.getTaskCount(
+            costModel.countWaves(stateBytes, rowCount / RangePlanner.PREFERRED_RANGE_ROW_COUNT));
     int rangeCount = Math.min(bucketCount, taskCount);
-    RangePartitioning ranges = new RangePartitioning(keys, LongStream.range(1, rangeCount).map(index -> index * bucketCount / rangeCount).boxed().toList(), bucketCount);
-    double occupiedRowCount = minTaskCount * Arrays.stream(RangePlanner.countReadRows(files, ranges)).max().orElseThrow();
-    return occupiedRowCount < MAX_IMBALANCE * rowCount && costModel.getScanCost(occupiedRowCount - rowCount) < shuffleCost ? ranges : null;
+    RangePartitioning ranges =
+        new RangePartitioning(
+            keys,
+            LongStream.range(1, rangeCount)
+                .map(index -> index * bucketCount / rangeCount)
+                .boxed()
+                .toList(),
+            bucketCount);
+    double occupiedRowCount =
+        minTaskCount * Arrays.stream(RangePlanner.countReadRows(files, ranges)).max().orElseThrow();
+    return occupiedRowCount < MAX_IMBALANCE * rowCount
+            && costModel.getScanCost(occupiedRowCount - rowCount) < shuffleCost
+        ? ranges
+        : null;
   }
 }

@@ -112,9 +112,13 @@ final class CardinalityEstimator {
         .sum();
   }
 
-  /** Predicts whether each worker computes {@code node} itself, if it is the build side of a broadcast join. */
+  /**
+   * Predicts whether each worker computes {@code node} itself, if it is the build side of a
+   * broadcast join.
+   */
   boolean isScannedLocally(PlanNode node, CostModel costModel) {
-    return costModel.prefersLocalScan(countScannedRows(node), getSize(node)) && node.findNodes(PlanNode.ExchangeRead.class).isEmpty();
+    return costModel.prefersLocalScan(countScannedRows(node), getSize(node))
+        && node.findNodes(PlanNode.ExchangeRead.class).isEmpty();
   }
 
   Estimate getEstimate(PlanNode node) {

@@ -3,7 +3,10 @@ package io.crossdock.sql.optimizer;
 import io.crossdock.plan.Column;
 import java.util.List;
 
-/** The relative CPU and network costs of joins and exchanges on one cluster, in units of one hash probe. */
+/**
+ * The relative CPU and network costs of joins and exchanges on one cluster, in units of one hash
+ * probe.
+ */
 final class CostModel {
   /** One task handles this many rows in about the time that another stage takes to start. */
   static final double SINGLE_TASK_ROW_COUNT = 150_000;
@@ -16,8 +19,11 @@ final class CostModel {
   private static final double BUILD_ROW_COST = 3;
   private static final double SHUFFLE_ROW_COST = 1;
   private static final double COPY_BYTE_COST = 1.0 / 32;
-  
-  /** A core's share of a network interface is about 35 MB/s, and encoding leaves a third of the estimated bytes. */
+
+  /**
+   * A core's share of a network interface is about 35 MB/s, and encoding leaves a third of the
+   * estimated bytes.
+   */
   private static final double NETWORK_BYTE_COST = 0.5;
 
   private static final double CACHED_BUILD_ROW_COUNT = 2e6;
@@ -51,14 +57,17 @@ final class CostModel {
   /** Returns the cost of a join in its cheaper distribution, without the cost of its output. */
   double getJoinCost(InputSize probe, InputSize build, boolean isScannedLocally) {
     return probe.rowCount()
-        + Math.min(getBroadcastCost(build, isScannedLocally), getPartitionedCost(getShuffleCost(probe), build));
+        + Math.min(
+            getBroadcastCost(build, isScannedLocally),
+            getPartitionedCost(getShuffleCost(probe), build));
   }
 
   double getOutputCost(InputSize output) {
     return output.rowCount() * output.rowBytes() * COPY_BYTE_COST;
   }
 
-  boolean prefersBroadcast(InputSize probe, InputSize build, boolean isScannedLocally, boolean isProbePartitioned) {
+  boolean prefersBroadcast(
+      InputSize probe, InputSize build, boolean isScannedLocally, boolean isProbePartitioned) {
     return build.rowCount() * build.rowBytes() < (1 << 20)
         || getBroadcastCost(build, isScannedLocally)
             < getPartitionedCost(isProbePartitioned ? 0 : getShuffleCost(probe), build);
@@ -94,7 +103,8 @@ final class CostModel {
   }
 
   /** Returns what a join saves if equal keys of its inputs are already in the same task. */
-  double getExchangeCost(InputSize probe, InputSize build, boolean isScannedLocally, boolean allowsBroadcast) {
+  double getExchangeCost(
+      InputSize probe, InputSize build, boolean isScannedLocally, boolean allowsBroadcast) {
     double probeCost = getShuffleCost(probe);
     return SINGLE_TASK_ROW_COUNT
         + getShuffleCost(build)
@@ -158,10 +168,25 @@ final class CostModel {
     return waveCount * settings.coreCount();
   }
 
-  /** Returns true if a scan on every worker, which then caches the columns, costs no more than a broadcast of its {@code result}. */
+  /**
+   * Returns true if a cached hash table of {@code table} should replace one of {@code build} in
+   * each execution.
+   */
+  boolean prefersCachedBuild(InputSize table, InputSize build) {
+    // Without the cached table, an execution must not be much slower than with the smaller build.
+    return table.rowCount() <= 4 * build.rowCount()
+        && getHashTableBytes(table)
+            <= (double) settings.workerMemoryBytes() * settings.workerCount() / 16;
+  }
+
+  /**
+   * Returns true if a scan on every worker, which then caches the columns, costs no more than a
+   * broadcast of its {@code result}.
+   */
   boolean prefersLocalScan(double scannedRowCount, InputSize result) {
     return scannedRowCount <= 2 * Math.max(SINGLE_TASK_ROW_COUNT, result.rowCount())
-      || (getScanCost(scannedRowCount) <= getNetworkCost(result) && fitsBroadcast(new InputSize(scannedRowCount, result.rowBytes())));
+        || (getScanCost(scannedRowCount) <= getNetworkCost(result)
+            && fitsBroadcast(new InputSize(scannedRowCount, result.rowBytes())));
   }
 
   static double getHashTableBytes(InputSize rows) {
@@ -173,7 +198,8 @@ final class CostModel {
         <= (double) Math.min(MAX_BROADCAST_BYTES, settings.workerMemoryBytes() / 8);
   }
 
-  /** {@code isScannedLocally} is true if each worker scans the build side from its own cache. */ private double getBroadcastCost(InputSize build, boolean isScannedLocally) {
+  /** {@code isScannedLocally} is true if each worker scans the build side from its own cache. */
+  private double getBroadcastCost(InputSize build, boolean isScannedLocally) {
     if (!fitsBroadcast(build)) {
       return Double.POSITIVE_INFINITY;
     }
@@ -181,8 +207,9 @@ final class CostModel {
     // A large table also misses the CPU cache, which the partitions of a shuffle do not.
     double cacheFactor = build.rowCount() > CACHED_BUILD_ROW_COUNT ? 2 : 1;
     return getBuildCost(build)
-        * cacheFactor
-        * Math.max(settings.workerCount(), settings.coreCount() / 4.0) + (isScannedLocally ? 0 : settings.workerCount() * getNetworkCost(build));
+            * cacheFactor
+            * Math.max(settings.workerCount(), settings.coreCount() / 4.0)
+        + (isScannedLocally ? 0 : settings.workerCount() * getNetworkCost(build));
   }
 
   private double getPartitionedCost(double probeShuffleCost, InputSize build) {
@@ -193,10 +220,16 @@ final class CostModel {
     return build.rowCount() * (BUILD_ROW_COST + build.rowBytes() * COPY_BYTE_COST);
   }
 
-  double getShuffleCost(InputSize input) { return input.rowCount() * (SHUFFLE_ROW_COST + 4 * input.rowBytes() * COPY_BYTE_COST) + getNetworkCost(input); }
+  double getShuffleCost(InputSize input) {
+    return input.rowCount() * (SHUFFLE_ROW_COST + 4 * input.rowBytes() * COPY_BYTE_COST)
+        + getNetworkCost(input);
+  }
 
   /** Returns the cost of sending each row to one worker, which may be on the same machine. */
   private double getNetworkCost(InputSize input) {
-    return input.rowCount() * input.rowBytes() * NETWORK_BYTE_COST * (1 - 1.0 / settings.hostCount());
+    return input.rowCount()
+        * input.rowBytes()
+        * NETWORK_BYTE_COST
+        * (1 - 1.0 / settings.hostCount());
   }
 }

@@ -43,7 +43,8 @@ final class JoinOrderEnumerator {
   private final CostModel costModel;
   private final List<JoinTree> leaves = new ArrayList<>();
   private final Map<Column, Integer> inputIndexes = new HashMap<>();
-  private final BitSet largeInputs = new BitSet(); private final BitSet locallyScannedInputs = new BitSet();
+  private final BitSet largeInputs = new BitSet();
+  private final BitSet locallyScannedInputs = new BitSet();
   private final List<Edge> edges = new ArrayList<>();
   private final List<List<Operand>> equivalenceClasses = new ArrayList<>();
 
@@ -56,7 +57,8 @@ final class JoinOrderEnumerator {
       List<Expression> conjuncts) {
     this.costModel = costModel;
     Map<Column, ColumnEstimate> columns = new HashMap<>();
-    for (PlanNode input : inputs) { locallyScannedInputs.set(leaves.size(), estimator.isScannedLocally(input, costModel));
+    for (PlanNode input : inputs) {
+      locallyScannedInputs.set(leaves.size(), estimator.isScannedLocally(input, costModel));
       for (Column column : input.getOutputColumns()) {
         inputIndexes.put(column, leaves.size());
         columns.put(column, estimator.getEstimate(input).getColumn(column));
@@ -164,7 +166,9 @@ final class JoinOrderEnumerator {
   private double getJoinCost(JoinTree probe, JoinTree build) {
     boolean needsStage =
         build.inputs().intersects(largeInputs) && !probe.inputs().intersects(largeInputs);
-    boolean isScannedLocally = build.probe() == null && build.inputs().intersects(locallyScannedInputs); return costModel.getJoinCost(probe.size(), build.size(), isScannedLocally)
+    boolean isScannedLocally =
+        build.probe() == null && build.inputs().intersects(locallyScannedInputs);
+    return costModel.getJoinCost(probe.size(), build.size(), isScannedLocally)
         + (needsStage ? CostModel.SINGLE_TASK_ROW_COUNT : 0);
   }
 

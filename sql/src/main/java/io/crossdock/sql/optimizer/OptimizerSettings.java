@@ -10,9 +10,14 @@ import java.util.Set;
  * @param hostCount the machines on which the workers run
  */
 public record OptimizerSettings(
-    int workerCount, int coreCount, long workerMemoryBytes, int hostCount, Set<Rewrite> disabledRewrites) {
+    int workerCount,
+    int coreCount,
+    long workerMemoryBytes,
+    int hostCount,
+    Set<Rewrite> disabledRewrites) {
   public OptimizerSettings {
-    workerCount = Math.max(1, workerCount); hostCount = Math.max(1, hostCount);
+    workerCount = Math.max(1, workerCount);
+    hostCount = Math.max(1, hostCount);
     coreCount = Math.max(workerCount, coreCount);
   }
 

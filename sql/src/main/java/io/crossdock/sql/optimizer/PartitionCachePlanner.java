@@ -2,10 +2,12 @@ package io.crossdock.sql.optimizer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expressions;
+import io.crossdock.plan.JoinKey;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Join;
@@ -18,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,8 @@ final class PartitionCachePlanner {
 
   /** By cache layout, the advisor's answer. A statement counts as one request. */
   private final Map<String, Boolean> admissions = new HashMap<>();
+
+  private final Set<PlanNode> unfilteredReads = Sets.newIdentityHashSet();
 
   PartitionCachePlanner(
       @Nullable PartitionCacheAdvisor advisor,
@@ -101,7 +106,34 @@ final class PartitionCachePlanner {
         Project.ofColumns(
             Plans.addFilter(reader.root(), Expressions.splitConjuncts(scan.filter())),
             scan.outputs());
+    if (scan.filter() == null) {
+      unfilteredReads.add(rows);
+    }
     return reader.withRoot(replaceScan(input.root(), scan, rows));
+  }
+
+  /**
+   * Swaps the inputs of a partitioned join if only its probe side has a hash table that later
+   * queries can reuse.
+   */
+  Join orientJoin(Join join, InputSize probe, InputSize build) {
+    if (join.type() != JoinType.INNER
+        || !unfilteredReads.contains(join.left())
+        || unfilteredReads.contains(join.right())
+        || !costModel.prefersCachedBuild(probe, build)) {
+      return join;
+    }
+    return new Join(
+        JoinType.INNER,
+        join.right(),
+        join.left(),
+        join.keys().stream()
+            .map(key -> new JoinKey(key.right(), key.left(), key.matchesNull()))
+            .toList(),
+        join.filter(),
+        null,
+        join.outputs(),
+        false);
   }
 
   boolean hasFewRowsPerValue(Column key) {

@@ -89,7 +89,10 @@ public final class PlanPrinter {
   private static String formatRanges(@Nullable RangePartitioning ranges) {
     return ranges == null
         ? ""
-        : " (%d %s ranges of %s)".formatted(ranges.getRangeCount(), ranges.bucketCount() == 0 ? "key" : "bucket",
+        : " (%d %s ranges of %s)"
+            .formatted(
+                ranges.getRangeCount(),
+                ranges.bucketCount() == 0 ? "key" : "bucket",
                 formatList(List.copyOf(new TreeMap<>(ranges.keysByScanId()).values())));
   }
 

@@ -1,10 +1,10 @@
 package io.crossdock.sql.optimizer;
 
-import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.JoinKey;
 import io.crossdock.plan.PlanNode.Join;
 import io.crossdock.plan.RangePartitioning;
+import io.crossdock.plan.ScanPlanner;
 import io.crossdock.sql.optimizer.CostModel.InputSize;
 import io.crossdock.sql.optimizer.Fragment.Distribution;
 import io.crossdock.sql.optimizer.RangePlanner.ScanKey;
@@ -12,18 +12,24 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Divides fragments that scan tables by ranges of a key or of its buckets, if that saves the shuffle of an operator. */
+/**
+ * Divides fragments that scan tables by ranges of a key or of its buckets, if that saves the
+ * shuffle of an operator.
+ */
 final class RangeAligner {
   private final RangePlanner rangePlanner;
   private final CardinalityEstimator estimator;
   private final CostModel costModel;
-  private final BucketPlanner bucketPlanner; private final OptimizerSettings settings;
+  private final BucketPlanner bucketPlanner;
+  private final OptimizerSettings settings;
 
-  RangeAligner(ScanPlanner scanPlanner,
+  RangeAligner(
+      ScanPlanner scanPlanner,
       CardinalityEstimator estimator,
       CostModel costModel,
       OptimizerSettings settings) {
-    rangePlanner = new RangePlanner(scanPlanner, estimator, costModel); bucketPlanner = new BucketPlanner(scanPlanner, costModel);
+    rangePlanner = new RangePlanner(scanPlanner, estimator, costModel);
+    bucketPlanner = new BucketPlanner(scanPlanner, costModel);
     this.estimator = estimator;
     this.costModel = costModel;
     this.settings = settings;
@@ -91,13 +97,22 @@ final class RangeAligner {
     return planRanges(
         Plans.concatenate(probeKeys, buildKeys),
         costModel.getExchangeCost(
-            estimator.getSize(join.left()), build, estimator.isScannedLocally(join.right(), costModel), !join.type().tracksBuildMatches()),
+            estimator.getSize(join.left()),
+            build,
+            estimator.isScannedLocally(join.right(), costModel),
+            !join.type().tracksBuildMatches()),
         CostModel.getHashTableBytes(build));
   }
 
-  private @Nullable RangePartitioning planRanges(List<ScanKey> scanKeys, double shuffleCost, double stateBytes) {
-    RangePartitioning buckets = settings.isEnabled(Rewrite.BUCKET_PARTITIONING) ? bucketPlanner.planRanges(scanKeys, shuffleCost, stateBytes) : null;
-    return buckets == null && settings.isEnabled(Rewrite.RANGE_PARTITIONING) ? rangePlanner.planRanges(scanKeys, shuffleCost, stateBytes) : buckets;
+  private @Nullable RangePartitioning planRanges(
+      List<ScanKey> scanKeys, double shuffleCost, double stateBytes) {
+    RangePartitioning buckets =
+        settings.isEnabled(Rewrite.BUCKET_PARTITIONING)
+            ? bucketPlanner.planRanges(scanKeys, shuffleCost, stateBytes)
+            : null;
+    return buckets == null && settings.isEnabled(Rewrite.RANGE_PARTITIONING)
+        ? rangePlanner.planRanges(scanKeys, shuffleCost, stateBytes)
+        : buckets;
   }
 
   private static Fragment withRanges(Fragment input, Column key, RangePartitioning ranges) {
@@ -120,8 +135,7 @@ final class RangeAligner {
     }
     // Such a fragment never extends the rows of its only divided scan with NULLs.
     ScanKey scanKey =
-        fragment.distribution() == Distribution.SPLITS
-                && fragment.listDividedScans().size() == 1
+        fragment.distribution() == Distribution.SPLITS && fragment.listDividedScans().size() == 1
             ? rangePlanner.findScanKey(fragment.root(), key)
             : null;
     return scanKey == null ? List.of() : List.of(scanKey);

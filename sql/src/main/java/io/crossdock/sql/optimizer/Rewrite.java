@@ -2,7 +2,8 @@ package io.crossdock.sql.optimizer;
 
 /** The cost-based rewrites that a session can disable, to measure or avoid one. */
 public enum Rewrite {
-  AGGREGATION_PUSHDOWN, BUCKET_PARTITIONING,
+  AGGREGATION_PUSHDOWN,
+  BUCKET_PARTITIONING,
   PAGE_PARTITIONING,
   PARTITION_CACHE,
   RANGE_PARTITIONING,

@@ -169,7 +169,10 @@ final class SemiJoinReducer {
     return node.isBroadcast()
         || (!node.type().tracksBuildMatches()
             && costModel.prefersBroadcast(
-                estimator.getSize(node.left()), estimator.getSize(node.right()), estimator.isScannedLocally(node.right(), costModel), false));
+                estimator.getSize(node.left()),
+                estimator.getSize(node.right()),
+                estimator.isScannedLocally(node.right(), costModel),
+                false));
   }
 
   private static List<JoinKey> retainKeys(List<JoinKey> keys, List<Column> columns) {

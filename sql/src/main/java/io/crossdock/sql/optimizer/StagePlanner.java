@@ -72,9 +72,7 @@ final class StagePlanner {
     this.settings = settings;
     this.idAllocator = idAllocator;
     costModel = new CostModel(settings);
-    rangeAligner =
-        new RangeAligner(
-            scanPlanner, estimator, costModel, settings);
+    rangeAligner = new RangeAligner(scanPlanner, estimator, costModel, settings);
     stages =
         new StageList(
             costModel,
@@ -315,7 +313,9 @@ final class StagePlanner {
             || join.isBroadcast()
             || costModel.prefersBroadcast(
                 estimator.getSize(join.left()),
-                estimator.getSize(join.right()), estimator.isScannedLocally(join.right(), costModel), isProbePartitioned);
+                estimator.getSize(join.right()),
+                estimator.isScannedLocally(join.right(), costModel),
+                isProbePartitioned);
     boolean isSmall =
         preferSingleTask(probe).distribution() == Distribution.SINGLE
             && preferSingleTask(build).distribution() == Distribution.SINGLE
@@ -349,7 +349,10 @@ final class StagePlanner {
     probe = partitionBy(probe, join.left(), probeKeys);
     build = partitionBy(build, join.right(), buildKeys);
     return new Fragment(
-        Plans.replaceInputs(join, probe.root(), build.root(), false),
+        cachePlanner.orientJoin(
+            Plans.replaceInputs(join, probe.root(), build.root(), false),
+            estimator.getSize(join.left()),
+            estimator.getSize(join.right())),
         Distribution.PARTITIONS,
         Fragment.getJoinPartitioning(join.type(), probe, build));
   }
@@ -481,7 +484,8 @@ final class StagePlanner {
     boolean isLocal =
         root.findNodes(ExchangeRead.class).isEmpty()
             && !Determinism.isIndeterminate(root)
-            && costModel.prefersLocalScan(estimator.countScannedRows(root), estimator.getSize(logicalNode));
+            && costModel.prefersLocalScan(
+                estimator.countScannedRows(root), estimator.getSize(logicalNode));
     return isLocal ? replicateScans(root) : stages.addExchange(input, List.of(), 0).root();
   }
 

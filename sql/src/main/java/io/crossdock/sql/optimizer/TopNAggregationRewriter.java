@@ -350,11 +350,18 @@ final class TopNAggregationRewriter {
     return new StoredRows(stagePlanner.apply(plan), plan.getOutputColumns());
   }
 
+  /** Reads all rows in one task. They are few, and a parallel read would need a further stage. */
   private PlanNode readRows(StoredRows rows) {
-    return rows.stage()
-        .createRead(
-            rows.columns().stream()
-                .map(column -> idAllocator.createColumn(column.name(), column.type()))
-                .toList());
+    PlanNode read =
+        rows.stage()
+            .createRead(
+                rows.columns().stream()
+                    .map(column -> idAllocator.createColumn(column.name(), column.type()))
+                    .toList());
+    PlanNode wholeRead =
+        new PlanNode.ExchangeRead(
+            ((PlanNode.ExchangeRead) read).stageId(), read.getOutputColumns(), true);
+    estimator.putEstimate(wholeRead, estimator.getEstimate(read));
+    return wholeRead;
   }
 }

@@ -1,10 +1,9 @@
 package io.crossdock.sql.optimizer;
 
-import io.crossdock.plan.FileBuckets;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.FileBuckets;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
@@ -30,6 +29,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The freight tables with their statistics at scale 5, for planning on 4 workers of 4 cores. */
 final class FreightSchema implements RelationResolver, ScanPlanner {
@@ -125,8 +125,13 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
     return explainPlan(sql, plan -> plan);
   }
 
-static String explainQuery(String sql, FreightSchema schema, OptimizerSettings settings, @Nullable PartitionCacheAdvisor cacheAdvisor) {
- return explainPlan(sql, plan -> plan, schema, settings, cacheAdvisor); }
+  static String explainQuery(
+      String sql,
+      FreightSchema schema,
+      OptimizerSettings settings,
+      @Nullable PartitionCacheAdvisor cacheAdvisor) {
+    return explainPlan(sql, plan -> plan, schema, settings, cacheAdvisor);
+  }
 
   /** Returns the {@code EXPLAIN} text of a write of a query's rows to {@code directory}. */
   static String explainWrite(String directory, String sql) {
@@ -145,9 +150,16 @@ static String explainQuery(String sql, FreightSchema schema, OptimizerSettings s
   }
 
   private static String explainPlan(String sql, UnaryOperator<PlanNode> addRoot) {
-    return explainPlan(sql, addRoot, new FreightSchema(1, Map.of()), new OptimizerSettings(4, 16, 8L << 30), null); }
+    return explainPlan(
+        sql, addRoot, new FreightSchema(1, Map.of()), new OptimizerSettings(4, 16, 8L << 30), null);
+  }
 
- private static String explainPlan(String sql, UnaryOperator<PlanNode> addRoot, FreightSchema schema, OptimizerSettings settings, @Nullable PartitionCacheAdvisor cacheAdvisor) {
+  private static String explainPlan(
+      String sql,
+      UnaryOperator<PlanNode> addRoot,
+      FreightSchema schema,
+      OptimizerSettings settings,
+      @Nullable PartitionCacheAdvisor cacheAdvisor) {
     IdAllocator idAllocator = new IdAllocator();
     EvaluationContext context = new EvaluationContext(0, 0, "UTC", "analyst");
     PlanNode plan =
@@ -155,7 +167,8 @@ static String explainQuery(String sql, FreightSchema schema, OptimizerSettings s
             .planQuery(SqlParser.parseQuery(sql), List.of())
             .root();
     DistributedPlan stages =
-        new Optimizer(schema, idAllocator, context, settings).optimize(addRoot.apply(plan), cacheAdvisor);
+        new Optimizer(schema, idAllocator, context, settings)
+            .optimize(addRoot.apply(plan), cacheAdvisor);
     return String.join("\n", PlanPrinter.formatPlan(stages)) + "\n";
   }
 
@@ -178,9 +191,13 @@ static String explainQuery(String sql, FreightSchema schema, OptimizerSettings s
   @Override
   public TableStatistics getStatistics(ScanSource source) {
     TestTable table = TABLES.get(((ScanSource.IcebergTable) source).name());
-    return new TableStatistics(scaleCount(table.rowCount()),
+    return new TableStatistics(
+        scaleCount(table.rowCount()),
         table.columns().stream()
-            .collect(Collectors.toMap(TestColumn::name, column -> scaleStatistics(column.statistics())))); }
+            .collect(
+                Collectors.toMap(
+                    TestColumn::name, column -> scaleStatistics(column.statistics()))));
+  }
 
   private long scaleCount(long count) {
     return count < MIN_SCALED_COUNT ? count : count * historyFactor;
@@ -189,17 +206,24 @@ static String explainQuery(String sql, FreightSchema schema, OptimizerSettings s
   private ColumnStatistics scaleStatistics(ColumnStatistics column) {
     long distinctCount = scaleCount(column.distinctCount());
     boolean isId = column.maximum().equals(new LongValue(column.distinctCount()));
-    return new ColumnStatistics(distinctCount, 0, column.minimum(), isId ? new LongValue(distinctCount) : column.maximum());
+    return new ColumnStatistics(
+        distinctCount, 0, column.minimum(), isId ? new LongValue(distinctCount) : column.maximum());
   }
 
   @Override
   public @Nullable FileBuckets findFileBuckets(PlanNode.TableScan scan, Column key) {
-    Integer bucketCount = bucketCountsByColumn.get(((ScanSource.IcebergTable) scan.source()).name() + "." + key.name());
+    Integer bucketCount =
+        bucketCountsByColumn.get(
+            ((ScanSource.IcebergTable) scan.source()).name() + "." + key.name());
     if (bucketCount == null) {
       return null;
     }
     long rowCount = getStatistics(scan.source()).rowCount() / bucketCount;
-    return new FileBuckets(bucketCount, LongStream.range(0, bucketCount).mapToObj(bucket -> new KeyBounds("bucket-" + bucket, rowCount, bucket, bucket)).toList());
+    return new FileBuckets(
+        bucketCount,
+        LongStream.range(0, bucketCount)
+            .mapToObj(bucket -> new KeyBounds("bucket-" + bucket, rowCount, bucket, bucket))
+            .toList());
   }
 
   @Override
@@ -214,7 +238,12 @@ static String explainQuery(String sql, FreightSchema schema, OptimizerSettings s
         ((ScanSource.IcebergTable) scan.source()).name().equals("shipment_events")
             && key.name().equals("shipment_id");
     return LongStream.range(0, isClustered ? 90 : 0)
-        .mapToObj(day -> new KeyBounds("day-" + day, 555_000L * historyFactor, day * 70_000 * historyFactor, (day + 4) * 70_000 * historyFactor))
+        .mapToObj(day ->
+            new KeyBounds(
+                "day-" + day,
+                555_000L * historyFactor,
+                day * 70_000 * historyFactor,
+                (day + 4) * 70_000 * historyFactor))
         .toList();
   }
 

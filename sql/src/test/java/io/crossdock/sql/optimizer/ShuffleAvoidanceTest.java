@@ -1,13 +1,15 @@
 package io.crossdock.sql.optimizer;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.plan.PlanNode.TableScan;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Set;
-import io.crossdock.plan.PlanNode.TableScan;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Plans with cached partitions, buckets and network costs, on clusters of several sizes. */
 final class ShuffleAvoidanceTest {
   private static final String JOIN =
@@ -15,7 +17,8 @@ final class ShuffleAvoidanceTest {
   private static final String AGGREGATION_AND_JOIN =
       "SELECT count(*) FROM (SELECT shipment_id, sum(charge) AS total FROM shipment_events GROUP BY 1) s JOIN route_plans USING (shipment_id) WHERE total > quoted_charge";
 
-  private record FixedAdvisor(int partitionCount, boolean admitsLayouts) implements PartitionCacheAdvisor {
+  private record FixedAdvisor(int partitionCount, boolean admitsLayouts)
+      implements PartitionCacheAdvisor {
     @Override
     public int getPartitionCount() {
       return partitionCount;
@@ -30,7 +33,8 @@ final class ShuffleAvoidanceTest {
   @ParameterizedTest
   @ValueSource(ints = {8, 32, 200})
   void cachesBothInputsOfALargeJoinWithoutTheirFilters(int workerCount) {
-    String cachedStage = ": %d partitions by pages of shipment_id (cached)\n  Scan ".formatted(4 * workerCount);
+    String cachedStage =
+        ": %d partitions by pages of shipment_id (cached)\n  Scan ".formatted(4 * workerCount);
     for (String query : List.of(JOIN.formatted("event_type = 'delivered'"), AGGREGATION_AND_JOIN)) {
       assertThat(explainOnCluster(query, workerCount))
           .startsWith("Stage 3")
@@ -40,14 +44,23 @@ final class ShuffleAvoidanceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"carrier_id = 7", "100 / delay_seconds > 0", "hub_id IN (SELECT hub_id FROM hubs WHERE country = 'DE')"})
+  @ValueSource(
+      strings = {
+        "carrier_id = 7",
+        "100 / delay_seconds > 0",
+        "hub_id IN (SELECT hub_id FROM hubs WHERE country = 'DE')"
+      })
   void keepsTheScanOfASelectiveOrFailingFilter(String filter) {
-    assertThat(explainOnCluster(JOIN.formatted(filter), 32)).doesNotContain("(cached)\n  Scan shipment_events");
+    assertThat(explainOnCluster(JOIN.formatted(filter), 32))
+        .doesNotContain("(cached)\n  Scan shipment_events");
   }
 
   @Test
   void doesNotCacheAKeyWithManyRowsPerValue() {
-    assertThat(explainOnCluster("SELECT rank() OVER (PARTITION BY customer_id ORDER BY charge) FROM shipment_events", 32))
+    assertThat(
+            explainOnCluster(
+                "SELECT rank() OVER (PARTITION BY customer_id ORDER BY charge) FROM shipment_events",
+                32))
         .contains("partitions by customer_id")
         .doesNotContain("(cached)");
   }
@@ -55,26 +68,48 @@ final class ShuffleAvoidanceTest {
   @Test
   void cachesOnlyAdmittedTablesThatFitInMemory() {
     FreightSchema schema = new FreightSchema(8, Map.of());
-    assertThat(FreightSchema.explainQuery(AGGREGATION_AND_JOIN, schema, createSettings(32, 32), new FixedAdvisor(128, false))).doesNotContain("(cached)");
-    assertThat(FreightSchema.explainQuery(AGGREGATION_AND_JOIN, schema, new OptimizerSettings(32, 128, 768 << 20), new FixedAdvisor(128, true)))
-        .containsOnlyOnce("(cached)").contains("(cached)\n  Scan route_plans");
+    assertThat(
+            FreightSchema.explainQuery(
+                AGGREGATION_AND_JOIN, schema, createSettings(32, 32), new FixedAdvisor(128, false)))
+        .doesNotContain("(cached)");
+    assertThat(
+            FreightSchema.explainQuery(
+                AGGREGATION_AND_JOIN,
+                schema,
+                new OptimizerSettings(32, 128, 768 << 20),
+                new FixedAdvisor(128, true)))
+        .containsOnlyOnce("(cached)")
+        .contains("(cached)\n  Scan route_plans");
   }
 
   @Test
   void buildsADimensionOnEveryWorkerIfTheAlternativeCrossesTheNetwork() {
-    String query = "SELECT segment, charge FROM shipment_events JOIN customers USING (customer_id) WHERE event_time < '2026-01-08'";
+    String query =
+        "SELECT segment, charge FROM shipment_events JOIN customers USING (customer_id) WHERE event_time < '2026-01-08'";
     FreightSchema schema = new FreightSchema(50, Map.of());
-    assertThat(FreightSchema.explainQuery(query, schema, createSettings(200, 200), null)).contains("HashJoin inner broadcast");
-    assertThat(FreightSchema.explainQuery(query, schema, createSettings(200, 1), null)).doesNotContain("broadcast");
+    assertThat(FreightSchema.explainQuery(query, schema, createSettings(200, 200), null))
+        .contains("HashJoin inner broadcast");
+    assertThat(FreightSchema.explainQuery(query, schema, createSettings(200, 1), null))
+        .doesNotContain("broadcast");
   }
 
   @Test
   void scansAFilteredDimensionOnEveryWorkerIfItsRowsWouldCrossTheNetwork() {
-    String query = "SELECT name, charge FROM shipment_events JOIN customers USING (customer_id) WHERE %s = 'retail'";
+    String query =
+        "SELECT name, charge FROM shipment_events JOIN customers USING (customer_id) WHERE %s = 'retail'";
     FreightSchema schema = new FreightSchema(8, Map.of());
-    assertThat(FreightSchema.explainQuery(query.formatted("segment"), schema, createSettings(32, 32), null)).contains("(all splits)");
-    assertThat(FreightSchema.explainQuery(query.formatted("segment"), schema, createSettings(32, 1), null)).doesNotContain("(all splits)");
-    assertThat(FreightSchema.explainQuery(query.formatted("name"), schema, createSettings(32, 32), null)).doesNotContain("(all splits)");
+    assertThat(
+            FreightSchema.explainQuery(
+                query.formatted("segment"), schema, createSettings(32, 32), null))
+        .contains("(all splits)");
+    assertThat(
+            FreightSchema.explainQuery(
+                query.formatted("segment"), schema, createSettings(32, 1), null))
+        .doesNotContain("(all splits)");
+    assertThat(
+            FreightSchema.explainQuery(
+                query.formatted("name"), schema, createSettings(32, 32), null))
+        .doesNotContain("(all splits)");
   }
 
   @Test
@@ -85,31 +120,46 @@ final class ShuffleAvoidanceTest {
 
   @Test
   void joinsAndAggregatesWithinCommonBuckets() {
-    assertThat(explainOnBuckets(AGGREGATION_AND_JOIN, Map.of("shipment_events.shipment_id", 512, "route_plans.shipment_id", 128)))
+    assertThat(
+            explainOnBuckets(
+                AGGREGATION_AND_JOIN,
+                Map.of("shipment_events.shipment_id", 512, "route_plans.shipment_id", 128)))
         .startsWith("Stage 1\n")
-        .contains("(128 bucket ranges of shipment_id, shipment_id)", "Aggregate single by [shipment_id]");
-    assertThat(explainOnBuckets("SELECT tracking_code, hub_id, count(*) FROM shipment_events GROUP BY 1, 2", Map.of("shipment_events.tracking_code", 64)))
+        .contains(
+            "(128 bucket ranges of shipment_id, shipment_id)", "Aggregate single by [shipment_id]");
+    assertThat(
+            explainOnBuckets(
+                "SELECT tracking_code, hub_id, count(*) FROM shipment_events GROUP BY 1, 2",
+                Map.of("shipment_events.tracking_code", 64)))
         .startsWith("Stage 0 (64 bucket ranges of tracking_code)\n");
   }
 
   @Test
   void shufflesIfTheCommonBucketsAreTooFewOrOfAnotherColumn() {
-    for (Map<String, Integer> buckets : List.of(
-        Map.of("shipment_events.shipment_id", 128),
-        Map.of("shipment_events.shipment_id", 128, "route_plans.shipment_id", 127),
-        Map.of("shipment_events.shipment_id", 16, "route_plans.shipment_id", 16),
-        Map.of("shipment_events.shipment_id", 128, "route_plans.route_id", 128))) {
-      assertThat(explainOnBuckets(JOIN.formatted("true"), buckets)).as("%s", buckets).doesNotContain("bucket ranges");
+    for (Map<String, Integer> buckets :
+        List.of(
+            Map.of("shipment_events.shipment_id", 128),
+            Map.of("shipment_events.shipment_id", 128, "route_plans.shipment_id", 127),
+            Map.of("shipment_events.shipment_id", 16, "route_plans.shipment_id", 16),
+            Map.of("shipment_events.shipment_id", 128, "route_plans.route_id", 128))) {
+      assertThat(explainOnBuckets(JOIN.formatted("true"), buckets))
+          .as("%s", buckets)
+          .doesNotContain("bucket ranges");
     }
   }
 
   /** Plans with 12.5 million events per worker. */
   private static String explainOnCluster(String query, int workerCount) {
-    return FreightSchema.explainQuery(query, new FreightSchema(workerCount / 4, Map.of()), createSettings(workerCount, workerCount), new FixedAdvisor(4 * workerCount, true));
+    return FreightSchema.explainQuery(
+        query,
+        new FreightSchema(workerCount / 4, Map.of()),
+        createSettings(workerCount, workerCount),
+        new FixedAdvisor(4 * workerCount, true));
   }
 
   private static String explainOnBuckets(String query, Map<String, Integer> bucketCountsByColumn) {
-    return FreightSchema.explainQuery(query, new FreightSchema(8, bucketCountsByColumn), createSettings(32, 32), null);
+    return FreightSchema.explainQuery(
+        query, new FreightSchema(8, bucketCountsByColumn), createSettings(32, 32), null);
   }
 
   private static OptimizerSettings createSettings(int workerCount, int hostCount) {
