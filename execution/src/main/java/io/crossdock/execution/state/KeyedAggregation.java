@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * The final aggregation of one key group of a view. It merges partial states into stores of any
@@ -45,7 +44,7 @@ public final class KeyedAggregation implements AutoCloseable {
   private final List<RowBatch> emptyStates = new ArrayList<>();
 
   /** If windows overlap, it combines the senders' rows of a slice before they go to each window. */
-  private AggregationTable slices;
+  private SortedGroups slices;
 
   private long firstRetainedWindow;
 
@@ -102,7 +101,7 @@ public final class KeyedAggregation implements AutoCloseable {
 
   /** Returns the column types of the input: the slice number, the other keys and the states. */
   public List<DataType> getInputTypes() {
-    return slices.getStateTypes();
+    return slices.getTable().getStateTypes();
   }
 
   /** Adds the only group of a global aggregation, which exists without input. */
@@ -117,8 +116,8 @@ public final class KeyedAggregation implements AutoCloseable {
       addSliceSteps(states);
       return;
     }
-    slices.mergeStates(states);
-    if (slices.getRetainedBytes() > shared.getMaxTableBytes()) {
+    slices.getTable().mergeStates(states);
+    if (slices.getTable().getRetainedBytes() > shared.getMaxTableBytes()) {
       addDrainSteps();
       steps.addAction(() -> slices = createSliceTable());
     }
@@ -206,9 +205,9 @@ public final class KeyedAggregation implements AutoCloseable {
         < (values == null ? openWindow : values.getPeriod(openWindow));
   }
 
-  private AggregationTable createSliceTable() {
-    return new StateLayout(0, plan.groupKeys(), List.of(), plan.calls())
-        .createTable(shared.getMaxTableBytes());
+  private SortedGroups createSliceTable() {
+    return new SortedGroups(
+        new StateLayout(0, plan.groupKeys(), List.of(), plan.calls()), shared.getMaxTableBytes());
   }
 
   private void addSliceSteps(RowBatch states) {
@@ -216,14 +215,16 @@ public final class KeyedAggregation implements AutoCloseable {
         new WindowedStates(states, plan.getLayout(), firstRetainedWindow, Long.MAX_VALUE));
   }
 
+  /** Input in key order numbers the groups in that order, so a flush accesses them sequentially. */
   private void addDrainSteps() {
+    AggregationTable table = slices.getTable();
+    slices.addSortSteps(steps);
     steps.addStep(
         Step.ofChunks(
-            slices.getGroupCount(),
+            table.getGroupCount(),
             (offset, count) ->
-                addSliceSteps(
-                    slices.readStates(IntStream.range(offset, offset + count).toArray(), count))));
-    steps.addAction(() -> slices.clear());
+                addSliceSteps(table.readStates(slices.copyIds(offset, count), count))));
+    steps.addAction(table::clear);
   }
 
   private void addFlushSteps() {

@@ -78,9 +78,11 @@ final class StateLookup {
     BitSet blocks = new BitSet(blockCount);
     int block = 0;
     int endRank = groups.findRank(file.getEndKey());
-    for (int rank = groups.findRank(file.getFirstKey()); rank < endRank; rank++) {
+    int rank = groups.findRank(file.getFirstKey());
+    while (rank < endRank) {
       int id = groups.getId(rank);
       if (foundGroups.get(id)) {
+        rank++;
         continue;
       }
       while (block + 1 < blockCount && firstKeys.isBefore(block + 1, keys, id)) {
@@ -91,6 +93,10 @@ final class StateLookup {
       for (int next = block + 1; next < blockCount && !keys.isBefore(id, firstKeys, next); next++) {
         blocks.set(next);
       }
+      if (block + 1 == blockCount) {
+        break;
+      }
+      rank = findRankFrom(rank + 1, firstKeys.getKey(block + 1));
     }
     return blocks.stream().toArray();
   }
@@ -101,7 +107,8 @@ final class StateLookup {
   private void mergeBlock(StateFile file, RowBatch stored) {
     int rowCount = stored.rowCount();
     IntFunction<StateKey> keyByRow = layout.createKeyFunction(stored);
-    advanceToBlock(file, keyByRow.apply(0));
+    blockRank = findRankFrom(file == latestFile ? blockRank : 0, keyByRow.apply(0));
+    latestFile = file;
     StateKey end = keyByRow.apply(rowCount - 1).getSuccessor();
     if (isRankBefore(blockRank + rowCount / PROBES_PER_SEARCH, end)) {
       mergeRows(file, stored);
@@ -125,18 +132,14 @@ final class StateLookup {
     }
   }
 
-  private void advanceToBlock(StateFile file, StateKey firstKey) {
-    if (file != latestFile) {
-      latestFile = file;
-      blockRank = 0;
-    }
+  /** Returns the first rank from {@code start} that is not before {@code key}, which is near. */
+  private int findRankFrom(int start, StateKey key) {
     int distance = 1;
-    while (isRankBefore(blockRank + distance, firstKey)) {
+    while (isRankBefore(start + distance - 1, key)) {
       distance *= 2;
     }
-    blockRank =
-        KeyVector.findPartitionPoint(
-            blockRank, blockRank + distance, rank -> isRankBefore(rank, firstKey));
+    return KeyVector.findPartitionPoint(
+        start + distance / 2, start + distance - 1, rank -> isRankBefore(rank, key));
   }
 
   private boolean isRankBefore(int rank, StateKey key) {
