@@ -36,6 +36,7 @@ final class BinnedSumAccumulator extends AbstractAccumulator implements SumAccum
   private static final int GRID_EXPONENT = -1074;
 
   private static final int CARRY_SHIFT = 60;
+  private static final int MAX_CACHED_WORD_COUNT = 1 << 15;
   // A header is the highest bin, which is 0 only for a group without rows, and these flags.
   private static final int BIN_MASK = 0xFF;
   private static final int POSITIVE_INFINITY = 1 << 8;
@@ -51,6 +52,10 @@ final class BinnedSumAccumulator extends AbstractAccumulator implements SumAccum
 
   /** The multiples of 2^60 that were removed from the totals, in the same layout. */
   private long @Nullable [] carries;
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchGroups}. */
+  @SuppressWarnings("unused")
+  private long prefetchedBits;
 
   BinnedSumAccumulator(int binCount) {
     this.binCount = binCount;
@@ -68,9 +73,22 @@ final class BinnedSumAccumulator extends AbstractAccumulator implements SumAccum
     NonNullRows rows = argumentRows.load(groupIds, arguments, rowCount);
     int[] groups = rows.getGroupIds();
     double[] values = ((DoubleVector) rows.getColumn(0)).getValues();
+    if (words.length > MAX_CACHED_WORD_COUNT) {
+      prefetchGroups(groups, rows.getRowCount());
+    }
     for (int row = 0, end = rows.getRowCount(); row < end; row++) {
       addValue(groups[row], values[row]);
     }
+  }
+
+  /** Overlaps the cache misses, for which the loop of {@link #addValue} is too long. */
+  private void prefetchGroups(int[] groupIds, int count) {
+    long[] totals = words;
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      bits |= totals[groupIds[i] * stride] | totals[groupIds[i] * stride + binCount];
+    }
+    prefetchedBits = bits;
   }
 
   void addValue(int groupId, double value) {

@@ -154,10 +154,10 @@ final class DistinctValues implements StateStore.FlushListener {
         new ArrayList<>(outputSelector.selectRows(values, outputRows.getValues(), count).columns());
     columns.set(0, outputWindows);
     AggregationTable table = groups.getTable();
+    int[] ids = table.addGroups(new RowBatch(columns.subList(0, 1 + groupKeyCount), count));
+    groups.markChanged(ids, count);
     table.addArguments(
-        table.addGroups(new RowBatch(columns.subList(0, 1 + groupKeyCount), count)),
-        callIndex,
-        new RowBatch(columns.subList(1 + groupKeyCount, columns.size()), count));
+        ids, callIndex, new RowBatch(columns.subList(1 + groupKeyCount, columns.size()), count));
     groups.addFlushStepsIfFull();
     return false;
   }

@@ -8,7 +8,6 @@ import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 
 /** A list of {@link StateKey}s as two columns. Not thread-safe. */
 final class KeyVector {
@@ -39,9 +38,9 @@ final class KeyVector {
     return isBefore(index, other.windows.getLong(otherIndex), other.hashes.getLong(otherIndex));
   }
 
-  /** Returns the number of keys before {@code key}. {@code order} maps each rank to its index. */
-  int countKeysBefore(StateKey key, IntUnaryOperator order) {
-    return findPartitionPoint(0, getSize(), rank -> isBefore(order.applyAsInt(rank), key));
+  /** Requires that the keys are sorted. */
+  int countKeysBefore(StateKey key) {
+    return findPartitionPoint(0, getSize(), index -> isBefore(index, key));
   }
 
   /** Returns the end of the prefix of the indexes from {@code start} to {@code end} that match. */

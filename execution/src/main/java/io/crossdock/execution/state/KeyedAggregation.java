@@ -224,7 +224,7 @@ public final class KeyedAggregation implements AutoCloseable {
             table.getGroupCount(),
             (offset, count) ->
                 addSliceSteps(table.readStates(slices.copyIds(offset, count), count))));
-    steps.addAction(table::clear);
+    steps.addAction(slices::clear);
   }
 
   private void addFlushSteps() {

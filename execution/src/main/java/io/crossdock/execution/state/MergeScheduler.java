@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  * thread-safe.
  */
 final class MergeScheduler {
-  private static final int MIN_INPUT_COUNT = 3;
+  private static final int MIN_INPUT_COUNT = 5;
   private static final int MAX_INPUT_COUNT = 16;
   private static final int MERGED_BYTES_PER_FLUSHED_BYTE = 4;
 

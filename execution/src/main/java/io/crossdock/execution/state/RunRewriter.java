@@ -9,15 +9,13 @@ import io.crossdock.vector.RowSelector;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 
 /**
  * Moves the current rows of adjacent runs into new files of the oldest of them, or discards them,
  * in key order. The inputs lose the keys that have moved, so the runs are complete after each
- * output file, and a checkpoint can be taken there. Requires that the store's table is empty. Not
- * thread-safe.
+ * output file, and a checkpoint can be taken there. Not thread-safe.
  */
 final class RunRewriter {
   /** Rows in a hash table are up to this many times larger than in a block. */
@@ -36,6 +34,7 @@ final class RunRewriter {
   private final KeyVector blockKeys = new KeyVector();
   private final int[] selectedRows = new int[StateFileWriter.MAX_BLOCK_ROW_COUNT];
   private final BitSet rejectedGroups = new BitSet();
+  private SortedGroups chunk;
 
   RunRewriter(
       StateContext context,
@@ -49,6 +48,7 @@ final class RunRewriter {
     this.runs = runs;
     this.reader = reader;
     steps = context.steps();
+    chunk = new SortedGroups(layout, MAX_CHUNK_BYTES);
     selector = new RowSelector(layout.getStoredTypes());
   }
 
@@ -84,11 +84,15 @@ final class RunRewriter {
         return true;
       }
       addChunkSteps(heads, end, this::copyRows);
-      steps.addAction(() -> store.getGroups().addSortSteps(steps));
-      steps.addAction(
-          () -> steps.addStep(writer.createAppendStep(store.getGroups(), rejectedGroups)));
+      steps.addAction(() -> chunk.addSortSteps(steps));
+      steps.addAction(() ->
+          steps.addStep(
+              writer.createAppendStep(
+                  chunk,
+                  rejectedGroups,
+                  (_, stored) -> store.relocateGroups(stored, inputs.getFirst()))));
       steps.addAction(() -> {
-        store.clearTable();
+        chunk.clear();
         rejectedGroups.clear();
       });
       return false;
@@ -97,9 +101,10 @@ final class RunRewriter {
         writer
             .finishFile()
             .ifPresent(file -> {
-              runs.addFile(file, inputs.getLast());
+              store.addFile(file, inputs.getLast());
               listener.accept(file);
             }));
+    steps.addAction(() -> chunk = new SortedGroups(layout, MAX_CHUNK_BYTES));
   }
 
   /** Adds the steps that delete the state and the rows of all keys before {@code end}. */
@@ -117,6 +122,10 @@ final class RunRewriter {
         return heads.isEmpty();
       });
     }
+  }
+
+  long getRetainedBytes() {
+    return chunk.getRetainedBytes();
   }
 
   private static List<StateFile> findHeads(List<StateRun> inputs, StateKey start, StateKey end) {
@@ -165,15 +174,15 @@ final class RunRewriter {
 
   /** Returns the number of blocks that start before {@code key}. */
   private int countBlocksBefore(StateFile file, StateKey key) {
-    return reader.getBlockIndex(file).countKeysBefore(key, IntUnaryOperator.identity());
+    return reader.getBlockIndex(file).countKeysBefore(key);
   }
 
   /** Deletes the rows of a block that precede {@code end}, and selects those that were current. */
   private int trimRows(StateFile file, RowBatch stored, StateKey end) {
     blockKeys.clear();
     layout.computeStateKeys(stored, blockKeys);
-    int firstRow = blockKeys.countKeysBefore(file.getFirstKey(), IntUnaryOperator.identity());
-    int endRow = blockKeys.countKeysBefore(end, IntUnaryOperator.identity());
+    int firstRow = blockKeys.countKeysBefore(file.getFirstKey());
+    int endRow = blockKeys.countKeysBefore(end);
     file.addTrimmedRows(endRow - firstRow);
     int[] locations = StateLayout.getLocations(stored);
     int count = 0;
@@ -190,7 +199,7 @@ final class RunRewriter {
    * row, but the newer runs are read first, so such a group is present already or stays superseded.
    */
   private void copyRows(RowBatch stored, int selectedCount) {
-    AggregationTable table = store.getTable();
+    AggregationTable table = chunk.getTable();
     int[] locations = StateLayout.getLocations(stored);
     int[] presentIds = null;
     int count = 0;

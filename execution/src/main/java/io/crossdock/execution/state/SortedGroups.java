@@ -27,16 +27,22 @@ final class SortedGroups {
     return table;
   }
 
-  /** Adds the steps that sort the current groups. The other methods refer to the latest sort. */
+  /** Adds the steps that sort all groups. */
   void addSortSteps(StepQueue steps) {
-    keys.clear();
-    sortedIds = IntStream.range(0, table.getGroupCount()).toArray();
+    addSortSteps(IntStream.range(0, table.getGroupCount()).toArray(), steps);
+  }
+
+  /** Adds the steps that sort {@code ids} in place. Ranks refer to the latest sort. */
+  void addSortSteps(int[] ids, StepQueue steps) {
+    sortedIds = ids;
+    int firstId = keys.getSize();
     steps.addStep(
         Step.ofChunks(
-            sortedIds.length,
-            (offset, count) ->
-                layout.computeStateKeys(
-                    new RowBatch(table.readKeys(copyIds(offset, count), count), count), keys)));
+            table.getGroupCount() - firstId,
+            (offset, count) -> {
+              int[] newIds = IntStream.range(firstId + offset, firstId + offset + count).toArray();
+              layout.computeStateKeys(new RowBatch(table.readKeys(newIds, count), count), keys);
+            }));
     steps.addAction(() -> sorter.startSort(keys.getBatch(), sortedIds, sortedIds.length));
     steps.addStep(() -> {
       if (!sorter.isFinished()) {
@@ -51,6 +57,10 @@ final class SortedGroups {
     return keys;
   }
 
+  int getSortedCount() {
+    return sortedIds.length;
+  }
+
   int getId(int rank) {
     return sortedIds[rank];
   }
@@ -61,7 +71,14 @@ final class SortedGroups {
 
   /** Returns the number of groups before {@code key}. */
   int findRank(StateKey key) {
-    return keys.countKeysBefore(key, this::getId);
+    return KeyVector.findPartitionPoint(
+        0, sortedIds.length, rank -> keys.isBefore(getId(rank), key));
+  }
+
+  /** Removes all groups and keeps the arrays for reuse. */
+  void clear() {
+    table.clear();
+    keys.clear();
   }
 
   long getRetainedBytes() {

@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes groups in key order as one {@link StateFile}. Not thread-safe. */
@@ -83,18 +84,18 @@ final class StateFileWriter implements AutoCloseable {
    * Returns a step that appends the sorted {@code groups}, whose keys follow all earlier ones.
    *
    * @param rejectedGroups the ids of the groups that are known to have no row
+   * @param listener receives the ids and the stored batch of each part of the groups
    */
-  Step createAppendStep(SortedGroups groups, BitSet rejectedGroups) {
+  Step createAppendStep(
+      SortedGroups groups, BitSet rejectedGroups, BiConsumer<int[], RowBatch> listener) {
     int startRowCount = rowCount;
-    int groupCount = groups.getTable().getGroupCount();
+    int groupCount = groups.getSortedCount();
     return Step.ofLoop(
         () -> {
           int offset = rowCount - startRowCount;
           if (offset < groupCount) {
-            appendGroups(
-                groups,
-                groups.copyIds(offset, Math.min(batchRowCount, groupCount - offset)),
-                rejectedGroups);
+            int[] ids = groups.copyIds(offset, Math.min(batchRowCount, groupCount - offset));
+            listener.accept(ids, appendGroups(groups, ids, rejectedGroups));
           }
           return offset == groupCount;
         },
@@ -144,7 +145,7 @@ final class StateFileWriter implements AutoCloseable {
     Resources.closeAll(segmentWriter, rowWriter);
   }
 
-  private void appendGroups(SortedGroups groups, int[] ids, BitSet rejectedGroups) {
+  private RowBatch appendGroups(SortedGroups groups, int[] ids, BitSet rejectedGroups) {
     IntVector locations = rowWriter.startBatch(ids);
     if (projector != null) {
       projector.projectGroups(
@@ -181,5 +182,6 @@ final class StateFileWriter implements AutoCloseable {
     rowCount += ids.length;
     long rowBytes = Math.max(stored.getMaxRowBytes(), rowWriter.getMaxRowBytes());
     batchRowCount = Math.clamp(RowBatch.MAX_BYTES / rowBytes, 1, RowBatch.MAX_ROW_COUNT);
+    return stored;
   }
 }

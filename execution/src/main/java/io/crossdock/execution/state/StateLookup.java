@@ -52,8 +52,9 @@ final class StateLookup {
     selector = new RowSelector(layout.getStoredTypes());
   }
 
-  /** Requires that the groups are sorted when the steps run. */
-  void addLookupSteps(RunSet runs, StepQueue steps) {
+  /** Looks up the groups from {@code firstId} on, which must be sorted when the steps run. */
+  void addLookupSteps(int firstId, RunSet runs, StepQueue steps) {
+    foundGroups.set(0, firstId);
     for (StateRun run : runs.listRuns()) {
       steps.addAction(() -> {
         List<StateFile> files =
@@ -143,7 +144,7 @@ final class StateLookup {
   }
 
   private boolean isRankBefore(int rank, StateKey key) {
-    return rank < keys.getSize() && keys.isBefore(groups.getId(rank), key);
+    return rank < groups.getSortedCount() && keys.isBefore(groups.getId(rank), key);
   }
 
   private void mergeRows(StateFile file, RowBatch stored) {

@@ -8,6 +8,7 @@ import io.crossdock.plan.stream.StateKey;
 import io.crossdock.vector.RowBatch;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ final class StateStore implements AutoCloseable {
 
   /** The rows of smaller merges are soon replaced again, so they are not worth compressing. */
   private static final long MIN_COMPRESSED_MERGE_BYTES = 8L << 20;
+
+  /** With more groups per changed one, the table is emptied, so that closed windows leave it. */
+  private static final int MAX_RESIDENT_GROUPS_PER_CHANGE = 8;
 
   /** Observes the flushes of a store. */
   interface FlushListener {
@@ -45,6 +49,7 @@ final class StateStore implements AutoCloseable {
   private final RunRewriter rewriter;
   private final MergeScheduler merges;
   private SortedGroups groups;
+  private ResidentGroups residents = new ResidentGroups();
   private @Nullable StateFileWriter writer;
   private long unmergedBytes;
 
@@ -109,8 +114,11 @@ final class StateStore implements AutoCloseable {
     return groups.getTable();
   }
 
-  SortedGroups getGroups() {
-    return groups;
+  /**
+   * Required after input to the table of a store with a projector, whose groups can be resident.
+   */
+  void markChanged(int[] ids, int count) {
+    residents.markChanged(ids, count);
   }
 
   /** Returns the most rows to add to the table before {@link #addFlushStepsIfFull}. */
@@ -120,30 +128,69 @@ final class StateStore implements AutoCloseable {
   }
 
   void addFlushStepsIfFull() {
-    if (getTable().getRetainedBytes() + getTable().getGroupCount() * flushBytesPerGroup
-        > shared.getMaxTableBytes()) {
+    if (estimatePeakBytes() > shared.getMaxTableBytes()) {
       addFlushSteps();
       steps.addAction(this::addMergeSteps);
     }
   }
 
-  /** Adds the steps that write the table's groups as the newest run, and empty the table. */
+  /** Adds the steps that write the changed groups as the newest run. */
   void addFlushSteps() {
-    if (getTable().getGroupCount() == 0) {
+    int groupCount = getTable().getGroupCount();
+    int[] newIds = IntStream.range(residents.getCount(), groupCount).toArray();
+    int[] changedIds = residents.listChangedIds(groupCount);
+    if (changedIds.length == 0) {
+      releaseTable();
       return;
     }
-    groups.addSortSteps(steps);
-    new StateLookup(groups, layout, reader, shared.checkpoint(), listener)
-        .addLookupSteps(runs, steps);
+    List<StateFile> files = residents.listFiles(changedIds);
+    reader.addLoadSteps(files);
+    steps.addAction(() -> {
+      residents.startFlush(changedIds, groupCount);
+      files.forEach(shared.checkpoint()::markChanged);
+      files.stream().filter(StateFile::isFullySuperseded).forEach(runs::removeFile);
+    });
+    if (newIds.length > 0) {
+      groups.addSortSteps(newIds, steps);
+      new StateLookup(groups, layout, reader, shared.checkpoint(), listener)
+          .addLookupSteps(residents.getCount(), runs, steps);
+    }
+    if (newIds.length < changedIds.length) {
+      steps.addAction(() -> groups.addSortSteps(changedIds, steps));
+    }
     StateFileWriter output = createWriter(0);
-    steps.addStep(output.createAppendStep(groups, new BitSet()));
+    steps.addAction(
+        () -> steps.addStep(output.createAppendStep(groups, new BitSet(), this::locateGroups)));
     steps.addAction(() -> {
       unmergedBytes += output.getSizeBytes();
-      runs.addFile(output.finishFile().orElseThrow(), runs.createNewestRun());
+      addFile(output.finishFile().orElseThrow(), runs.createNewestRun());
       estimateFlushBytes();
       listener.onStatesMerged(getTable());
     });
-    steps.addAction(this::clearTable);
+    steps.addAction(() -> {
+      if (projector == null
+          || groupCount / changedIds.length >= MAX_RESIDENT_GROUPS_PER_CHANGE
+          || estimatePeakBytes() > shared.getMaxTableBytes() * 2 / 3) {
+        clearTable();
+      }
+    });
+  }
+
+  /** Adds the file of the latest writer. */
+  void addFile(StateFile file, StateRun run) {
+    runs.addFile(file, run);
+    residents.assignFile(file);
+  }
+
+  /** Records that a merge of the runs up to {@code newestInput} has written {@code stored}. */
+  void relocateGroups(RowBatch stored, StateRun newestInput) {
+    int[] ids = getTable().findGroups(getTable().getKeys(stored));
+    int[] locations = StateLayout.getLocations(stored);
+    for (int row = 0; row < stored.rowCount(); row++) {
+      if (ids[row] >= 0 && residents.getFile(ids[row]).getRunNumber() <= newestInput.getNumber()) {
+        residents.setLocation(ids[row], locations[row]);
+      }
+    }
   }
 
   /** Adds the steps of the merging that the flushes since the last call require. */
@@ -152,12 +199,12 @@ final class StateStore implements AutoCloseable {
     unmergedBytes = 0;
   }
 
-  /** Adds the steps that delete the keys before {@code firstWindow}. Requires an empty table. */
+  /** Adds the steps that delete the keys before {@code firstWindow}. Follows a flush. */
   void addExpirySteps(long firstWindow) {
     rewriter.addExpirySteps(new StateKey(firstWindow, 0));
   }
 
-  /** Adds the steps that replace each file that has deleted rows. Requires an empty table. */
+  /** Adds the steps that replace each file that has deleted rows. Follows a flush. */
   void addCopyOnWriteSteps() {
     runs.listFiles().stream()
         .filter(StateFile::hasUnwrittenDeletions)
@@ -174,27 +221,43 @@ final class StateStore implements AutoCloseable {
     return writer;
   }
 
-  /** Empties the table. It keeps its arrays unless they would leave little room for groups. */
-  void clearTable() {
-    if (getTable().getRetainedBytes() > shared.getMaxTableBytes() * 3 / 4) {
-      releaseTable();
-    } else {
-      getTable().clear();
-    }
-  }
-
   /** Replaces the table by an empty one. */
   void releaseTable() {
+    residents = new ResidentGroups();
     groups = new SortedGroups(layout, shared.getMaxTableBytes());
   }
 
   long getRetainedBytes() {
-    return groups.getRetainedBytes() + reader.getRetainedBytes();
+    return groups.getRetainedBytes()
+        + residents.getRetainedBytes()
+        + rewriter.getRetainedBytes()
+        + reader.getRetainedBytes();
   }
 
   @Override
   public void close() {
     Resources.closeAll(reader, writer);
+  }
+
+  private void locateGroups(int[] ids, RowBatch stored) {
+    int[] locations = StateLayout.getLocations(stored);
+    for (int row = 0; row < ids.length; row++) {
+      residents.setLocation(ids[row], locations[row]);
+    }
+  }
+
+  /** Empties the table. It keeps its arrays unless they would leave little room for groups. */
+  private void clearTable() {
+    if (getTable().getRetainedBytes() > shared.getMaxTableBytes() * 3 / 4) {
+      releaseTable();
+    } else {
+      groups.clear();
+      residents = new ResidentGroups();
+    }
+  }
+
+  private long estimatePeakBytes() {
+    return getTable().getRetainedBytes() + getTable().getGroupCount() * flushBytesPerGroup;
   }
 
   private void estimateFlushBytes() {

@@ -63,7 +63,7 @@ final class WindowMerger {
         new ArrayList<>(
             (count == rowCount ? states : selector.selectRows(states, rows, count)).columns());
     columns.set(0, selectedWindows);
-    groups.getTable().mergeStates(new RowBatch(columns, count));
+    groups.markChanged(groups.getTable().mergeStates(new RowBatch(columns, count)), count);
     groups.addFlushStepsIfFull();
     return false;
   }

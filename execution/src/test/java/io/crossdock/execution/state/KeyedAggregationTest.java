@@ -177,7 +177,7 @@ class KeyedAggregationTest {
         new ViewFixture(
             directory.resolve("seed-" + seed),
             plan,
-            4096L << random.nextInt(6),
+            4096L << (random.nextBoolean() ? random.nextInt(6) : 14),
             retentionMicros,
             isCopyOnWrite)) {
       for (int round = 0; round < 30; round++) {
