@@ -155,6 +155,32 @@ class SegmentStoreTest {
   }
 
   @Test
+  void compressesOnlyWithPeerOnAnotherHost() throws IOException {
+    TestNode writer = startNode();
+    TestNode sameHostPeer = startNode();
+    TestNode remotePeer = new TestNode(directory.resolve("remote"), 1L << 30, "localhost");
+    nodes.add(remotePeer);
+    long[] expected = new Random(1).longs(400_000, 0, 100).map(value -> value << 40).toArray();
+    LongVector values = new LongVector(DataType.BIGINT);
+    Arrays.stream(expected).forEach(values::appendLong);
+    List<Long> replicaBytes = new ArrayList<>();
+    for (TestNode peer : List.of(sameHostPeer, remotePeer)) {
+      writer.store.setPeers(List.of(peer.getAddress()));
+      SegmentId id = new SegmentId("job", peer.getAddress().host());
+      SegmentWriter segmentWriter = writer.store.createWriter(id, TYPES, 1, AWAITED);
+      segmentWriter.appendBatch(0, RowBatch.of(expected.length, values));
+      SealedSegment sealed = segmentWriter.seal();
+      sealed.completion().join();
+      assertThat(sealed.getSizeBytes()).isGreaterThan(6L * expected.length);
+      assertThat(readAll(writer, SegmentRef.of(id, List.of(peer.getAddress())))).isEqualTo(expected);
+      replicaBytes.add(peer.store.getDiskUsedBytes());
+      writer.store.deleteSegment(id);
+    }
+    assertThat(replicaBytes.getFirst()).isGreaterThan(6L * expected.length);
+    assertThat(replicaBytes.getLast()).isLessThan(expected.length);
+  }
+
+  @Test
   void readsIndexFromDiskWhenIndexesExceedTheirLimit() throws IOException {
     TestNode node = startNode();
     int blockCount = 300_000;

@@ -24,9 +24,13 @@ final class TestNode implements AutoCloseable {
   private final IoScheduler ioScheduler = new IoScheduler(4);
 
   TestNode(Path directory, long diskLimitBytes) throws IOException {
+    this(directory, diskLimitBytes, "127.0.0.1");
+  }
+
+  TestNode(Path directory, long diskLimitBytes, String host) throws IOException {
     this.directory = directory;
     transport =
-        NettyTransport.bind(new TransportConfig(new NodeAddress("127.0.0.1", 0), "secret", 1));
+        NettyTransport.bind(new TransportConfig(new NodeAddress(host, 0), "secret", 1));
     store =
         new SegmentStore(
             directory, diskLimitBytes, memoryPool, ioScheduler, BlobStores.create(null), transport);

@@ -81,7 +81,7 @@ final class FlowControl {
         if (signal.lane().needsGrant()) {
           windows.receive().removeTransfer(requireNonNull(incoming.remove(id)), true);
         } else {
-          windows.receive().recordQueryTraffic();
+          windows.receive().recordQueryActivity();
         }
       }
       case RECEIPT -> windows.send().removeTransfer(requireNonNull(outgoing.remove(id)), true);

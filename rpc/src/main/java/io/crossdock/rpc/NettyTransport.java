@@ -233,6 +233,12 @@ public final class NettyTransport implements Transport {
   }
 
   @Override
+  public void recordQueryActivity() {
+    windows.send().recordQueryActivity();
+    windows.receive().recordQueryActivity();
+  }
+
+  @Override
   public void close() {
     connections.values().forEach(NettyConnection::close);
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);

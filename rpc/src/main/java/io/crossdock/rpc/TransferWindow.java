@@ -18,8 +18,9 @@ import java.util.function.LongSupplier;
  *
  * <ul>
  *   <li>A query's transfer counts only the bytes of its own and earlier lanes.
- *   <li>Batch transfers fill half of the window at most, and run one at a time beside queries.
+ *   <li>Batch transfers fill half of the window at most, and run one at a time beside a query.
  *   <li>Bulk transfers use an otherwise idle interface, and else start at a minimum rate.
+ *   <li>Both get more once the load is sustained, because waiting for its end would starve them.
  *   <li>One peer gets half of the window at most, and an overdue transfer counts only against its
  *       peer, so that a slow or frozen peer does not stop the others.
  * </ul>
@@ -30,6 +31,7 @@ final class TransferWindow {
 
   static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   static final long MAX_BULK_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  static final long SUSTAINED_LOAD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Longer than the gaps between the pages of a running query. */
   static final long QUERY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
@@ -84,16 +86,18 @@ final class TransferWindow {
   private final Map<NodeAddress, LaneBytes> admittedBytesByPeer = new HashMap<>();
   private long admissionCountSinceIdle;
   private long lastBulkAdmissionNanos;
-  private long lastQueryNanos;
+  private long lastIdleNanos;
+  private volatile long lastQueryNanos;
 
   TransferWindow(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     lastBulkAdmissionNanos = nanoClock.getAsLong();
+    lastIdleNanos = lastBulkAdmissionNanos;
     lastQueryNanos = lastBulkAdmissionNanos - QUERY_GAP_NANOS;
   }
 
-  /** Records the arrival of a query's message, which has not passed this window. */
-  synchronized void recordQueryTraffic() {
+  /** Records work of a query that does not pass this window. */
+  void recordQueryActivity() {
     lastQueryNanos = nanoClock.getAsLong();
   }
 
@@ -134,6 +138,9 @@ final class TransferWindow {
     while (!inFlight.isEmpty() && nowNanos - inFlight.getFirst().admissionNanos >= OVERDUE_NANOS) {
       removeFromFlight(inFlight.getFirst());
     }
+    if (isIdleBeforeBulk(nowNanos)) {
+      lastIdleNanos = nowNanos;
+    }
     long windowBytes = estimator.getWindowBytes();
     List<Transfer> selected = new ArrayList<>();
     for (SequencedSet<Transfer> queue : queues) {
@@ -153,18 +160,28 @@ final class TransferWindow {
     return selected;
   }
 
+  private boolean isQueryActive(long nowNanos) {
+    return inFlightBytes.sumBytesThrough(Lane.QUERY) > 0 || nowNanos - lastQueryNanos < QUERY_GAP_NANOS;
+  }
+
+  private boolean isIdleBeforeBulk(long nowNanos) {
+    return !isQueryActive(nowNanos) && inFlightBytes.getBytes(Lane.BATCH) == 0;
+  }
+
   private boolean hasRoom(Lane lane, long windowBytes, long nowNanos) {
-    long usedBytes = inFlightBytes.sumBytesThrough(lane);
     long laneBytes = inFlightBytes.getBytes(lane);
-    boolean hasQueryTraffic =
-        inFlightBytes.sumBytesThrough(Lane.QUERY) > 0
-            || nowNanos - lastQueryNanos < QUERY_GAP_NANOS;
+    boolean isLoadSustained = nowNanos - lastIdleNanos >= SUSTAINED_LOAD_NANOS;
     return switch (lane) {
-      case CONTROL, STREAM, SHORT_QUERY, QUERY -> usedBytes < windowBytes || laneBytes == 0;
-      case BATCH -> (!hasQueryTraffic && usedBytes < windowBytes / 2) || laneBytes == 0;
+      case CONTROL, STREAM, SHORT_QUERY, QUERY ->
+          laneBytes == 0 || inFlightBytes.sumBytesThrough(lane) < windowBytes;
+      case BATCH ->
+          isQueryActive(nowNanos)
+              ? laneBytes == 0 || (isLoadSustained && laneBytes < windowBytes / 4)
+              : laneBytes < windowBytes / 2;
       case BULK ->
-          (!hasQueryTraffic && usedBytes == laneBytes && usedBytes < windowBytes / 4)
-              || (laneBytes == 0 && nowNanos - lastBulkAdmissionNanos >= MAX_BULK_PAUSE_NANOS);
+          isIdleBeforeBulk(nowNanos)
+              ? laneBytes < windowBytes / 4
+              : laneBytes == 0 && (isLoadSustained || nowNanos - lastBulkAdmissionNanos >= MAX_BULK_PAUSE_NANOS);
     };
   }
 

@@ -18,6 +18,12 @@ public interface Transport extends AutoCloseable {
   /** Closes the connection to {@code address}, if any, which fails its pending requests. */
   void disconnect(NodeAddress address);
 
+  /**
+   * Makes batch and bulk transfers yield for a moment, because a query is using this node's cores
+   * and the kernel's work for each byte takes precedence over it.
+   */
+  void recordQueryActivity();
+
   @Override
   void close();
 }

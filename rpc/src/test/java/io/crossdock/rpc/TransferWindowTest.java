@@ -68,7 +68,7 @@ class TransferWindowTest {
 
   @Test
   void receiverGrantsOneBatchTransferWhileQueryPagesArrive() {
-    window.recordQueryTraffic();
+    window.recordQueryActivity();
     addTransfers(Lane.BULK, 10);
     addTransfers(Lane.BATCH, 10);
     assertThat(admittedLanes).containsExactly(Lane.BATCH);
@@ -76,6 +76,16 @@ class TransferWindowTest {
     nowNanos += TransferWindow.QUERY_GAP_NANOS;
     window.admitTransfers();
     assertThat(admittedLanes).containsExactly(Lane.BATCH, Lane.BATCH);
+  }
+
+  @Test
+  void bulkTransfersRunWithoutPausesUnderSustainedQueryLoad() {
+    nowNanos += TransferWindow.SUSTAINED_LOAD_NANOS;
+    window.recordQueryActivity();
+    List<Transfer> transfers = addTransfers(Lane.BULK, 10);
+    assertThat(admittedLanes).hasSize(1);
+    transfers.forEach(transfer -> window.removeTransfer(transfer, true));
+    assertThat(admittedLanes).hasSize(10);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.storage.Defence;
 import io.crossdock.exchange.SealedSegment;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
@@ -75,6 +76,9 @@ final class TaskAttempt implements CooperativeTask {
       StageTaskFactory operators = new StageTaskFactory(worker, stage.message, assignment, context);
       factory = operators;
       executor = new TaskExecutor(stage.root, operators, stage.joinBuilds, context);
+    }
+    if (getWorkloadClass() == WorkloadClass.INTERACTIVE && Defence.REPLICA_PACING.isEnabled()) {
+      worker.transport().recordQueryActivity();
     }
     return executor.runQuantum(deadlineNanos);
   }

@@ -14,9 +14,11 @@ final class BitPacking {
       long[] values, int first, int end, int bitWidth, byte[] output, int position) {
     long pendingBits = 0;
     int pendingCount = 0;
-    for (int i = first; i < end; i++) {
-      pendingBits |= values[i] << pendingCount;
-      pendingCount += bitWidth;
+    boolean packsPairs = 2 * bitWidth <= MAX_BIT_WIDTH && (end - first) % 2 == 0;
+    int step = packsPairs ? 2 : 1;
+    for (int i = first; i < end; i += step) {
+      pendingBits |= (packsPairs ? values[i] | (values[i + 1] << bitWidth) : values[i]) << pendingCount;
+      pendingCount += step * bitWidth;
       LONGS.set(output, position, pendingBits);
       position += pendingCount >>> 3;
       pendingBits >>>= pendingCount & ~7;
