@@ -172,7 +172,8 @@ class SegmentStoreTest {
       SealedSegment sealed = segmentWriter.seal();
       sealed.completion().join();
       assertThat(sealed.getSizeBytes()).isGreaterThan(6L * expected.length);
-      assertThat(readAll(writer, SegmentRef.of(id, List.of(peer.getAddress())))).isEqualTo(expected);
+      assertThat(readAll(writer, SegmentRef.of(id, List.of(peer.getAddress()))))
+          .isEqualTo(expected);
       replicaBytes.add(peer.store.getDiskUsedBytes());
       writer.store.deleteSegment(id);
     }

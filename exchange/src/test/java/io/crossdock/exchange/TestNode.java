@@ -29,8 +29,7 @@ final class TestNode implements AutoCloseable {
 
   TestNode(Path directory, long diskLimitBytes, String host) throws IOException {
     this.directory = directory;
-    transport =
-        NettyTransport.bind(new TransportConfig(new NodeAddress(host, 0), "secret", 1));
+    transport = NettyTransport.bind(new TransportConfig(new NodeAddress(host, 0), "secret", 1));
     store =
         new SegmentStore(
             directory, diskLimitBytes, memoryPool, ioScheduler, BlobStores.create(null), transport);

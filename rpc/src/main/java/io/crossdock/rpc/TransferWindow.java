@@ -161,7 +161,8 @@ final class TransferWindow {
   }
 
   private boolean isQueryActive(long nowNanos) {
-    return inFlightBytes.sumBytesThrough(Lane.QUERY) > 0 || nowNanos - lastQueryNanos < QUERY_GAP_NANOS;
+    return inFlightBytes.sumBytesThrough(Lane.QUERY) > 0
+        || nowNanos - lastQueryNanos < QUERY_GAP_NANOS;
   }
 
   private boolean isIdleBeforeBulk(long nowNanos) {
@@ -181,7 +182,8 @@ final class TransferWindow {
       case BULK ->
           isIdleBeforeBulk(nowNanos)
               ? laneBytes < windowBytes / 4
-              : laneBytes == 0 && (isLoadSustained || nowNanos - lastBulkAdmissionNanos >= MAX_BULK_PAUSE_NANOS);
+              : laneBytes == 0
+                  && (isLoadSustained || nowNanos - lastBulkAdmissionNanos >= MAX_BULK_PAUSE_NANOS);
     };
   }
 

@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.storage.Defence;
 import io.crossdock.exchange.SealedSegment;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
@@ -14,6 +13,7 @@ import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.storage.Counter;
+import io.crossdock.storage.Defence;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.worker.context.TaskContext;
 import io.crossdock.worker.context.TaskFailures;

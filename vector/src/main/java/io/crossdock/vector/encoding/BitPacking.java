@@ -17,7 +17,8 @@ final class BitPacking {
     boolean packsPairs = 2 * bitWidth <= MAX_BIT_WIDTH && (end - first) % 2 == 0;
     int step = packsPairs ? 2 : 1;
     for (int i = first; i < end; i += step) {
-      pendingBits |= (packsPairs ? values[i] | (values[i + 1] << bitWidth) : values[i]) << pendingCount;
+      pendingBits |=
+          (packsPairs ? values[i] | (values[i + 1] << bitWidth) : values[i]) << pendingCount;
       pendingCount += step * bitWidth;
       LONGS.set(output, position, pendingBits);
       position += pendingCount >>> 3;
