@@ -136,6 +136,7 @@ class WorkerServerTest {
             Map.of(),
             Map.of(0, inputs),
             false,
+            Map.of(),
             replication,
             0,
             Map.of()));
