@@ -83,9 +83,6 @@ record BlockPage(PageHeader header, List<ByteBuffer> frames) {
     }
 
     private Outcome addFrames(int segmentIndex, SegmentContents segment) throws IOException {
-      if (!segment.hasPartitions(request.firstPartition(), request.endPartition())) {
-        throw new IOException("the pushed slice lacks a requested partition");
-      }
       SegmentIndex fullIndex =
           mayBlock
               ? segment.loadIndexRange(request.firstPartition(), request.endPartition())

@@ -10,18 +10,6 @@ import org.jspecify.annotations.Nullable;
 abstract class SegmentContents {
   private volatile @Nullable SegmentIndex index;
   private volatile @Nullable IndexSummary summary;
-  private volatile int firstStoredPartition;
-  private volatile int endStoredPartition = Integer.MAX_VALUE;
-
-  /** Marks this copy as a slice that has only the given partitions. */
-  final void restrictPartitions(int firstPartition, int endPartition) {
-    firstStoredPartition = firstPartition;
-    endStoredPartition = endPartition;
-  }
-
-  final boolean hasPartitions(int firstPartition, int endPartition) {
-    return firstStoredPartition <= firstPartition && endPartition <= endStoredPartition;
-  }
 
   /** Returns a range of the segment if it is in memory, and otherwise null. Never blocks. */
   abstract @Nullable ByteBuffer readCached(long position, int length);

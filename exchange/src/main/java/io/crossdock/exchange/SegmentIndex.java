@@ -3,7 +3,6 @@ package io.crossdock.exchange;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.vector.encoding.ByteSink;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -98,18 +97,6 @@ record SegmentIndex(long[] positions, int[] lengths, int[] partitions) {
       throw new IOException("the checksum of the segment index does not match");
     }
     return parseEntries(entryBytes, frameCount, sizeBytes - trailerBytes);
-  }
-
-  /** Parses the index in {@code tail}, the last chunk of a segment of {@code sizeBytes}. */
-  static SegmentIndex readFromTail(byte[] tail, long sizeBytes) {
-    int end = tail.length - FOOTER_BYTES;
-    int frameCount = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
-    try {
-      return parseEntries(
-          Arrays.copyOfRange(tail, end - frameCount * ENTRY_BYTES, end), frameCount, sizeBytes);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /** Parses entries whose frames must end within {@code dataBytes}. */

@@ -42,10 +42,6 @@ sealed interface SegmentMessage {
       SegmentId id, NodeAddress sender, long position, boolean isLast, IoClass ioClass)
       implements SegmentMessage {}
 
-  /** Appends to a copy of a range of partitions. Answered once the bytes are in memory. */
-  record PushSlice(AppendReplica append, int firstPartition, int endPartition)
-      implements SegmentMessage {}
-
   /** A piece is on the peer's disk, which took {@code writeNanos} for it. */
   record Acknowledgement(long writeNanos) {}
 

@@ -3,7 +3,6 @@ package io.crossdock.exchange;
 import io.crossdock.exchange.SegmentMessage.Acknowledgement;
 import io.crossdock.exchange.SegmentMessage.AppendReplica;
 import io.crossdock.exchange.SegmentMessage.DeleteReplicas;
-import io.crossdock.exchange.SegmentMessage.PushSlice;
 import io.crossdock.exchange.SegmentMessage.ReadBlocks;
 import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.MessageContext;
@@ -26,7 +25,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -335,7 +333,7 @@ public final class SegmentStore implements AutoCloseable {
   /** Returns a job's complete segments and replicas on this worker. */
   public synchronized List<SegmentId> listSegments(String jobId) {
     return segments.getOrDefault(jobId, Map.of()).values().stream()
-        .filter(segment -> segment.isReadable() && segment.hasPartitions(0, Integer.MAX_VALUE))
+        .filter(StoredSegment::isReadable)
         .map(StoredSegment::getId)
         .toList();
   }
@@ -392,10 +390,6 @@ public final class SegmentStore implements AutoCloseable {
           appendReplica(append, context.getPayload())
               .thenAccept(context::reply)
               .exceptionally(failure -> replyFailure(context, failure));
-      case PushSlice push ->
-          appendSlice(push, context.getPayload())
-              .thenRun(() -> context.reply(new Acknowledgement(0)))
-              .exceptionally(failure -> replyFailure(context, failure));
       case DeleteReplicas(List<SegmentId> ids) -> ids.forEach(this::deleteReplica);
     }
   }
@@ -410,22 +404,6 @@ public final class SegmentStore implements AutoCloseable {
     if (segment != null && segment.isReplica()) {
       deleteAll(List.of(segment));
     }
-  }
-
-  private CompletableFuture<?> appendSlice(PushSlice push, byte[] bytes) {
-    AppendReplica append = push.append();
-    if (append.position() == 0) {
-      addSegment(
-              append.id(), SegmentOptions.forShuffle(append.ioClass(), Replication.NONE, 0), null)
-          .restrictPartitions(push.firstPartition(), push.endPartition());
-    }
-    StoredSegment slice = Objects.requireNonNull(findSegment(append.id()));
-    slice.appendChunk(bytes);
-    if (append.isLast()) {
-      slice.seal(SegmentIndex.readFromTail(bytes, slice.getSizeBytes()));
-    }
-    CompletableFuture<?> blocked = slice.getBlockingFuture();
-    return blocked == null ? CompletableFuture.completedFuture(true) : blocked;
   }
 
   private CompletableFuture<Acknowledgement> appendReplica(AppendReplica append, byte[] bytes) {

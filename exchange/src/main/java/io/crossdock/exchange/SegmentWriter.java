@@ -1,6 +1,5 @@
 package io.crossdock.exchange;
 
-import io.crossdock.rpc.Transport;
 import io.crossdock.storage.DirectWriter;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
@@ -30,7 +29,6 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
   private BlockEncoder encoder;
   private long chunkPosition;
   private boolean isSealed;
-  private @Nullable SegmentPusher pusher;
 
   SegmentWriter(
       SegmentStore store,
@@ -49,12 +47,6 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
   /** Sets the column types of later rows, for a segment whose partitions differ in them. */
   public void setTypes(List<DataType> types) {
     encoder = new BlockEncoder(types, isCompressed);
-  }
-
-  /** Also sends the rows to the owners of their partitions. Call it before the first append. */
-  public void startPushing(Transport transport, PartitionPlacement placement) {
-    pusher =
-        new SegmentPusher(transport, segment.getId(), segment.getOptions().ioClass(), placement);
   }
 
   public long getPartitionBytes(int partition) {
@@ -91,9 +83,6 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
     indexBuilder.addFrame(partition, chunkPosition + start, frameLength);
     partitionBytes[partition] += BlockFrames.HEADER_BYTES + encoder.getUncompressedBytes();
     partitionRowCounts[partition] += rowCount;
-    if (pusher != null) {
-      pusher.addFrame(partition, chunk.getBytes(), start, frameLength);
-    }
     if (chunk.getSize() >= CHUNK_BYTES) {
       padChunk(0);
       storeChunk();
@@ -138,14 +127,7 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
     storeChunk();
     segment.seal(index);
     isSealed = true;
-    SealedSegment sealed = store.startCopies(segment, partitionBytes, partitionRowCounts);
-    return pusher == null
-        ? sealed
-        : new SealedSegment(
-            sealed.ref(),
-            partitionBytes,
-            partitionRowCounts,
-            pusher.finishSlices().thenCompose(_ -> sealed.completion()));
+    return store.startCopies(segment, partitionBytes, partitionRowCounts);
   }
 
   /** Deletes the segment unless it was sealed. */

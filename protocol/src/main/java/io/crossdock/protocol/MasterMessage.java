@@ -1,6 +1,5 @@
 package io.crossdock.protocol;
 
-import io.crossdock.exchange.PartitionPlacement;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
@@ -53,7 +52,6 @@ public sealed interface MasterMessage {
    * @param replicatedSplits by scan id, all splits of each replicated scan
    * @param inputs by input stage id, the committed outputs
    * @param hasSmallInputs true if the reads of {@code inputs} precede those of other queries
-   * @param placements by stage id, for this stage and its inputs, where the output is pushed
    * @param replication with AWAITED, a task is reported only after its replica exists or no peer
    *     took it
    * @param inlineLimitBytes an output up to this size is returned in {@code TaskFinished} and not
@@ -71,7 +69,6 @@ public sealed interface MasterMessage {
       Map<Integer, List<Split>> replicatedSplits,
       Map<Integer, List<SegmentRef>> inputs,
       boolean hasSmallInputs,
-      Map<Integer, PartitionPlacement> placements,
       Replication replication,
       int inlineLimitBytes,
       Map<Integer, CachedExchange> cachedExchanges)

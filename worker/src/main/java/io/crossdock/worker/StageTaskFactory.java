@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.exchange.PartitionPlacement;
 import io.crossdock.exchange.ReadOptions;
 import io.crossdock.exchange.SealedSegment;
 import io.crossdock.exchange.SegmentOptions;
@@ -151,13 +150,6 @@ final class StageTaskFactory implements TaskOperatorFactory {
       ProducerRange producers = assignment.producerRanges().get(read.stageId());
       segments =
           producers == null ? segments : segments.subList(producers.first(), producers.end());
-      PartitionPlacement placement = stage.placements().get(read.stageId());
-      if (placement != null) {
-        segments =
-            segments.stream()
-                .map(segment -> placement.addHolders(segment, assignment.firstPartition()))
-                .toList();
-      }
     }
     return new ShuffleReadOperator(
         worker.segmentStore().getClient(),
@@ -184,10 +176,6 @@ final class StageTaskFactory implements TaskOperatorFactory {
             .segmentStore()
             .createWriter(
                 assignment.attempt().getOutputSegmentId(), types, partitionCount, options);
-    PartitionPlacement placement = stage.placements().get(stage.stage().id());
-    if (placement != null) {
-      writer.startPushing(worker.transport(), placement);
-    }
     sink =
         new ShuffleWriteOperator(
             writer,

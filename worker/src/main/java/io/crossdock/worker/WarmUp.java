@@ -122,7 +122,6 @@ final class WarmUp {
             Map.of(),
             Map.of(0, inputs),
             false,
-            Map.of(),
             Replication.NONE,
             16 * 1024,
             Map.of());

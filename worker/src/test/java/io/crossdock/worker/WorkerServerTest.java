@@ -136,7 +136,6 @@ class WorkerServerTest {
             Map.of(),
             Map.of(0, inputs),
             false,
-            Map.of(),
             replication,
             0,
             Map.of()));

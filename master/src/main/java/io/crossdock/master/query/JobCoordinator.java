@@ -71,7 +71,6 @@ final class JobCoordinator {
   private final Map<NodeAddress, WorkerSlots> workers;
   private final Consumer<Runnable> eventSink;
   private final List<StageRun> stages = new ArrayList<>();
-  private final PushedShuffle pushedShuffle = new PushedShuffle();
   private final StageRun root;
   private final boolean isWrite;
   private final Set<WorkerSlots> usedWorkers = new LinkedHashSet<>();
@@ -105,7 +104,7 @@ final class JobCoordinator {
     this.workers = workers;
     this.eventSink = eventSink;
     for (Stage stage : spec.plan().plan().stages()) {
-      StageRun run = new StageRun(spec, stage, pushedShuffle);
+      StageRun run = new StageRun(spec, stage);
       stage.getExchangeReads().stream()
           .map(read -> stages.get(read.stageId()))
           .distinct()
@@ -514,7 +513,6 @@ final class JobCoordinator {
     if (available.isEmpty()) {
       return;
     }
-    pushedShuffle.chooseOwners(available);
     StageLayout layout =
         stage.chooseLayout(new TaskSizer(available, spec.plan().sizeFactor()), workers);
     maxResultWindow =

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import io.crossdock.exchange.PartitionPlacement;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
@@ -91,7 +90,6 @@ final class StageRun {
   long recomputedTaskCount;
 
   private final JobSpec job;
-  private final PushedShuffle pushedShuffle;
   private final Set<WorkerSlots> usedWorkers = new LinkedHashSet<>();
   private final Map<WorkerSlots, Long> sentInputVersions = new LinkedHashMap<>();
 
@@ -114,8 +112,7 @@ final class StageRun {
   /** Rises with each change of the commit list. */
   private long outputVersion;
 
-  StageRun(JobSpec job, Stage stage, PushedShuffle pushedShuffle) {
-    this.pushedShuffle = pushedShuffle;
+  StageRun(JobSpec job, Stage stage) {
     this.job = job;
     this.stage = stage;
     outputSizes = new OutputSizes(stage.partitionCount());
@@ -261,8 +258,6 @@ final class StageRun {
             .map(Map.Entry::getKey)
             .orElse(null);
     long inputBytes = Arrays.stream(partitionBytes).sum();
-    PartitionPlacement placement =
-        divided.isEmpty() ? null : pushedShuffle.findPlacement(divided.getFirst().stage);
     long taskCount = sizer.choosePartitionTaskCount(inputBytes, bytesByWorker.size());
     Optional<StageLayout> splitLayout =
         SkewSplitter.findProbeStageId(stage)
@@ -279,10 +274,8 @@ final class StageRun {
       }
       cachedInputs.disableCaching();
     }
-    return splitLayout.orElseGet(() ->
-        placement != null
-            ? pushedShuffle.dividePartitions(placement, partitionBytes, taskCount)
-            : TaskSizer.dividePartitions(partitionBytes, taskCount, inputHolder));
+    return splitLayout.orElseGet(
+        () -> TaskSizer.dividePartitions(partitionBytes, taskCount, inputHolder));
   }
 
   private StageRun getInput(int stageId) {
@@ -623,11 +616,6 @@ final class StageRun {
           input.stage.id(),
           input.tasks.stream().map(task -> task.output).filter(Objects::nonNull).toList());
     }
-    Map<Integer, PartitionPlacement> placements = new HashMap<>();
-    placements.computeIfAbsent(stage.id(), _ -> pushedShuffle.findPlacement(stage));
-    inputs.forEach(input ->
-        placements.computeIfAbsent(
-            input.stage.id(), _ -> pushedShuffle.findPlacement(input.stage)));
     StartStage message =
         new StartStage(
             job.jobId(),
@@ -639,7 +627,6 @@ final class StageRun {
             replicatedSplits,
             commitLists,
             hasSmallInputs(),
-            placements,
             chooseReplication(),
             getInlineLimitBytes(),
             describeCachedExchanges());
@@ -676,9 +663,7 @@ final class StageRun {
     if (stage.isIndeterminate() || isRoot()) {
       return Replication.AWAITED;
     }
-    return Defence.SHUFFLE_REPLICATION.isEnabled() && pushedShuffle.findPlacement(stage) == null
-        ? Replication.BACKGROUND
-        : Replication.NONE;
+    return Defence.SHUFFLE_REPLICATION.isEnabled() ? Replication.BACKGROUND : Replication.NONE;
   }
 
   private int getInlineLimitBytes() {
