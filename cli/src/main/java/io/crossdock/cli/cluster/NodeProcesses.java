@@ -111,6 +111,10 @@ final class NodeProcesses {
         .environment()
         .keySet()
         .removeIf(name -> name.matches("(CROSSDOCK|GARAGE)_.*") && !name.endsWith("_LOG_LEVEL"));
+    if (node.role() == NodeRole.BLOB_STORE) {
+      // Garage's request log has the access key id, and presigned URLs that are still valid.
+      builder.environment().put("RUST_LOG", "garage=info,garage_api_common=error");
+    }
     Process process = builder.start();
     startedProcesses.put(node, process);
     ClusterDirectory.writeFile(directory.getPidFile(node), Long.toString(process.pid()));
