@@ -44,9 +44,7 @@ public interface BlobStore extends AutoCloseable {
     }
   }
 
-  /**
-   * Deletes the objects in as few requests as possible. After a failure, any of them can remain.
-   */
+  /** Deletes the objects in batches. After a failure, any of them can remain. */
   default void deleteAll(List<String> locations) throws IOException {
     for (String location : locations) {
       delete(location);

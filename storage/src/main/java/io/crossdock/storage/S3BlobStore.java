@@ -3,6 +3,7 @@ package io.crossdock.storage;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -25,7 +27,12 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 final class S3BlobStore implements BlobStore {
   static final String SCHEME = "s3://";
 
-  private static final int MAX_KEYS_PER_DELETION = 1000;
+  /**
+   * Garage deletes a request's keys one after another, so 1,000 would exceed the socket timeout.
+   */
+  private static final int MAX_KEYS_PER_DELETION = 25;
+
+  private static final int MAX_CONCURRENT_DELETIONS = 8;
 
   private static final Counter READ_BYTES = Counter.forName("store_read_bytes");
 
@@ -148,10 +155,24 @@ final class S3BlobStore implements BlobStore {
         locations.stream()
             .map(S3ObjectName::parse)
             .collect(Collectors.groupingBy(S3ObjectName::bucket));
-    for (List<S3ObjectName> names : namesByBucket.values()) {
-      for (int start = 0; start < names.size(); start += MAX_KEYS_PER_DELETION) {
-        deleteBatch(names.subList(start, Math.min(names.size(), start + MAX_KEYS_PER_DELETION)));
-      }
+    try {
+      var _ =
+          namesByBucket.values().stream()
+              .flatMap(names -> names.stream().gather(Gatherers.windowFixed(MAX_KEYS_PER_DELETION)))
+              .gather(
+                  Gatherers.mapConcurrent(
+                      MAX_CONCURRENT_DELETIONS,
+                      names -> {
+                        try {
+                          deleteBatch(names);
+                          return names.size();
+                        } catch (IOException failure) {
+                          throw new UncheckedIOException(failure);
+                        }
+                      }))
+              .toList();
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
     }
   }
 
