@@ -12,6 +12,7 @@ import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenDeletionVector;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.FileChanges;
+import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.IoClass;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
@@ -48,9 +49,10 @@ final class ViewWriter implements ViewSink {
   @Override
   public RowFileWriter createFile(Table table, long checkpointId, boolean isCompressed) {
     WriteTarget target = getTarget(table, checkpointId);
+    // S3 bandwidth is scarcer than the CPU time to compress a file that is soon replaced.
     return new ParquetWriter(
         table,
-        isCompressed
+        isCompressed || BlobStores.isRemote(target.directory())
             ? target
             : new WriteTarget(
                 target.directory(),
