@@ -12,9 +12,9 @@ final class CongestionWindow {
   private static final int REFERENCE_BYTES = 5 << 20;
 
   /** A whole window of replies changes the size by at most e to this power. */
-  private static final double GAIN = 0.4;
+  private static final double GAIN = 0.3;
 
-  private static final double MAX_TARGET_SCALE = 2;
+  private static final double MAX_TARGET_SCALE = 4;
   private static final Duration MAX_PAUSE = Duration.ofSeconds(3);
 
   private final long targetDelayNanos;
@@ -42,12 +42,17 @@ final class CongestionWindow {
   void recordReply(long costBytes, long latencyNanos, long baseNanos, boolean isLimiting) {
     // A smaller window accepts more delay, so that the windows of all nodes converge.
     double scale =
-        Math.clamp(Math.sqrt(REFERENCE_BYTES / sizeBytes), 1 / MAX_TARGET_SCALE, MAX_TARGET_SCALE);
-    double headroom = 1 - (latencyNanos - baseNanos) / (scale * targetDelayNanos + baseNanos / 2.0);
+        Math.clamp(REFERENCE_BYTES / sizeBytes, 1 / MAX_TARGET_SCALE, MAX_TARGET_SCALE);
+    double headroom = 1 - (latencyNanos - baseNanos) / (scale * targetDelayNanos + baseNanos / 4.0);
     if (headroom < 0 || isLimiting) {
       double weight = Math.min(1, costBytes / sizeBytes);
       resize(sizeBytes * Math.exp(GAIN * weight * Math.max(-1, headroom)));
     }
+  }
+
+  /** Discards growth from a time when other nodes may have been idle. */
+  void restartAfterIdleness() {
+    resize(Math.min(sizeBytes, REFERENCE_BYTES));
   }
 
   /** A whole window of throttled requests halves the size. */

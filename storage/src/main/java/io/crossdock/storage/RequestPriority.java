@@ -6,12 +6,12 @@ package io.crossdock.storage;
  */
 enum RequestPriority {
   /** Checkpoints, and all requests of a master. */
-  COMMIT(8, 16 << 20),
+  COMMIT(16, 16 << 20),
 
   /** The first megabytes of each job, and requests without data. */
-  SHORT_JOB(4, 8 << 20),
+  SHORT_JOB(8, 8 << 20),
 
-  QUERY(2, 2 << 20),
+  QUERY(4, 2 << 20),
   BATCH(1, 1 << 20);
 
   /** The target delay, as a multiple of that of {@link #BATCH}. */

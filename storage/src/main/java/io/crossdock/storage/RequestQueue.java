@@ -2,6 +2,7 @@ package io.crossdock.storage;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
@@ -14,6 +15,8 @@ final class RequestQueue {
   /** The fixed work of a request, as the size of a transfer that costs the store as much. */
   private static final int REQUEST_COST_BYTES = 256 << 10;
 
+  private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(1);
+
   private final CongestionWindow window;
   private final BaseLatencies baseLatencies;
   private final Counter requestCount;
@@ -22,6 +25,7 @@ final class RequestQueue {
   private final Queue<Permit> waiting =
       new PriorityQueue<>((left, right) -> Long.signum(left.dueNanos - right.dueNanos));
   private long inFlightBytes;
+  private long lastReleaseNanos = System.nanoTime();
 
   RequestQueue(String counterPrefix, CongestionWindow window, BaseLatencies baseLatencies) {
     this.window = window;
@@ -40,6 +44,9 @@ final class RequestQueue {
     long arrivalNanos = System.nanoTime();
     Permit permit = new Permit(operation, byteCount, arrivalNanos + deferralNanos);
     synchronized (this) {
+      if (inFlightBytes == 0 && arrivalNanos - lastReleaseNanos > MAX_IDLE_TIME.toNanos()) {
+        window.restartAfterIdleness();
+      }
       waiting.add(permit);
       admitRequests();
     }
@@ -67,6 +74,7 @@ final class RequestQueue {
 
   private synchronized void releaseBytes(long costBytes) {
     inFlightBytes -= costBytes;
+    lastReleaseNanos = System.nanoTime();
     admitRequests();
   }
 

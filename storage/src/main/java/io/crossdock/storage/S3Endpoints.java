@@ -31,7 +31,7 @@ final class S3Endpoints implements AutoCloseable {
   private static final Duration LATENCY_DECAY_TIME = Duration.ofSeconds(10);
 
   /** Added to each latency, so that small differences do not outweigh the request counts. */
-  private static final Duration LATENCY_OFFSET = Duration.ofMillis(50);
+  private static final Duration LATENCY_OFFSET = Duration.ofSeconds(1);
 
   private static final double LATENCY_SMOOTHING_FACTOR = 0.25;
 

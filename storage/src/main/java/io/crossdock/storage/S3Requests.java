@@ -43,7 +43,7 @@ final class S3Requests implements AutoCloseable {
   private static final Counter RETRY_COUNT = Counter.forName("store_retry_count");
 
   private final RequestAdmission reads = new RequestAdmission("read", Duration.ofMillis(100));
-  private final RequestAdmission writes = new RequestAdmission("write", Duration.ofMillis(300));
+  private final RequestAdmission writes = new RequestAdmission("write", Duration.ofMillis(400));
   private final S3Endpoints endpoints;
   private volatile long lastReplyNanos = System.nanoTime();
 

@@ -19,7 +19,7 @@ class CongestionWindowTest {
   void saturatesStoreWithBoundedDelay(int nodeCount, double bytesPerSecond) {
     long latencyNanos = runRounds(createWindows(nodeCount, RequestPriority.BATCH), bytesPerSecond);
     assertThat(latencyNanos - BASE_NANOS)
-        .isBetween(TARGET_NANOS / 2, 2 * TARGET_NANOS + BASE_NANOS);
+        .isBetween(TARGET_NANOS / 4, 2 * TARGET_NANOS + BASE_NANOS);
   }
 
   @Test
