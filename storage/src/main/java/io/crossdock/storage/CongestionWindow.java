@@ -41,8 +41,7 @@ final class CongestionWindow {
    */
   void recordReply(long costBytes, long latencyNanos, long baseNanos, boolean isLimiting) {
     // A smaller window accepts more delay, so that the windows of all nodes converge.
-    double scale =
-        Math.clamp(REFERENCE_BYTES / sizeBytes, 1 / MAX_TARGET_SCALE, MAX_TARGET_SCALE);
+    double scale = Math.clamp(REFERENCE_BYTES / sizeBytes, 1 / MAX_TARGET_SCALE, MAX_TARGET_SCALE);
     double headroom = 1 - (latencyNanos - baseNanos) / (scale * targetDelayNanos + baseNanos / 4.0);
     if (headroom < 0 || isLimiting) {
       double weight = Math.min(1, costBytes / sizeBytes);

@@ -20,9 +20,9 @@ import software.amazon.awssdk.services.s3.S3Configuration;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /**
- * Selects among equivalent S3 servers the one with the least product of running requests and recent
- * latency, so that a slow or stalled server receives few. A server that has failed is avoided for a
- * while. Thread-safe.
+ * Selects the least busy of several equivalent S3 servers, so that a stalled one receives few
+ * requests. A server that has failed is avoided for a while. One whose replies take seconds counts
+ * as busier, because it may be waiting for a silent member of its cluster. Thread-safe.
  */
 final class S3Endpoints implements AutoCloseable {
   private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(30);
@@ -30,10 +30,13 @@ final class S3Endpoints implements AutoCloseable {
   /** The latency of an unused server decays with this time constant, so that it is tried again. */
   private static final Duration LATENCY_DECAY_TIME = Duration.ofSeconds(10);
 
-  /** Added to each latency, so that small differences do not outweigh the request counts. */
-  private static final Duration LATENCY_OFFSET = Duration.ofSeconds(1);
+  /** Smaller differences are ignored, so that healthy servers get equal loads. */
+  private static final Duration SLOW_LATENCY = Duration.ofSeconds(1);
 
-  private static final double LATENCY_SMOOTHING_FACTOR = 0.25;
+  /** Latency beyond {@link #SLOW_LATENCY} counts as one running request per this time. */
+  private static final Duration LATENCY_PER_REQUEST = Duration.ofMillis(50);
+
+  private static final double LATENCY_SMOOTHING_FACTOR = 0.5;
 
   /** One server. The mutable fields are guarded by the enclosing object. */
   static final class Endpoint {
@@ -55,7 +58,9 @@ final class S3Endpoints implements AutoCloseable {
     }
 
     private double getLoad(long nowNanos) {
-      return (requestCount + 1) * (getLatencyNanos(nowNanos) + LATENCY_OFFSET.toNanos());
+      return requestCount
+          + Math.max(0, getLatencyNanos(nowNanos) - SLOW_LATENCY.toNanos())
+              / LATENCY_PER_REQUEST.toNanos();
     }
   }
 
