@@ -67,12 +67,18 @@ final class TableOptions {
 
   /**
    * A row-level change rewrites the manifests of the files that it removes, so they are kept small.
+   * At the default level, gzip takes most of the time of a large commit.
    */
   static final Map<String, String> MAINTENANCE_PROPERTIES =
       Map.of(
-          TableProperties.MANIFEST_TARGET_SIZE_BYTES, Integer.toString(128 << 10),
-          TableProperties.MANIFEST_MIN_MERGE_COUNT, "16",
-          TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "1");
+          TableProperties.MANIFEST_TARGET_SIZE_BYTES,
+          Integer.toString(128 << 10),
+          TableProperties.MANIFEST_MIN_MERGE_COUNT,
+          "16",
+          TableProperties.MANIFEST_COMPRESSION_LEVEL,
+          "1",
+          TableProperties.METADATA_PREVIOUS_VERSIONS_MAX,
+          "1");
 
   private TableOptions() {}
 

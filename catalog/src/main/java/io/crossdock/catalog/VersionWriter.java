@@ -40,6 +40,9 @@ final class VersionWriter {
     this.metadataFiles = metadataFiles;
     base = store.loadTable(baseLocation);
     staged = new StagedTable(metadataFiles, base.getMetadata());
+    staged.setProperties(
+        Maps.difference(TableOptions.MAINTENANCE_PROPERTIES, base.getMetadata().properties())
+            .entriesOnlyOnLeft());
     restorePoints = base.getHistory().listReplacedVersions();
   }
 

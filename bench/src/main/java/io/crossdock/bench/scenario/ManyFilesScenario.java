@@ -77,10 +77,15 @@ final class ManyFilesScenario extends BenchmarkCommand {
         SqlClient client = cluster.createClient()) {
       createTable(client, "few_files", SMALL_FILE_COUNT, fileDirectory);
 
-      measureQueries(cluster, "few_files", SMALL_FILE_COUNT);
-      double smallSeconds = measureTable(cluster, scans, "few_files", SMALL_FILE_COUNT);
+      int[] smallDays = IntStream.range(0, SMALL_FILE_COUNT / FILES_PER_DAY).toArray();
+      measureQueries(cluster, "few_files", smallDays);
+      double smallSeconds = measureTable(cluster, scans, "few_files", smallDays);
       createTable(client, "many_files", fileCount, fileDirectory);
-      double largeSeconds = measureTable(cluster, scans, "many_files", fileCount);
+      int dayCount = fileCount / FILES_PER_DAY;
+      // With equally many days, the workers' caches hold the queried data of both tables.
+      int[] largeDays = new SplittableRandom(seed).ints(smallDays.length, 0, dayCount).toArray();
+      double largeSeconds = measureTable(cluster, scans, "many_files", largeDays);
+      measureTable(cluster, scans, "many_files", IntStream.range(0, dayCount).toArray());
       report.checkAtMost(
           "Median latency, many files / few files", largeSeconds / smallSeconds, MAX_LATENCY_RATIO);
       RunClock clock = new RunClock();
@@ -147,45 +152,45 @@ final class ManyFilesScenario extends BenchmarkCommand {
   }
 
   /** Returns the median latency in seconds. */
-  private double measureTable(
-      TargetCluster cluster, ShipmentScans scans, String name, int tableFileCount)
+  private double measureTable(TargetCluster cluster, ShipmentScans scans, String name, int[] days)
       throws SQLException, InterruptedException {
     // Also waits until a new sink has read the earlier events.
     scans.loadShipments(1);
     Future<Distribution> queries =
-        Tasks.startTask("queries", () -> measureQueries(cluster, name, tableFileCount));
+        Tasks.startTask("queries", () -> measureQueries(cluster, name, days));
     Distribution freshness =
         scans.updateShipments(
             new RunClock(), (long) (measuredSeconds * EVENTS_PER_SECOND), EVENTS_PER_SECOND);
     Distribution latencies = Tasks.awaitTask(queries);
-    report.addDistribution("query of " + name, latencies);
+    String label = "%s, %d days".formatted(name, days.length);
+    report.addDistribution(label, latencies);
     report.checkAtMost(
-        "Append to visible in %s, maximum (s)".formatted(name),
+        "Append to visible in %s, maximum (s)".formatted(label),
         freshness.max(),
         MAX_FRESHNESS_SECONDS);
     return latencies.p50();
   }
 
-  private Distribution measureQueries(TargetCluster cluster, String name, int tableFileCount)
+  private Distribution measureQueries(TargetCluster cluster, String name, int[] days)
       throws InterruptedException {
     SplittableRandom seeds = new SplittableRandom(seed);
     List<Callable<DoubleStream>> clients = new ArrayList<>();
     for (int i = 0; i < clientCount; i++) {
       SplittableRandom random = seeds.split();
-      clients.add(() -> runClient(cluster, name, tableFileCount / FILES_PER_DAY, random));
+      clients.add(() -> runClient(cluster, name, days, random));
     }
     return Distribution.of(Tasks.runInParallel(clients).stream().flatMapToDouble(times -> times));
   }
 
   private DoubleStream runClient(
-      TargetCluster cluster, String name, int dayCount, SplittableRandom random)
+      TargetCluster cluster, String name, int[] days, SplittableRandom random)
       throws SQLException, InterruptedException {
     DoubleStream.Builder latencies = DoubleStream.builder();
     try (SqlClient client = cluster.createClient()) {
       client.executeSql("SELECT 1");
       for (RunClock clock = new RunClock(); clock.getSeconds() < measuredSeconds; ) {
         clock.sleepUntil(clock.getSeconds() + random.nextDouble(MAX_THINK_SECONDS));
-        int day = random.nextInt(dayCount);
+        int day = days[random.nextInt(days.length)];
         double startSeconds = clock.getSeconds();
         QueryResult result =
             client.executeSql(
