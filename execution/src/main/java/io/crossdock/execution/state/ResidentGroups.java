@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * groups. Not thread-safe.
  */
 final class ResidentGroups {
+
   private final List<@Nullable StateFile> files = new ArrayList<>();
   private final IntVector locations = new IntVector(DataType.INTEGER);
   private final BitSet changedIds = new BitSet();
@@ -35,9 +36,15 @@ final class ResidentGroups {
     }
   }
 
-  /** Returns the ascending ids of the changed groups and of those that are not resident. */
-  int[] listChangedIds(int groupCount) {
+  /**
+   * Returns the ascending ids of the changed groups and of those that are not resident, or all ids
+   * if at most {@code maxUnchangedCount} others remain.
+   */
+  int[] listChangedIds(int groupCount, long maxUnchangedCount) {
     changedIds.set(getCount(), groupCount);
+    if (!changedIds.isEmpty() && groupCount - changedIds.cardinality() <= maxUnchangedCount) {
+      changedIds.set(0, groupCount);
+    }
     return changedIds.stream().toArray();
   }
 

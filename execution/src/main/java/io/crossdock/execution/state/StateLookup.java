@@ -61,7 +61,7 @@ final class StateLookup {
             run.getFilesFrom(keys.getKey(groups.getId(0))).stream()
                 .filter(this::overlapsMissingGroup)
                 .toList();
-        reader.addReadSteps(files, this::selectBlocks, this::mergeBlock);
+        reader.addReadSteps(files, file -> selectBlocks(file).stream().toArray(), this::mergeBlock);
         steps.addAction(
             () -> files.stream().filter(StateFile::isFullySuperseded).forEach(runs::removeFile));
       });
@@ -73,7 +73,7 @@ final class StateLookup {
         .anyMatch(rank -> !foundGroups.get(groups.getId(rank)));
   }
 
-  private int[] selectBlocks(StateFile file) {
+  private BitSet selectBlocks(StateFile file) {
     KeyVector firstKeys = reader.getBlockIndex(file);
     int blockCount = firstKeys.getSize();
     BitSet blocks = new BitSet(blockCount);
@@ -99,7 +99,7 @@ final class StateLookup {
       }
       rank = findRankFrom(rank + 1, firstKeys.getKey(block + 1));
     }
-    return blocks.stream().toArray();
+    return blocks;
   }
 
   /**

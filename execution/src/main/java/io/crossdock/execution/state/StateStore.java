@@ -29,6 +29,9 @@ final class StateStore implements AutoCloseable {
   /** With more groups per changed one, the table is emptied, so that closed windows leave it. */
   private static final int MAX_RESIDENT_GROUPS_PER_CHANGE = 8;
 
+  /** Writing this much again costs less than the deletion vector and the merge that it saves. */
+  private static final long MAX_REWRITTEN_BYTES = 64 << 10;
+
   /** Observes the flushes of a store. */
   interface FlushListener {
     /** Row {@code i} of {@code stored} is the state of group {@code ids[i]} before the flush. */
@@ -52,6 +55,7 @@ final class StateStore implements AutoCloseable {
   private ResidentGroups residents = new ResidentGroups();
   private @Nullable StateFileWriter writer;
   private long unmergedBytes;
+  private long firstRetainedWindow = Long.MIN_VALUE;
 
   /** The memory that a flush adds to each group, whose stored state can exceed its recent input. */
   private long flushBytesPerGroup;
@@ -138,9 +142,12 @@ final class StateStore implements AutoCloseable {
   void addFlushSteps() {
     int groupCount = getTable().getGroupCount();
     int[] newIds = IntStream.range(residents.getCount(), groupCount).toArray();
-    int[] changedIds = residents.listChangedIds(groupCount);
+    long maxUnchangedCount = MAX_REWRITTEN_BYTES / flushBytesPerGroup;
+    int[] changedIds = residents.listChangedIds(groupCount, maxUnchangedCount);
     if (changedIds.length == 0) {
-      releaseTable();
+      if (groupCount == 0 || groupCount > maxUnchangedCount) {
+        releaseTable();
+      }
       return;
     }
     List<StateFile> files = residents.listFiles(changedIds);
@@ -201,7 +208,11 @@ final class StateStore implements AutoCloseable {
 
   /** Adds the steps that delete the keys before {@code firstWindow}. Follows a flush. */
   void addExpirySteps(long firstWindow) {
-    rewriter.addExpirySteps(new StateKey(firstWindow, 0));
+    if (firstWindow > firstRetainedWindow) {
+      firstRetainedWindow = firstWindow;
+      clearTable();
+      rewriter.addExpirySteps(new StateKey(firstWindow, 0));
+    }
   }
 
   /** Adds the steps that replace each file that has deleted rows. Follows a flush. */
