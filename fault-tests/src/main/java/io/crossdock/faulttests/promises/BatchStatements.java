@@ -7,8 +7,6 @@ final class BatchStatements {
   /** Every write stores the ids 1 to this number under its write id. */
   static final long WRITE_ROW_COUNT = 20_000;
 
-  static final long WRITE_ID_SUM = WRITE_ROW_COUNT * (WRITE_ROW_COUNT + 1) / 2;
-
   /** The amounts span 18 orders of magnitude, so a rounded sum depends on its order. */
   static final List<String> SETUP_STATEMENTS =
       List.of(
@@ -49,6 +47,16 @@ final class BatchStatements {
           FROM $facts WHERE id % 7 = 0 ORDER BY account_id, id\
           """);
 
+  /**
+   * Shuffles 200 MB, which small workers must read back from their disks. The result depends on
+   * every byte.
+   */
+  static final String LARGE_SHUFFLE_QUERY =
+      """
+      SELECT count(*), count(*) FILTER (WHERE padding = repeat(left(padding, 32), 32))
+      FROM (SELECT DISTINCT repeat(md5(CAST(id AS TEXT)), 32) AS padding FROM $facts) t\
+      """;
+
   static final String SCHEDULED_RUNS_QUERY =
       "SELECT CAST(extract(epoch FROM scheduled_time) AS BIGINT) / 60, state FROM system.job_runs WHERE job_name = '$scheduled'";
   static final String SCHEDULED_OUTPUT_QUERY =
@@ -58,6 +66,11 @@ final class BatchStatements {
 
   static String formatAppend(long writeId) {
     return "INSERT INTO $ledger " + formatRowSource(writeId, "true");
+  }
+
+  /** The rows are not padded, so their shuffle output travels in messages. */
+  static String formatUnpaddedAppend(long writeId) {
+    return "INSERT INTO $ledger " + formatRowSource(writeId, "true", 0);
   }
 
   /** Writes half of the rows in each of two statements, then runs {@code endStatement}. */
@@ -77,12 +90,13 @@ final class BatchStatements {
     return "SELECT write_id, count(*), sum(id) FROM $" + table + " GROUP BY 1";
   }
 
-  /**
-   * The rows pass through a shuffle on a random key. Three writes in four are padded, so that
-   * workers store its output; that of the others travels in messages.
-   */
+  /** The rows pass through a shuffle on a random key, padded so that workers store its output. */
   private static String formatRowSource(long writeId, String predicate) {
+    return formatRowSource(writeId, predicate, 4);
+  }
+
+  private static String formatRowSource(long writeId, String predicate, int paddingHashCount) {
     return "SELECT %d, id FROM (SELECT id, floor(random() * 1000) AS bucket, repeat(md5(CAST(random() AS TEXT)), %d) AS padding FROM $facts WHERE id <= %d AND %s) r GROUP BY id, bucket, padding"
-        .formatted(writeId, writeId % 4 == 3 ? 0 : 4, WRITE_ROW_COUNT, predicate);
+        .formatted(writeId, paddingHashCount, WRITE_ROW_COUNT, predicate);
   }
 }

@@ -46,6 +46,7 @@ final class CheckRun {
       printViolations(violations);
       if (violations.isEmpty()) {
         workload.dropStreams();
+        workload.dropRoles();
       }
     }
     return violations.isEmpty();

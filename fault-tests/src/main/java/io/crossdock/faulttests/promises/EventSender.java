@@ -15,6 +15,9 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Appends each {@link Event} once, with an idempotent producer that retries without limit. */
 final class EventSender implements AutoCloseable {
+  /** The delay between two calls of {@link #sendEvents}. */
+  static final Duration SEND_DELAY = Duration.ofMillis(100);
+
   private static final int EVENTS_PER_SEND = 25;
 
   private final KafkaProducer<String, String> producer;

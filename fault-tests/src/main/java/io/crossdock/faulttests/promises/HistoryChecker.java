@@ -15,8 +15,16 @@ import java.util.stream.Stream;
 final class HistoryChecker {
   private static final String DUPLICATE_OBJECT = "42710";
   private static final String UNDEFINED_OBJECT = "42704";
-  private static final String SERIALIZATION_FAILURE = "40001";
+  static final String SERIALIZATION_FAILURE = "40001";
   private static final String CONNECTION_FAILURE = "08006";
+
+  /** The writes that may cause 40001 in each kind of write. */
+  private static final Map<Kind, Set<Kind>> CONFLICTING_KINDS =
+      Map.of(
+          Kind.REWRITE, Set.of(Kind.REWRITE),
+          Kind.INCREMENT, Set.of(Kind.INCREMENT),
+          Kind.APPEND_REPLACED, Set.of(Kind.REPLACE_TABLE),
+          Kind.REPLACE_TABLE, Set.of(Kind.REPLACE_TABLE, Kind.APPEND_REPLACED));
 
   private final List<Operation> operations;
   private final List<FaultInterval> faults;
@@ -35,7 +43,10 @@ final class HistoryChecker {
     checker.checkJobCreations();
     checker.checkJobs();
     checker.checkSchedule();
+    checker.checkIsolation();
     checker.checkFailures();
+    checker.violations.addAll(CatalogChecker.findViolations(operations));
+    checker.violations.addAll(LatencyChecker.findViolations(operations, faults));
     checker.violations.addAll(TableChecker.findViolations(operations));
     checker.violations.addAll(StreamChecker.findViolations(operations));
     return checker.violations;
@@ -143,11 +154,30 @@ final class HistoryChecker {
     }
   }
 
+  private void checkIsolation() {
+    for (Operation read : selectSuccessful(Kind.READ_COUNTERS).toList()) {
+      long[] row = read.parseIntegerRows().getFirst();
+      if (row[0] != IsolationStatements.COUNTER_COUNT || row[1] != row[0] || row[2] != row[3]) {
+        addViolation(
+            Promise.ROW_CHANGE,
+            read,
+            "%d rows with %d ids have the sum %d, expected %d rows with the sum %d"
+                .formatted(row[0], row[1], row[2], IsolationStatements.COUNTER_COUNT, row[3]));
+      }
+    }
+    selectSuccessful(Kind.READ_SNAPSHOT)
+        .filter(read -> Set.copyOf(read.rows()).size() != 1)
+        .forEach(read ->
+            addViolation(Promise.REPEATABLE_READ, read, "the statements returned " + read.rows()));
+  }
+
   private void checkFailures() {
     for (Operation operation : operations) {
       if (operation.isSuccessful()
           || (operation.kind() == Kind.CREATE_JOB && isJobAcknowledged(operation))
-          || isConflictWithUnfinishedRewrite(operation)) {
+          || (operation.kind() == Kind.PROBE_CATALOG
+              && CatalogProbe.findOutcome(operation).isPresent())
+          || isConflictWithConcurrentWrite(operation)) {
         continue;
       }
       // A client notices a closed connection only at its next statement.
@@ -166,17 +196,15 @@ final class HistoryChecker {
   }
 
   /**
-   * One client sends all rewrites, so only one whose outcome it never learned can be concurrent.
+   * A write is concurrent if it overlaps {@code operation}, or is earlier with an unknown outcome.
    */
-  private boolean isConflictWithUnfinishedRewrite(Operation operation) {
-    return operation.kind() == Kind.REWRITE
-        && operation.hasSqlState(SERIALIZATION_FAILURE)
+  private boolean isConflictWithConcurrentWrite(Operation operation) {
+    Set<Kind> kinds = CONFLICTING_KINDS.getOrDefault(operation.kind(), Set.of());
+    return operation.hasSqlState(SERIALIZATION_FAILURE)
         && operations.stream()
-            .anyMatch(earlier ->
-                earlier.kind() == Kind.REWRITE
-                    && earlier.precedes(operation)
-                    && earlier.failure() != null
-                    && earlier.failure().isOutcomeUnknown());
+            .filter(other -> kinds.contains(other.kind()) && !operation.precedes(other))
+            .anyMatch(other ->
+                other.isOutcomeUnknown() || (other.isSuccessful() && !other.precedes(operation)));
   }
 
   private Stream<Operation> selectSuccessful(Kind kind) {

@@ -26,7 +26,7 @@ record Operation(
 
   enum Kind {
     SETUP,
-    /** A query on a constant table before the first fault. */
+    /** A query on a constant table while no fault is active. */
     BASELINE,
     QUERY,
     /** An append to the ledger; the subject is its write id. */
@@ -48,6 +48,26 @@ record Operation(
     REWRITE,
     /** Rows as for {@link #READ_LEDGER}. */
     READ_REWRITTEN,
+    /** CREATE OR REPLACE of a table by a copy of itself. */
+    REPLACE_TABLE,
+    /** An append to the table of {@link #REPLACE_TABLE}; the subject is its write id. */
+    APPEND_REPLACED,
+    /** Rows as for {@link #READ_LEDGER}. */
+    READ_REPLACED,
+    /** A joined UPDATE or MERGE of {@link IsolationStatements}; the subject is its write id. */
+    INCREMENT,
+    /** Rows as for {@link #READ_LEDGER}. */
+    READ_INCREMENTS,
+    /** One row of row count, distinct id count, sum of the counters and expected sum. */
+    READ_COUNTERS,
+    /** One row for each statement of a REPEATABLE READ transaction. */
+    READ_SNAPSHOT,
+    /** The subject is an object id, "/" and a {@link CatalogStep}. */
+    CHANGE_CATALOG,
+    /** The subject is an object id, "/" and a {@link CatalogProbe}. */
+    PROBE_CATALOG,
+    /** The injection of a fault into one worker of a healthy cluster; the subject is its name. */
+    LOSE_WORKER,
     /** Rows of due minute and state for the scheduled job. */
     READ_SCHEDULED_RUNS,
     /** Rows of due minute and row count from the scheduled job's table. */
@@ -71,6 +91,10 @@ record Operation(
 
   boolean isSuccessful() {
     return failure == null;
+  }
+
+  boolean isOutcomeUnknown() {
+    return failure != null && failure.isOutcomeUnknown();
   }
 
   boolean hasSqlState(String sqlState) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.faulttests.promises.Operation.Failure;
 import io.crossdock.faulttests.promises.Operation.Kind;
@@ -12,6 +13,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
@@ -41,11 +43,13 @@ final class RecordingClient implements AutoCloseable {
 
   private final class Master {
     final String address;
+    final String url;
     final SqlClient client;
     long lastKnownOpenNanos;
 
     Master(String address, String url) {
       this.address = address;
+      this.url = url;
       client =
           new SqlClient(() -> {
             lastKnownOpenNanos = history.readNanos();
@@ -74,6 +78,31 @@ final class RecordingClient implements AutoCloseable {
     }
   }
 
+  List<String> listAddresses() {
+    return masters.stream().map(master -> master.address).toList();
+  }
+
+  /** Returns a client of only the master at {@code address}. */
+  RecordingClient createMasterClient(String address) {
+    return new RecordingClient(getUrl(address), Set.of(), namePrefix, history);
+  }
+
+  /** Like {@link #createMasterClient}. The credentials must need no URL encoding. */
+  RecordingClient createUserClient(String address, String user, String password) {
+    String url = getUrl(address);
+    // The driver uses the last value of a repeated parameter.
+    return new RecordingClient(
+        "%s%suser=%s&password=%s"
+            .formatted(url, url.contains("?") ? "&" : "?", user.replace("$", namePrefix), password),
+        Set.of(),
+        namePrefix,
+        history);
+  }
+
+  private String getUrl(String address) {
+    return masters.get(listAddresses().indexOf(address)).url;
+  }
+
   /** Runs {@code sql} once. A failure is part of the returned operation. */
   Operation executeSql(Kind kind, Object subject, String sql) {
     return recordRequest(
@@ -98,6 +127,26 @@ final class RecordingClient implements AutoCloseable {
           copy.writeToCopy(bytes, 0, bytes.length);
           copy.endCopy();
           return List.of();
+        });
+  }
+
+  /** Runs {@code queries}, {@code delay} apart, in one REPEATABLE READ transaction. */
+  Operation readSnapshot(List<String> queries, Duration delay) {
+    return recordRequest(
+        Kind.READ_SNAPSHOT,
+        "",
+        String.join(";", queries),
+        (client, resolvedSql) -> {
+          readRows(client, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+          List<String> results = new ArrayList<>();
+          for (String query : resolvedSql.split(";", -1)) {
+            if (!results.isEmpty()) {
+              Uninterruptibles.sleepUninterruptibly(delay);
+            }
+            results.add(String.join(",", readRows(client, query)));
+          }
+          readRows(client, "COMMIT");
+          return results;
         });
   }
 

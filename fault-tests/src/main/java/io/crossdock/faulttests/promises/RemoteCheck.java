@@ -14,8 +14,8 @@ import picocli.CommandLine.Option;
     name = "RemoteCheck",
     mixinStandardHelpOptions = true,
     description =
-        "Runs a mixed workload and checks its history. Inject faults after the line 'The workload"
-            + " is running'. The exit code is 0 only if there is no violation.")
+        "Runs a mixed workload and checks its history. Inject faults after the line 'Faults are"
+            + " permitted'. The exit code is 0 only if there is no violation.")
 public final class RemoteCheck implements Callable<Integer> {
   @Option(
       names = "--jdbc-url",
@@ -36,6 +36,13 @@ public final class RemoteCheck implements Callable<Integer> {
       defaultValue = "60",
       description = "The time under load. The cluster must recover within 3 minutes of its end")
   private long durationSeconds;
+
+  @Option(
+      names = "--healthy-seconds",
+      defaultValue = "0",
+      description =
+          "An additional time under load before the first fault, in which no statement may fail. Over 30, it checks the freshness of streams")
+  private long healthySeconds;
 
   @Option(names = "--history-file", defaultValue = "history.jsonl")
   private Path historyFile;
@@ -59,6 +66,8 @@ public final class RemoteCheck implements Callable<Integer> {
             new LedgerImports(sharedDirectory),
             historyFile,
             (workload, history) -> {
+              Thread.sleep(Duration.ofSeconds(healthySeconds));
+              System.out.println("Faults are permitted");
               history.addFault(
                   new FaultInterval(
                       "external faults", history.readNanos(), Long.MAX_VALUE, Set.of(), true));

@@ -5,6 +5,7 @@ import io.crossdock.faulttests.promises.Violation.Promise;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Checks the reads of one partition of one stream output. */
 final class StreamChecker {
@@ -49,6 +50,13 @@ final class StreamChecker {
         .filter(row -> row[0] == partition)
         .mapToLong(row -> row[column])
         .sum();
+  }
+
+  static long computeShortestPrefixLength(Operation read) {
+    return IntStream.range(0, Event.PARTITION_COUNT)
+        .mapToLong(partition -> computePrefixLength(read, partition))
+        .min()
+        .orElseThrow();
   }
 
   private void checkContents() {

@@ -44,6 +44,17 @@ enum StreamOutput {
       FROM $events GROUP BY 1, 2\
       """),
 
+  /**
+   * The only output of its source. Its checkpoints remove no file, so no table conflict rejects the
+   * commit of a superseded master, only the fencing.
+   */
+  APPEND_ONLY_INGEST(
+      "CREATE SINK $append_only_ingest INTO $appended AS SELECT partition_index, sequence_number, hub_id FROM $third_source",
+      """
+      SELECT partition_index, hub_id, count(*), sum(sequence_number), count(DISTINCT sequence_number)
+      FROM $appended GROUP BY 1, 2\
+      """),
+
   /** Shares its table with {@link RewriteStatements}. */
   REWRITTEN_INGEST(
       "CREATE SINK $rewritten_ingest INTO $rewritten AS SELECT partition_index, sequence_number, hub_id, 0 FROM $second_source",
@@ -76,9 +87,11 @@ enum StreamOutput {
         "CREATE TABLE $hubs AS SELECT CAST(x AS BIGINT) AS hub_id, CAST(x / 2 AS BIGINT) AS region_id FROM generate_series(0, %d) g(x)"
             .formatted(Event.HUB_COUNT - 1),
         "CREATE TABLE $events (partition_index BIGINT, sequence_number BIGINT, hub_id BIGINT)",
+        "CREATE TABLE $appended (partition_index BIGINT, sequence_number BIGINT, hub_id BIGINT)",
         "CREATE TABLE $rewritten (partition_index BIGINT, sequence_number BIGINT, hub_id BIGINT, write_id BIGINT)",
         "CREATE SOURCE $first_source " + sourceDefinition,
-        "CREATE SOURCE $second_source " + sourceDefinition);
+        "CREATE SOURCE $second_source " + sourceDefinition,
+        "CREATE SOURCE $third_source " + sourceDefinition);
   }
 
   String getCreateSql() {
@@ -110,7 +123,7 @@ enum StreamOutput {
     return switch (this) {
       case WINDOW_TOTALS -> event.computeWindowIndex() * Event.HUB_COUNT + event.computeHubId();
       case PARCEL_TOTALS -> event.computeHubId() / 2;
-      case INGEST, REWRITTEN_INGEST -> event.computeHubId();
+      case INGEST, APPEND_ONLY_INGEST, REWRITTEN_INGEST -> event.computeHubId();
     };
   }
 
@@ -121,7 +134,7 @@ enum StreamOutput {
     return switch (this) {
       case WINDOW_TOTALS -> event.sequence() % 1000;
       case PARCEL_TOTALS -> event.computeParcelId();
-      case INGEST, REWRITTEN_INGEST -> event.sequence();
+      case INGEST, APPEND_ONLY_INGEST, REWRITTEN_INGEST -> event.sequence();
     };
   }
 

@@ -21,16 +21,21 @@ final class TableChecker {
   /** The earliest-ended operation that acknowledged or observed each write. */
   private final Map<Long, Operation> confirmationsByWriteId = new HashMap<>();
 
+  private final long writeRowCount;
   private final Set<Long> jobWriteIds = new HashSet<>();
   private final List<Operation> reads = new ArrayList<>();
   private final List<Violation> violations = new ArrayList<>();
 
-  private TableChecker() {}
+  private TableChecker(long writeRowCount) {
+    this.writeRowCount = writeRowCount;
+  }
 
   static List<Violation> findViolations(List<Operation> operations) {
-    TableChecker ledger = new TableChecker();
-    TableChecker register = new TableChecker();
-    TableChecker rewritten = new TableChecker();
+    TableChecker ledger = new TableChecker(BatchStatements.WRITE_ROW_COUNT);
+    TableChecker register = new TableChecker(BatchStatements.WRITE_ROW_COUNT);
+    TableChecker rewritten = new TableChecker(BatchStatements.WRITE_ROW_COUNT);
+    TableChecker replaced = new TableChecker(IsolationStatements.WRITE_ROW_COUNT);
+    TableChecker increments = new TableChecker(IsolationStatements.WRITE_ROW_COUNT);
     for (Operation operation : operations) {
       switch (operation.kind()) {
         case APPEND, CREATE_JOB -> ledger.addWrite(operation);
@@ -40,19 +45,27 @@ final class TableChecker {
         case READ_REGISTER -> register.addRead(operation);
         case REWRITE -> rewritten.addWrite(operation);
         case READ_REWRITTEN -> rewritten.addRead(operation);
+        case APPEND_REPLACED -> replaced.addWrite(operation);
+        case READ_REPLACED -> replaced.addRead(operation);
+        case INCREMENT -> increments.addWrite(operation);
+        case READ_INCREMENTS -> increments.addRead(operation);
         default -> {}
       }
     }
-    for (Operation read : ledger.reads) {
-      ledger.checkLedgerRead(read, ledger.checkRows(read));
+    List<Violation> violations = new ArrayList<>();
+    for (TableChecker checker : List.of(ledger, replaced, increments)) {
+      for (Operation read : checker.reads) {
+        checker.checkLedgerRead(read, checker.checkRows(read));
+      }
+      violations.addAll(checker.violations);
     }
     for (TableChecker checker : List.of(register, rewritten)) {
       for (Operation read : checker.reads) {
         checker.checkRegisterRead(read, checker.checkRows(read));
       }
-      ledger.violations.addAll(checker.violations);
+      violations.addAll(checker.violations);
     }
-    return ledger.violations;
+    return violations;
   }
 
   private void addWrite(Operation write) {
@@ -97,10 +110,10 @@ final class TableChecker {
     for (long[] row : read.parseIntegerRows()) {
       long writeId = row[0];
       if (!writeIds.add(writeId)
-          || row[1] != BatchStatements.WRITE_ROW_COUNT
-          || row[2] != BatchStatements.WRITE_ID_SUM) {
+          || row[1] != writeRowCount
+          || row[2] != writeRowCount * (writeRowCount + 1) / 2) {
         addViolation(
-            jobWriteIds.contains(writeId) && row[1] > BatchStatements.WRITE_ROW_COUNT
+            jobWriteIds.contains(writeId) && row[1] > writeRowCount
                 ? Promise.JOB_RUNS_ONCE
                 : Promise.ATOMIC_WRITE,
             read,

@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.promises;
 
+import com.google.common.util.concurrent.Futures;
 import io.crossdock.bench.Tasks;
 import io.crossdock.bench.stream.EventTopic;
 import io.crossdock.faulttests.promises.Operation.Kind;
@@ -10,15 +11,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Concurrent clients that query, write, create jobs, send events and read stream outputs. They
@@ -32,6 +35,16 @@ final class Workload implements AutoCloseable {
 
   /** Exceeds the checkpoint interval, so that a compaction can commit between two rewrites. */
   private static final Duration SLOW_WRITE_DELAY = Duration.ofMillis(800);
+
+  /**
+   * Limits the load, and leaves time without a REPEATABLE READ snapshot, in which replaced files
+   * are deleted.
+   */
+  private static final Duration LONG_DELAY = Duration.ofSeconds(2);
+
+  interface Action {
+    void runAction() throws Exception;
+  }
 
   /** One iteration of a client's loop. Returns whether it succeeded. */
   private interface Step {
@@ -64,11 +77,34 @@ final class Workload implements AutoCloseable {
     }
   }
 
+  /** Runs one {@link CatalogStep} per iteration, and starts with new objects after a failed one. */
+  private final class CatalogChanger implements Step {
+    private @Nullable CatalogClient catalog;
+    private int stepIndex;
+
+    @Override
+    public boolean runStep(RecordingClient client, long iteration) {
+      CatalogClient current = catalog == null ? createCatalogClient(client) : catalog;
+      CatalogStep step = CatalogStep.values()[stepIndex++];
+      boolean isChanged = current.runStep(client, step);
+      boolean isProbed = (isChanged || step != CatalogStep.CREATE) && current.runProbes();
+      catalog = current;
+      if (!isChanged || step == CatalogStep.DROP) {
+        current.close();
+        catalog = null;
+        stepIndex = 0;
+      }
+      return isChanged && isProbed;
+    }
+  }
+
   private final String jdbcUrl;
   private final String bootstrapServers;
   private final LedgerImports imports;
   private final History history;
   private final String namePrefix = "check" + System.currentTimeMillis() + "_";
+  private final String passwordSuffix = UUID.randomUUID().toString();
+  private final AtomicLong lastObjectId = new AtomicLong();
   private final EventTopic topic;
   private final EventSender sender;
   private final List<ClientLoop> loops = new ArrayList<>();
@@ -97,6 +133,8 @@ final class Workload implements AutoCloseable {
     try (RecordingClient client = createClient()) {
       Stream.of(
               BatchStatements.SETUP_STATEMENTS.stream(),
+              IsolationStatements.SETUP_STATEMENTS.stream(),
+              Stream.of("CREATE USER $reader PASSWORD '" + passwordSuffix + "'"),
               StreamOutput.listSetupStatements(bootstrapServers, topic.getName()).stream(),
               Stream.of(StreamOutput.values()).map(StreamOutput::getCreateSql))
           .flatMap(statements -> statements)
@@ -108,7 +146,7 @@ final class Workload implements AutoCloseable {
     }
     startLoop(
         "producer",
-        RETRY_DELAY,
+        EventSender.SEND_DELAY,
         (_, _) -> {
           sender.sendEvents();
           return true;
@@ -119,7 +157,11 @@ final class Workload implements AutoCloseable {
       startLoop("job-" + index, WRITE_DELAY, (client, _) -> runJob(client));
     }
     startLoop("append", WRITE_DELAY, this::appendRows);
-    startLoop("overwrite", WRITE_DELAY, (client, _) -> overwriteRows(client));
+    startWriteLoop("overwrite", WRITE_DELAY, Kind.OVERWRITE, BatchStatements::formatOverwrite);
+    startWriteLoop(
+        "unpadded-append", LONG_DELAY, Kind.APPEND, BatchStatements::formatUnpaddedAppend);
+    startIsolationLoops();
+    startLoop("catalog", WRITE_DELAY, new CatalogChanger());
     startLoop("rewrite", SLOW_WRITE_DELAY, this::rewriteRows);
     startLoop(
         "import",
@@ -162,6 +204,47 @@ final class Workload implements AutoCloseable {
     }
   }
 
+  /**
+   * Runs {@code loss}, which must end with {@link #waitForService}. Then revokes a privilege and
+   * changes a password on the other masters, and sends reads and logins to the master at {@code
+   * lostAddress} just before {@code repair}, so that it receives them while its state is stale.
+   */
+  void probeLostMaster(String lostAddress, Action loss, Action repair) throws Exception {
+    try (RecordingClient client = createClient();
+        RecordingClient lostClient = client.createMasterClient(lostAddress);
+        RecordingClient survivorClient =
+            new RecordingClient(jdbcUrl, Set.of(lostAddress), namePrefix, history);
+        CatalogClient catalog = createCatalogClient(client)) {
+      boolean isGranted =
+          catalog.runStep(lostClient, CatalogStep.CREATE)
+              && catalog.runStep(lostClient, CatalogStep.GRANT_SELECT)
+              && catalog.runProbes();
+      loss.runAction();
+      if (isGranted && catalog.runStep(survivorClient, CatalogStep.REVOKE_SELECT)) {
+        catalog.runStep(survivorClient, CatalogStep.CHANGE_PASSWORD);
+      }
+      List<Future<Boolean>> reads = new ArrayList<>();
+      reads.add(Tasks.startTask("stale-read", () -> readLedger(lostClient).isSuccessful()));
+      for (CatalogClient.ProbeSession session : catalog.listSessions(lostAddress)) {
+        reads.add(Tasks.startTask("stale-probe", session::runProbe));
+      }
+      Thread.sleep(READ_DELAY);
+      repair.runAction();
+      reads.forEach(Futures::getUnchecked);
+    }
+  }
+
+  /** Runs {@link BatchStatements#LARGE_SHUFFLE_QUERY} as a baseline or as a checked query. */
+  Future<Operation> startLargeShuffle(Kind kind) {
+    return Tasks.startTask(
+        "large-shuffle",
+        () -> {
+          try (RecordingClient client = createClient()) {
+            return client.executeSql(kind, "large-shuffle", BatchStatements.LARGE_SHUFFLE_QUERY);
+          }
+        });
+  }
+
   /** Stops the clients, and reads the final state of every job, table and stream output. */
   void finishClients() throws InterruptedException, TimeoutException {
     isStopping = true;
@@ -177,7 +260,9 @@ final class Workload implements AutoCloseable {
             acknowledgedJobIds.removeIf(writeId -> readJobRuns(client, writeId).isSuccessful());
             return List.copyOf(acknowledgedJobIds);
           });
-      waitUntilEmpty("unread tables", () -> readTables(client) ? List.of() : List.of("all"));
+      waitUntilEmpty(
+          "unread tables",
+          () -> readTables(client) && readIsolationTables(client) ? List.of() : List.of("all"));
     }
   }
 
@@ -190,6 +275,16 @@ final class Workload implements AutoCloseable {
       }
     }
     topic.close();
+  }
+
+  /** Drops the roles, including those that a failed {@link CatalogStep} has left. */
+  void dropRoles() {
+    try (RecordingClient client = createClient()) {
+      client.executeSql(Kind.SETUP, "", "DROP ROLE $reader");
+      for (long id = 1; id <= lastObjectId.get(); id++) {
+        client.executeSql(Kind.SETUP, "", "DROP ROLE IF EXISTS $user_" + id + ", $group_" + id);
+      }
+    }
   }
 
   @Override
@@ -205,6 +300,43 @@ final class Workload implements AutoCloseable {
 
   private void startLoop(String name, Duration delay, Step step) {
     loops.add(new ClientLoop(name, delay, step));
+  }
+
+  /** A write that competes with another client makes progress also if that client wins. */
+  private void startWriteLoop(
+      String name, Duration delay, Kind kind, LongFunction<String> formatter) {
+    boolean isContended = kind != Kind.APPEND && kind != Kind.OVERWRITE;
+    startLoop(
+        name,
+        delay,
+        (client, _) -> {
+          long writeId = lastWriteId.incrementAndGet();
+          Operation write = client.executeSql(kind, writeId, formatter.apply(writeId));
+          return write.isSuccessful()
+              || (isContended && write.hasSqlState(HistoryChecker.SERIALIZATION_FAILURE));
+        });
+  }
+
+  private void startIsolationLoops() {
+    startWriteLoop("update", LONG_DELAY, Kind.INCREMENT, IsolationStatements::formatJoinedUpdate);
+    startWriteLoop("merge", LONG_DELAY, Kind.INCREMENT, IsolationStatements::formatMerge);
+    startWriteLoop(
+        "replace", LONG_DELAY, Kind.REPLACE_TABLE, _ -> IsolationStatements.REPLACE_STATEMENT);
+    startWriteLoop(
+        "replaced-append",
+        LONG_DELAY,
+        Kind.APPEND_REPLACED,
+        writeId -> IsolationStatements.formatInsert("replaced", writeId));
+    startLoop("isolation-reader", LONG_DELAY, (client, _) -> readIsolationTables(client));
+    startLoop(
+        "snapshot-reader",
+        LONG_DELAY,
+        (client, _) ->
+            client.readSnapshot(IsolationStatements.SNAPSHOT_QUERIES, WRITE_DELAY).isSuccessful());
+  }
+
+  private CatalogClient createCatalogClient(RecordingClient admin) {
+    return new CatalogClient(admin, lastObjectId.incrementAndGet(), passwordSuffix);
   }
 
   private static boolean runQuery(RecordingClient client, long iteration) {
@@ -225,13 +357,6 @@ final class Workload implements AutoCloseable {
           default -> client.executeSql(Kind.APPEND, writeId, BatchStatements.formatAppend(writeId));
         };
     return write.isSuccessful();
-  }
-
-  private boolean overwriteRows(RecordingClient client) {
-    long writeId = lastWriteId.incrementAndGet();
-    return client
-        .executeSql(Kind.OVERWRITE, writeId, BatchStatements.formatOverwrite(writeId))
-        .isSuccessful();
   }
 
   private boolean rewriteRows(RecordingClient client, long iteration) {
@@ -268,9 +393,13 @@ final class Workload implements AutoCloseable {
         "SELECT state, error FROM system.job_runs WHERE job_name = '$job_" + writeId + "'");
   }
 
+  private static Operation readLedger(RecordingClient client) {
+    return client.executeSql(Kind.READ_LEDGER, "", BatchStatements.formatTableRead("ledger"));
+  }
+
   private static boolean readTables(RecordingClient client) {
     return Stream.of(
-            client.executeSql(Kind.READ_LEDGER, "", BatchStatements.formatTableRead("ledger")),
+            readLedger(client),
             client.executeSql(Kind.READ_REGISTER, "", BatchStatements.formatTableRead("register")),
             client.executeSql(Kind.READ_REWRITTEN, "", RewriteStatements.READ_QUERY),
             client.executeSql(Kind.READ_SCHEDULED_RUNS, "", BatchStatements.SCHEDULED_RUNS_QUERY),
@@ -279,16 +408,20 @@ final class Workload implements AutoCloseable {
         .allMatch(Operation::isSuccessful);
   }
 
+  private static boolean readIsolationTables(RecordingClient client) {
+    return Stream.of(
+            client.executeSql(Kind.READ_REPLACED, "", BatchStatements.formatTableRead("replaced")),
+            client.executeSql(
+                Kind.READ_INCREMENTS, "", BatchStatements.formatTableRead("increments")),
+            client.executeSql(Kind.READ_COUNTERS, "", IsolationStatements.COUNTERS_QUERY))
+        .allMatch(Operation::isSuccessful);
+  }
+
   private boolean readOutput(RecordingClient client, StreamOutput output) {
     Operation read = client.executeSql(Kind.READ_OUTPUT, output, output.formatStateQuery());
     client.executeSql(Kind.READ_OFFSETS, output, output.formatOffsetQuery());
     if (read.isSuccessful()) {
-      visibleEventCounts.put(
-          output,
-          IntStream.range(0, Event.PARTITION_COUNT)
-              .mapToLong(partition -> StreamChecker.computePrefixLength(read, partition))
-              .min()
-              .orElseThrow());
+      visibleEventCounts.put(output, StreamChecker.computeShortestPrefixLength(read));
     }
     return read.isSuccessful();
   }

@@ -1,11 +1,14 @@
 package io.crossdock.faulttests.promises;
 
 import io.crossdock.faulttests.TestCluster;
+import io.crossdock.faulttests.promises.Operation.Kind;
+import io.crossdock.faulttests.promises.Workload.Action;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -22,6 +25,7 @@ final class FaultInjector {
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(7);
 
   private static final int RESET_COUNT = 300;
+  private static final String SEGMENT_PATTERN = "glob:**/segments/**";
 
   /** The step in which work is blocked when a fault occurs, by pausing the nodes that it needs. */
   enum Phase {
@@ -38,10 +42,6 @@ final class FaultInjector {
     INBOUND,
     OUTBOUND,
     BOTH
-  }
-
-  private interface Action {
-    void runAction() throws Exception;
   }
 
   private final IsolatedCluster cluster;
@@ -104,6 +104,30 @@ final class FaultInjector {
 
   void pauseNode(IsolatedNode node, Phase phase) throws Exception {
     loseNode("pause", node, phase, () -> node.sendSignal("STOP"), () -> node.sendSignal("CONT"));
+  }
+
+  /**
+   * Pauses {@code master} between the last acknowledgement of a checkpoint and its log entry: the
+   * workers reach the blob store, but the master's table metadata does not. It continues that
+   * commit after another master has completed later checkpoints.
+   */
+  void pauseDuringCheckpointCommit(IsolatedNode master) throws Exception {
+    loseNode(
+        "pause during its metadata uploads",
+        master,
+        Phase.ANY,
+        () -> {
+          dropPackets(master, cluster.getBlobStores(), Direction.OUTBOUND);
+          Thread.sleep(STALL_DURATION.multipliedBy(2));
+          master.sendSignal("STOP");
+          master.restoreNetwork();
+        },
+        () -> master.sendSignal("CONT"));
+  }
+
+  /** Leaves the cluster healthy for long enough that a stalled stream violates the freshness. */
+  void runWithoutFaults() throws InterruptedException {
+    Thread.sleep(LatencyChecker.FRESHNESS_LIMIT.plusSeconds(10));
   }
 
   /** Clients still reach the node, except a broker: its stale metadata would block the producer. */
@@ -197,7 +221,7 @@ final class FaultInjector {
           AtomicInteger fileCount = new AtomicInteger();
           TestCluster.waitUntil(
               holder + " has had 100 corrupt segments",
-              () -> fileCount.addAndGet(holder.corruptFiles("glob:**/segments/**", random)) >= 100);
+              () -> fileCount.addAndGet(holder.corruptFiles(SEGMENT_PATTERN, random)) >= 100);
         };
     runFault("corrupt the segments of " + holder, Set.of(), false, corruption);
     runFault(
@@ -208,6 +232,26 @@ final class FaultInjector {
           corruption.runAction();
           peer.killProcess();
           workload.waitForService(Set.of());
+        });
+  }
+
+  /** Corrupts one worker's segments during a query that reads its shuffle from the disks. */
+  void corruptLargeShuffle() throws Exception {
+    IsolatedNode holder = chooseWorker();
+    workload.startLargeShuffle(Kind.BASELINE).get();
+    runFault(
+        "corrupt the segments of " + holder + " during a large shuffle",
+        Set.of(),
+        false,
+        () -> {
+          Future<Operation> query = workload.startLargeShuffle(Kind.QUERY);
+          TestCluster.waitUntil(
+              "the large shuffle has ended",
+              () -> {
+                holder.corruptFiles(SEGMENT_PATTERN, random);
+                return query.isDone();
+              });
+          query.get();
         });
   }
 
@@ -272,16 +316,38 @@ final class FaultInjector {
       String description, IsolatedNode node, Phase phase, Action injection, Action repair)
       throws Exception {
     Set<String> lostAddresses = findLostAddresses(node);
+    Action loss =
+        () -> {
+          List<IsolatedNode> pausedNodes = stallPhase(phase, node);
+          long startNanos = history.readNanos();
+          injection.runAction();
+          if (cluster.getWorkers().contains(node)) {
+            history.addOperation(
+                new Operation(
+                    Kind.LOSE_WORKER,
+                    node.getName(),
+                    startNanos,
+                    startNanos,
+                    history.readNanos(),
+                    node.getHost(),
+                    "",
+                    List.of(),
+                    null));
+          }
+          pausedNodes.forEach(pausedNode -> pausedNode.sendSignal("CONT"));
+          workload.waitForService(lostAddresses);
+        };
     runFault(
         node + ": " + description + " in phase " + phase,
         lostAddresses,
         false,
         () -> {
-          List<IsolatedNode> pausedNodes = stallPhase(phase, node);
-          injection.runAction();
-          pausedNodes.forEach(pausedNode -> pausedNode.sendSignal("CONT"));
-          workload.waitForService(lostAddresses);
-          repair.runAction();
+          if (lostAddresses.isEmpty()) {
+            loss.runAction();
+            repair.runAction();
+          } else {
+            workload.probeLostMaster(IsolatedCluster.getSqlAddress(node), loss, repair);
+          }
         });
   }
 

@@ -25,6 +25,8 @@ enum FaultScenario {
       faults.killDuringRecovery(faults.chooseWorker());
       faults.corruptSegments();
       faults.fillDisk(faults.chooseWorker());
+      faults.corruptLargeShuffle();
+      faults.runWithoutFaults();
     }
   },
 
@@ -54,6 +56,9 @@ enum FaultScenario {
       faults.killDuringRecovery(faults.findLeader());
       faults.fillDisk(faults.findLeader());
       faults.restartCluster(LOG_COMMIT, true);
+      for (int index = 0; index < 3; index++) {
+        faults.pauseDuringCheckpointCommit(faults.getMaster(index));
+      }
     }
   },
 

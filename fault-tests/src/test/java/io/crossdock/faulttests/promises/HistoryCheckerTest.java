@@ -16,6 +16,7 @@ import static io.crossdock.faulttests.promises.Operation.Kind.READ_SCHEDULED_RUN
 import static io.crossdock.faulttests.promises.Operation.Kind.ROLLBACK;
 import static io.crossdock.faulttests.promises.Operation.Kind.SEND_EVENTS;
 import static io.crossdock.faulttests.promises.StreamOutput.INGEST;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.faulttests.promises.Operation.Failure;
@@ -27,7 +28,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Valid and violating histories. Operations are sequential unless a test extends one. */
 class HistoryCheckerTest {
@@ -279,6 +282,156 @@ class HistoryCheckerTest {
   void reportsEventAtWrongOffset() {
     addSuccess(SEND_EVENTS, 25, "0|3|4");
     assertViolations(Promise.EVENT_LOG);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GRANT_SELECT, TABLE, 42501, 1",
+    "REVOKE_SELECT, TABLE, 1, 42501",
+    "CHANGE_PASSWORD, FIRST_PASSWORD, 1, 28P01",
+    "CHANGE_PASSWORD, SECOND_PASSWORD, 28P01, 1",
+    "GRANT_GROUP, TABLE, 42501, 1",
+    "ADD_COLUMN, TABLE, 1, 1|null",
+    "REPLACE_TABLE, TABLE, 1|null, 2|3|4",
+    "RENAME_TABLE, TABLE, 2|3|4, 42P01",
+    "RESTORE_NAME, TABLE, 42P01, 2|3|4",
+    "REVOKE_GROUP, TABLE, 2|3|4, 42501",
+    "RECREATE_USER, SECOND_PASSWORD, 1, 42501",
+    "DROP, TABLE, 42501, 42P01"
+  })
+  void detectsStaleCatalog(
+      CatalogStep step, CatalogProbe probe, String oldResponse, String newResponse) {
+    addSuccess(Kind.CHANGE_CATALOG, "1/" + step);
+    addProbe(probe, newResponse);
+    assertViolations();
+    permitAllFailures();
+    addProbe(probe, oldResponse);
+    assertViolations(Promise.CATALOG_CHANGE);
+  }
+
+  @Test
+  void permitsGrantWithUnknownOutcomeButNotRejectedGrant() {
+    permitAllFailures();
+    addSuccess(Kind.CHANGE_CATALOG, "1/CREATE");
+    addFailure(Kind.CHANGE_CATALOG, "1/GRANT_SELECT", "40003");
+    addProbe(CatalogProbe.TABLE, "42501");
+    addProbe(CatalogProbe.TABLE, "1");
+    assertViolations();
+    operations.subList(1, operations.size()).clear();
+    addFailure(Kind.CHANGE_CATALOG, "1/GRANT_SELECT", "40001");
+    addProbe(CatalogProbe.TABLE, "1");
+    assertViolations(Promise.CATALOG_CHANGE);
+  }
+
+  @Test
+  void detectsProbeThatFailsWithoutFault() {
+    addSuccess(Kind.CHANGE_CATALOG, "1/CREATE");
+    addProbe(CatalogProbe.TABLE, "58030");
+    assertViolations(Promise.AVAILABILITY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"APPEND_REPLACED, READ_REPLACED", "INCREMENT, READ_INCREMENTS"})
+  void detectsSmallWriteThatIsLost(Kind writeKind, Kind readKind) {
+    addSuccess(writeKind, 1);
+    addSuccess(readKind, "", "1|500|125250");
+    assertViolations();
+    addSuccess(readKind, "");
+    assertViolations(Promise.WRITE_DURABILITY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "APPEND_REPLACED, REPLACE_TABLE",
+    "REPLACE_TABLE, APPEND_REPLACED",
+    "INCREMENT, INCREMENT"
+  })
+  void permitsConflictOnlyWithConcurrentWrite(Kind winnerKind, Kind loserKind) {
+    addSuccess(winnerKind, 1);
+    addFailure(loserKind, 2, "40001");
+    assertViolations(Promise.AVAILABILITY);
+    extendOperation(0);
+    assertViolations();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "5001|5000|500|500",
+        "5000|4999|500|500",
+        "5000|5000|1000|500",
+        "5000|5000|500|1000"
+      })
+  void detectsLostOrRepeatedRowChange(String row) {
+    addSuccess(Kind.READ_COUNTERS, "", "5000|5000|500|500");
+    assertViolations();
+    addSuccess(Kind.READ_COUNTERS, "", row);
+    assertViolations(Promise.ROW_CHANGE);
+  }
+
+  @Test
+  void detectsChangedSnapshot() {
+    addSuccess(Kind.READ_SNAPSHOT, "", "7|100|500", "7|100|500");
+    assertViolations();
+    addSuccess(Kind.READ_SNAPSHOT, "", "7|100|500", "7|100|1000");
+    assertViolations(Promise.REPEATABLE_READ);
+  }
+
+  @Test
+  void detectsStaleOutputOnlyWithoutFault() {
+    addSends(10);
+    addOutputRead(39, 100);
+    assertViolations();
+    addOutputRead(41, 100);
+    assertViolations(Promise.FRESHNESS);
+    faults.add(new FaultInterval("earlier", 0, SECONDS.toNanos(10), Set.of(), true));
+    assertViolations(Promise.FRESHNESS);
+    faults.add(new FaultInterval("overlapping", 0, SECONDS.toNanos(12), Set.of(), false));
+    assertViolations();
+  }
+
+  @Test
+  void permitsStaleOutputOnOverloadedMachine() {
+    addSends(2);
+    addOutputRead(41, 10);
+    assertViolations();
+  }
+
+  @Test
+  void detectsSlowRecoveryFromWorkerLoss() {
+    permitAllFailures();
+    addSends(10);
+    addSuccessAt(SECONDS.toNanos(10), Kind.LOSE_WORKER, "worker-1");
+    addOutputRead(69, 100);
+    addOutputRead(72, 110);
+    assertViolations();
+    addOutputRead(71, 100);
+    assertViolations(Promise.RECOVERY_TIME);
+  }
+
+  /** Adds 80 s of sends of one event to each partition. */
+  private void addSends(int sendsPerSecond) {
+    for (int eventCount = 1; eventCount <= 80 * sendsPerSecond; eventCount++) {
+      addSuccessAt(SECONDS.toNanos(eventCount) / sendsPerSecond, SEND_EVENTS, eventCount);
+    }
+  }
+
+  private void addOutputRead(long seconds, long prefixLength) {
+    addSuccessAt(SECONDS.toNanos(seconds), READ_OUTPUT, INGEST, computeRows(INGEST, prefixLength));
+  }
+
+  private void addSuccessAt(long nanos, Kind kind, Object subject, String... rows) {
+    operations.add(
+        new Operation(kind, subject.toString(), 0, nanos, nanos, ADDRESS, "", List.of(rows), null));
+  }
+
+  /** {@code response} is a SQLSTATE or a row. */
+  private void addProbe(CatalogProbe probe, String response) {
+    if (response.matches("\\w{5}")) {
+      addFailure(Kind.PROBE_CATALOG, "1/" + probe, response);
+    } else {
+      addSuccess(Kind.PROBE_CATALOG, "1/" + probe, response);
+    }
   }
 
   private static String formatWrite(long writeId) {

@@ -23,6 +23,12 @@ class StreamStateTest {
       SELECT window_start, count(DISTINCT repeat('x', 100) || k) AS n, sum(DISTINCT v) AS total
       FROM TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '10' MINUTE, INTERVAL '20' MINUTE)) GROUP BY window_start\
       """;
+  private static final int OLD_WINDOW_COUNT = 6;
+  private static final String OLD_QUERY =
+      """
+      SELECT window_start, k, count(*) AS n, sum(v) AS total, max(ts) AS last_time
+      FROM TABLE(TUMBLE(TABLE old_events, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) GROUP BY window_start, k\
+      """;
   private static final String CHECKSUM =
       "SELECT count(*), sum(n), sum(total * (k + 1)), sum(n * extract(epoch FROM window_start)), sum(extract(epoch FROM last_time)) FROM ";
 
@@ -87,11 +93,43 @@ class StreamStateTest {
           });
       fixture.sendEvents("events", 1, formatEvent(0, 0));
       verifyView(fixture);
+      verifyOldWindowsMerge(fixture);
       assertThat(
               fixture.queryRows(
                   "SELECT error FROM system.checkpoints WHERE error LIKE '%memory%' OR error LIKE '%heap%'"))
           .isEmpty();
     }
+  }
+
+  /** Each window has its own checkpoints, so only a merge leaves fewer files than windows. */
+  private static void verifyOldWindowsMerge(StreamFixture fixture) throws Exception {
+    fixture.createSource("old_events", 1, "k BIGINT, v BIGINT");
+    List<Path> directories =
+        fixture.createTables(
+            "CREATE MATERIALIZED VIEW old_totals WITH (parallelism = 1) AS " + OLD_QUERY);
+    for (int window = 0; window < OLD_WINDOW_COUNT; window++) {
+      long seconds = 60L * window;
+      fixture.sendEvents(
+          "old_events",
+          0,
+          LongStream.range(0, 100_000)
+              .mapToObj(key -> formatEvent(seconds, key))
+              .toArray(String[]::new));
+      fixture.waitUntilCommitted("old_totals");
+    }
+    fixture.executeSql("PAUSE JOB old_totals", "RESUME JOB old_totals");
+    TestCluster.waitUntil(
+        "the old windows and the current one have at most " + OLD_WINDOW_COUNT + " files",
+        () -> {
+          fixture.sendEvents("old_events", 0, formatEvent(1_000_000, 1));
+          fixture.waitUntilCommitted("old_totals");
+          return StreamFixture.countFiles(directories, ".segment") <= OLD_WINDOW_COUNT;
+        });
+    assertThat(StreamFixture.countFiles(directories, ".segment")).isPositive();
+    fixture.sendEvents("old_events", 0, formatEvent(60, 5));
+    fixture.waitUntilCommitted("old_totals");
+    assertThat(fixture.queryRows(CHECKSUM + "old_totals"))
+        .isEqualTo(fixture.queryRows(CHECKSUM + "(" + OLD_QUERY + ") AS expected"));
   }
 
   private static void verifyView(StreamFixture fixture) throws Exception {

@@ -318,7 +318,7 @@ public record WritePlan(
     Relation target =
         current
             .filter(relation -> relation.id().equals(table.id()))
-            .orElseThrow(() -> createConflict("it was dropped or renamed"));
+            .orElseThrow(() -> createConflict("it was replaced, dropped or renamed"));
     target.checkNotMaintained();
     if (mode == Mode.OVERWRITE
         && readsTable
