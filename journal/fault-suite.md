@@ -52,19 +52,38 @@ Each defect was an uncommitted patch, run against one scenario or the named faul
 | Mixing attempts | Indeterminate stages are neither replicated first nor rolled back | Missed by four worker kills | Two workers are killed during uploads. That missed it too, because the writes' small shuffle output travelled inline to the master. The rows are now padded | Detected: a write has 19,995 of 20,000 rows |
 | | Only the rollback is removed | Not run | The same | Detected: a write has 19,990 rows |
 | No fencing | A job's run ignores its lease and its write intent | Detected by the pauses of the masters: a job's rows appear twice | | |
-| | A checkpoint's commit ignores its lease and its id | Missed by the pauses of the masters | None | **Not detected** |
-| No checksum | A block's CRC is not verified | Missed by both corruption faults | None | **Not detected** |
+| | A checkpoint's commit ignores its lease and its id | Missed by the pauses of the masters | A master is paused while its table metadata cannot reach the blob store. That missed it too. A third source now has only a sink | Detected: the sink's table names deleted files, and its reads fail with 58P01 for good (211 violations) |
+| No checksum | A block's CRC is not verified | Missed by both corruption faults | Corruption during a shuffle of 200 MB | Detected: 5 wrong query results, a write with wrong ids, and two views that never recover |
 
-The last two are open gaps. The likely reasons are untested. A stale checkpoint needs a master that is paused between its
-last acknowledgement and its commit, but the stall of the blob store holds most checkpoints before their acknowledgements.
-Segments of this small workload are read from memory, so a corrupt file seldom reaches a reader; that needs a query whose
-shuffle exceeds the cache. No defect was seeded in the guard of a master's disk.
+A stale checkpoint needs a master that is paused between its last acknowledgement and its commit. A stall of the whole blob
+store holds checkpoints before their acknowledgements, so only the master's link to it is cut. Both stale commits of that run
+then started, but failed on a view's data file that the new owner had already replaced: a job with a view has a second defence.
+Segments of the small workload are read from memory. The large shuffle evicts them, so the other queries read corrupt files too.
+No defect was seeded in the guard of a master's disk.
+
+## Catalog changes, isolation and time limits
+
+**New objects after a failure.** A `GRANT` with an unknown outcome may take effect at any later time, so it would excuse every
+later stale read of that privilege. The catalog client therefore continues with a new table, group and user.
+
+**Overload is measured without the product.** A limit that is suspended while statements are slow would excuse any stall. The
+producer's rate depends only on Kafka and the processors. Its nominal rate is 300 sends in 30 s, and the limits apply from 75.
+In two runs at load averages near 55 and 60 on 32 cores, the worst 30 s had 233 and 217. Fault intervals cover almost all of a
+scenario, so `WORKER_CRASHES` ends with 40 s without a fault.
+
+**An append loses to a replacement.** The first run reported 9 inserts that failed with 40001 beside `CREATE OR REPLACE TABLE`,
+because the documentation said that an append is applied on top of any write. A replacement is another table, possibly with
+other columns, and no row was lost. The documentation now says so, and the checker permits this error only beside a
+replacement that succeeded or has an unknown outcome.
+
+**Load.** With 0.8 s between the statements of each new writer, `WORKER_CRASHES` took 302 s at a load average near 60. They now wait 2 s.
 
 ## Later changes and margins
 
 - A closed connection was excused by any fault during the connection's lifetime, so an early fault could hide a later failure. The
   interval now starts at the connection's last successful statement.
-- One write in four is no longer padded, so shuffle output that travels inline is covered again.
+- For a time, one write in four was not padded, to cover shuffle output that travels inline. That took a quarter of the writes
+  from the detection of mixed attempts. All are padded again, and an additional client sends the unpadded ones.
 - `ClusterCommandsTest` once saw a right answer but no retried task after its worker kill. The query had become faster, and had probably
   ended during the master's first status poll. It now has five times the rows, and the poll runs once beforehand.
 - `BLOB_STORE_FAULTS` has the least margin. Garage takes about 70 s to exclude a silent node, the slowest statement took 72 s, and the
