@@ -7,11 +7,13 @@ import java.util.List;
  * scan the files of {@code key} and output only {@code shuffledPartitions}. Its other tasks scan
  * newer files and output all partitions.
  *
+ * @param sortColumnIndexes the columns by which a worker sorts a partition before it stores it
  * @param fillOutputCount the number of entries at the start of the stage's commit list that fill
  *     tasks wrote
  */
 public record CachedExchange(
     PartitionCacheKey key,
+    List<Integer> sortColumnIndexes,
     List<Integer> shuffledPartitions,
     int fillTaskCount,
     int fillOutputCount) {

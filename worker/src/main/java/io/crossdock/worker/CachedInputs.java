@@ -16,6 +16,7 @@ import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SortKey;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.protocol.CachedExchange;
@@ -24,7 +25,7 @@ import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.PartitionCacheKey;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.Defence;
-import io.crossdock.vector.DataType;
+import io.crossdock.worker.context.WorkerContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,12 @@ final class CachedInputs {
     }
   }
 
+  /**
+   * The hash table of a sorted partition is built again, because its rows are then gathered in
+   * order.
+   */
+  private record PartitionRows(PartitionId id, boolean isSorted) {}
+
   private record FileRows(List<Split> splits, List<TableColumn> columns) {}
 
   /**
@@ -60,13 +67,15 @@ final class CachedInputs {
   private record SelectedRows(
       Object inputKey, List<Expression> conjuncts, List<Expression> outputs) {}
 
+  private final WorkerContext worker;
   private final JoinInputCache cache;
   private final StartStage stage;
   private final int partition;
   private final OperatorContext context;
 
-  CachedInputs(JoinInputCache cache, StartStage stage, int partition, OperatorContext context) {
-    this.cache = cache;
+  CachedInputs(WorkerContext worker, StartStage stage, int partition, OperatorContext context) {
+    this.worker = worker;
+    cache = worker.joinInputCache();
     this.stage = stage;
     this.partition = partition;
     this.context = context;
@@ -92,12 +101,12 @@ final class CachedInputs {
    * @throws SegmentLostException if the partition is neither cached nor shuffled
    */
   SourceOperator openPartition(
-      CachedExchange exchange, List<DataType> types, Supplier<SourceOperator> shuffleReader) {
+      CachedExchange exchange, PlanNode.ExchangeRead read, Supplier<SourceOperator> shuffleReader) {
     PartitionId id = new PartitionId(exchange.key(), partition);
     JoinInputCache.Lease<EncodedRows> lease = cache.acquireValue(id);
     (lease == null ? MISS_COUNT : HIT_COUNT).add(1);
     if (lease != null) {
-      return EncodedRows.openRows(lease, types);
+      return EncodedRows.openRows(lease, read.getOutputTypes());
     }
     if (!exchange.shuffledPartitions().contains(partition)) {
       throw new SegmentLostException(
@@ -105,9 +114,24 @@ final class CachedInputs {
           "partition %d of an input of stage %d is not cached on this worker"
               .formatted(partition, stage.stage().id()));
     }
+    List<SortKey> sortKeys =
+        exchange.sortColumnIndexes().stream()
+            .map(read.outputs()::get)
+            .map(SortKey::ofAscending)
+            .toList();
     return new Pipeline(
         shuffleReader.get(),
-        new RowRecorder(types, context, rows -> cache.putValue(id, rows, rows.sizeBytes())));
+        new RowRecorder(
+            read.getOutputTypes(),
+            false,
+            context,
+            rows -> {
+              cache.putValue(id, rows, rows.sizeBytes());
+              if (!sortKeys.isEmpty()) {
+                PartitionSortTask.scheduleSort(
+                    worker, id, read.outputs(), sortKeys, context.getEvaluationContext());
+              }
+            }));
   }
 
   /** A job with a limit on operator memory builds its own tables, to which the limit applies. */
@@ -151,7 +175,7 @@ final class CachedInputs {
    * Returns null unless the cache has all rows of {@code read}. The lookup keeps them cached while
    * only their hash table is read.
    */
-  private @Nullable PartitionId findWholePartition(PlanNode.ExchangeRead read) {
+  private @Nullable PartitionRows findWholePartition(PlanNode.ExchangeRead read) {
     CachedExchange exchange = stage.cachedExchanges().get(read.stageId());
     if (exchange == null
         || exchange.fillOutputCount() < requireNonNull(stage.inputs().get(read.stageId())).size()) {
@@ -159,7 +183,7 @@ final class CachedInputs {
     }
     PartitionId id = new PartitionId(exchange.key(), partition);
     try (JoinInputCache.Lease<EncodedRows> lease = cache.acquireValue(id)) {
-      return lease == null ? null : id;
+      return lease == null ? null : new PartitionRows(id, lease.value().isSorted());
     }
   }
 

@@ -60,8 +60,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
     this.stage = stage;
     this.assignment = assignment;
     this.context = context;
-    cachedInputs =
-        new CachedInputs(worker.joinInputCache(), stage, assignment.firstPartition(), context);
+    cachedInputs = new CachedInputs(worker, stage, assignment.firstPartition(), context);
   }
 
   /** Returns the output segment. Requires that the task has finished. */
@@ -129,9 +128,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
         List.of(
             () ->
                 cachedInputs.openPartition(
-                    exchange,
-                    read.getOutputTypes(),
-                    () -> readSegments(read, segments.subList(0, fillCount))),
+                    exchange, read, () -> readSegments(read, segments.subList(0, fillCount))),
             () -> readSegments(read, segments.subList(fillCount, segments.size()))));
   }
 

@@ -43,6 +43,9 @@ public final class GroupTable {
     UNPACKED
   }
 
+  /** A smaller table finds a key about as fast as {@link KeyRuns} skips it. */
+  private static final int MIN_GROUP_COUNT_FOR_RUNS = 1024;
+
   private final List<DataType> types;
   private final ArrayLimits limits;
   private final GroupKeys keys;
@@ -55,6 +58,7 @@ public final class GroupTable {
   private @Nullable GroupTable wordTable;
   private int expectedGroupCount;
   private @Nullable PagedIndex pagedIndex;
+  private @Nullable KeyRuns runs;
 
   /** The group count from which the keys are next tested for pages. */
   private long nextPagingGroupCount;
@@ -136,6 +140,17 @@ public final class GroupTable {
    * absent.
    */
   public void addRows(List<? extends ColumnVector> keyColumns, int rowCount, int[] groupIds) {
+    if (keyColumns.size() == 1
+        && getGroupCount() >= MIN_GROUP_COUNT_FOR_RUNS
+        && KeyRuns.hasRuns(keyColumns.getFirst(), rowCount)) {
+      runs = Objects.requireNonNullElseGet(runs, () -> new KeyRuns(types.getFirst()));
+      runs.addRows(this, keyColumns.getFirst(), rowCount, groupIds);
+    } else {
+      addEachRow(keyColumns, rowCount, groupIds);
+    }
+  }
+
+  void addEachRow(List<? extends ColumnVector> keyColumns, int rowCount, int[] groupIds) {
     if (rowCount == 0) {
       return;
     }

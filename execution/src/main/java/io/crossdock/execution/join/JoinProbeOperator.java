@@ -1,5 +1,6 @@
 package io.crossdock.execution.join;
 
+import io.crossdock.execution.hash.IdSelection;
 import io.crossdock.execution.hash.KeyLookup;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.plan.EvaluationContext;
@@ -24,6 +25,7 @@ public final class JoinProbeOperator implements Operator {
   private enum Phase {
     EQUAL_KEY_PAIRS,
     NULL_KEY_PAIRS,
+    FOUND_KEYS,
     PROBE_ROWS
   }
 
@@ -103,6 +105,8 @@ public final class JoinProbeOperator implements Operator {
       if (rangeCursor != null) {
         rangeCursor.startBatch(batch, keyIds);
       }
+    } else if (type == JoinType.SEMI && earlierOutcomes == null) {
+      phase = Phase.FOUND_KEYS;
     } else {
       for (int row = 0; row < rowCount; row++) {
         outcomes[row] = (byte) (~(keyIds[row] >> 31) & PairCursor.MATCHED);
@@ -133,6 +137,11 @@ public final class JoinProbeOperator implements Operator {
       case NULL_KEY_PAIRS -> {
         findUnknownOutcomes(batch);
         yield null;
+      }
+      case FOUND_KEYS -> {
+        input = null;
+        yield gatherProbeRows(
+            batch, IdSelection.selectFoundRows(keyIds, batch.rowCount(), cursor.probeRows, keyIds));
       }
       case PROBE_ROWS -> selectProbeRows(batch);
     };
@@ -254,11 +263,20 @@ public final class JoinProbeOperator implements Operator {
       cursor.probeRows[count] = row;
       count += (outcomes[row] / PairCursor.MATCHED) ^ inversion;
     }
+    return gatherProbeRows(batch, count);
+  }
+
+  /** Returns the first {@code count} of the cursor's probe rows, without a build row. */
+  private @Nullable RowBatch gatherProbeRows(RowBatch batch, int count) {
     Arrays.fill(cursor.buildRows, 0, count, table.rowCount);
     return count == 0
         ? null
         : outputGatherer.gatherPairs(
-            batch, count == rowCount ? null : cursor.probeRows, cursor.buildRows, count, null);
+            batch,
+            count == batch.rowCount() ? null : cursor.probeRows,
+            cursor.buildRows,
+            count,
+            null);
   }
 
   private @Nullable RowBatch selectBuildRows() {

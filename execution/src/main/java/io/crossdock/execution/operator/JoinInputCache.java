@@ -108,6 +108,19 @@ public final class JoinInputCache {
     }
   }
 
+  /**
+   * Replaces the value of {@code key}, unless it has been evicted. Its current leases keep the old
+   * value.
+   */
+  public synchronized <T> void replaceValue(Key<T> key, T value, long valueBytes) {
+    CacheEntry previous = entries.remove(key);
+    if (previous != null) {
+      sizeBytes -= previous.sizeBytes;
+      reservation.forceResize(sizeBytes);
+      putValue(key, value, valueBytes);
+    }
+  }
+
   /** Returns the entries whose keys are of {@code keyType}. That does not count as a use. */
   public synchronized <T, K extends Key<T>> Map<K, T> listValues(Class<K> keyType) {
     Map<K, T> values = new HashMap<>();

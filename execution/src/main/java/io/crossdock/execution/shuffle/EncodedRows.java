@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Rows in memory, as blocks of the exchange encoding. Immutable. */
-public record EncodedRows(List<byte[]> blocks, long rowCount, long sizeBytes) {
+public record EncodedRows(List<byte[]> blocks, long rowCount, long sizeBytes, boolean isSorted) {
   /** Returns a source of the rows of {@code lease}, which it takes ownership of. */
   public static SourceOperator openRows(
       JoinInputCache.Lease<EncodedRows> lease, List<DataType> types) {

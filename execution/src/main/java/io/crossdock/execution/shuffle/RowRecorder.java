@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowRecorder extends TransformOperator {
   private static final int BLOCK_OVERHEAD_BYTES = 32;
 
+  private final boolean isSorted;
   private final BlockEncoder encoder;
   private final OperatorMemory memory;
   private final Consumer<EncodedRows> copyConsumer;
@@ -29,7 +30,11 @@ public final class RowRecorder extends TransformOperator {
    * input rows.
    */
   public RowRecorder(
-      List<DataType> types, OperatorContext context, Consumer<EncodedRows> copyConsumer) {
+      List<DataType> types,
+      boolean isSorted,
+      OperatorContext context,
+      Consumer<EncodedRows> copyConsumer) {
+    this.isSorted = isSorted;
     this.copyConsumer = copyConsumer;
     encoder = new BlockEncoder(types);
     memory = new OperatorMemory(context);
@@ -57,7 +62,7 @@ public final class RowRecorder extends TransformOperator {
   public void close() {
     memory.close();
     if (blocks != null && isFinished()) {
-      copyConsumer.accept(new EncodedRows(List.copyOf(blocks), rowCount, sizeBytes));
+      copyConsumer.accept(new EncodedRows(List.copyOf(blocks), rowCount, sizeBytes, isSorted));
     }
   }
 }

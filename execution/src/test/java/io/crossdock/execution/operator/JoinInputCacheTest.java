@@ -64,6 +64,14 @@ final class JoinInputCacheTest {
   }
 
   @Test
+  void replacesOnlyAValueThatIsStillCached() {
+    cache.replaceValue(putEntry("unsorted", JoinInputCache.Kind.PARTITION), "sorted", 70);
+    cache.replaceValue(new TextKey("evicted", JoinInputCache.Kind.PARTITION), "ignored", 70);
+    assertThat(listValues()).containsExactly("sorted");
+    assertThat(pool.getUsedBytes(MemoryClass.CACHE)).isEqualTo(70);
+  }
+
+  @Test
   void evictsIdleEntries() {
     putEntry("old", JoinInputCache.Kind.PARTITION);
     nowNanos = Duration.ofMinutes(31).toNanos();

@@ -24,11 +24,17 @@ import java.util.function.Predicate;
 final class CachedOutput {
   private final PartitionCacheKey key;
   private final List<Split> splits;
+  private final List<Integer> sortColumnIndexes;
   private final BitSet shuffledPartitions = new BitSet();
   private int fillTaskCount;
 
   CachedOutput(Stage stage, JobPlan plan, Collection<WorkerSlots> workers) {
     splits = plan.getSplits(stage.getScans().getFirst().scanId());
+    // A dense key indexes arrays, which sorted rows access sequentially.
+    sortColumnIndexes =
+        stage.keepsPages()
+            ? stage.partitionKeys().stream().map(stage.root().getOutputColumns()::indexOf).toList()
+            : List.of();
     TableFiles files = new TableFiles(splits);
     Function<FileSetVersion, PartitionCacheKey> keyFactory =
         version ->
@@ -82,7 +88,11 @@ final class CachedOutput {
 
   CachedExchange describeExchange(int fillOutputCount) {
     return new CachedExchange(
-        key, shuffledPartitions.stream().boxed().toList(), fillTaskCount, fillOutputCount);
+        key,
+        sortColumnIndexes,
+        shuffledPartitions.stream().boxed().toList(),
+        fillTaskCount,
+        fillOutputCount);
   }
 
   private List<TaskInput> selectSplits(StageLayout layout, Predicate<Split> isSelected) {

@@ -105,6 +105,7 @@ final class StageRun {
   private PendingTasks pending = new PendingTasks(0);
   private @Nullable EncodedMessage startMessage;
   private long startMessageVersion;
+  private boolean isOutputEmpty;
   private int committedCount;
   private int runningAttemptCount;
   private int unreplicatedCount;
@@ -218,6 +219,13 @@ final class StageRun {
       StageRun consumer = requireNonNull(Iterables.getOnlyElement(consumers));
       consumer.cachedInputs = new CachedStageInputs(consumer, job.plan(), workers.values());
     }
+    isOutputEmpty =
+        !isRoot()
+            && job.plan().plan().stages().stream().noneMatch(Stage::isIndeterminate)
+            && EmptyPlans.isEmpty(stage.root(), stageId -> getInput(stageId).hasNoRows());
+    if (isOutputEmpty) {
+      return new StageLayout(List.of(new StageLayout.TaskInput(List.of(), 0, 1, null, null)));
+    }
     StageLayout layout = divideInput(sizer, workers);
     return cachedOutput == null ? layout : cachedOutput.separateFillTasks(layout);
   }
@@ -323,11 +331,7 @@ final class StageRun {
     if (cachedOutput != null) {
       return cachedOutput.needsFillTasks() ? 0 : cachedOutput.getFillTaskCount();
     }
-    boolean isEmpty =
-        !isRoot()
-            && hasCompleteInputs()
-            && EmptyPlans.isEmpty(stage.root(), stageId -> getInput(stageId).hasNoRows());
-    return isEmpty ? tasks.size() : 0;
+    return isOutputEmpty ? tasks.size() : 0;
   }
 
   /** Requires that the stage is complete. The rows of cached partitions are in no output. */

@@ -88,7 +88,7 @@ final class CachedStageInputsTest {
     finishTask(scan);
     assertThat(takeTasks(1))
         .extracting(StartedTask::exchange)
-        .containsOnly(new CachedExchange(KEY, List.of(), 1, 0));
+        .containsOnly(new CachedExchange(KEY, List.of(), List.of(), 1, 0));
   }
 
   @Test
@@ -119,7 +119,7 @@ final class CachedStageInputsTest {
     assertThat(takeTasks(1))
         .hasSize(2)
         .extracting(StartedTask::exchange)
-        .containsOnly(new CachedExchange(KEY, List.of(1, 2), 1, 1));
+        .containsOnly(new CachedExchange(KEY, List.of(), List.of(1, 2), 1, 1));
   }
 
   @Test
