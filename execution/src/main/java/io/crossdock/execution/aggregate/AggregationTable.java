@@ -77,8 +77,8 @@ public final class AggregationTable {
     return keyCount == 0 ? 1 : table.getGroupCount();
   }
 
-  boolean isIndexedDirectly() {
-    return table.isIndexedDirectly();
+  boolean hasCheapLookups() {
+    return table.isIndexedDirectly() || table.hasSeenRuns();
   }
 
   /** Returns the group id of each row of {@code keys}, and adds the groups that are absent. */

@@ -102,9 +102,12 @@ public final class HashAggregationOperator implements Operator {
     }
   }
 
-  /** Hash partitions would destroy the density of keys that index an array. */
+  /**
+   * Hash partitions would destroy the density of keys that index an array, and would copy each row
+   * of a run.
+   */
   private long getTableLimitBytes() {
-    return aggregator.isIndexedDirectly()
+    return aggregator.hasCheapLookups()
         ? context.getWorkingSetBytes()
         : Math.min(MAX_TABLE_BYTES, context.getWorkingSetBytes());
   }

@@ -55,8 +55,8 @@ final class NodeAggregator {
     return table.getGroupCount();
   }
 
-  boolean isIndexedDirectly() {
-    return table.isIndexedDirectly();
+  boolean hasCheapLookups() {
+    return table.hasCheapLookups();
   }
 
   void addBatch(RowBatch batch) {

@@ -140,11 +140,9 @@ public final class GroupTable {
    * absent.
    */
   public void addRows(List<? extends ColumnVector> keyColumns, int rowCount, int[] groupIds) {
-    if (keyColumns.size() == 1
-        && getGroupCount() >= MIN_GROUP_COUNT_FOR_RUNS
-        && KeyRuns.hasRuns(keyColumns.getFirst(), rowCount)) {
-      runs = Objects.requireNonNullElseGet(runs, () -> new KeyRuns(types.getFirst()));
-      runs.addRows(this, keyColumns.getFirst(), rowCount, groupIds);
+    if (getGroupCount() >= MIN_GROUP_COUNT_FOR_RUNS && KeyRuns.hasRuns(keyColumns, rowCount)) {
+      runs = Objects.requireNonNullElseGet(runs, () -> new KeyRuns(types));
+      runs.addRows(this, keyColumns, rowCount, groupIds);
     } else {
       addEachRow(keyColumns, rowCount, groupIds);
     }
@@ -196,6 +194,11 @@ public final class GroupTable {
   /** Returns true if a key indexes an array, so that neighbouring keys share cache lines. */
   public boolean isIndexedDirectly() {
     return mode == Mode.ARRAY || mode == Mode.PAGED;
+  }
+
+  /** Returns true if keys have arrived in runs, each of which needs only one lookup. */
+  public boolean hasSeenRuns() {
+    return runs != null;
   }
 
   public int getGroupCount() {

@@ -13,6 +13,7 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,22 @@ class GroupTableTest {
         table.clear();
       }
     }
+  }
+
+  @Test
+  void groupsRunsOfEqualKeys() {
+    Random random = new Random(4);
+    List<List<Object>> rows = new ArrayList<>();
+    for (long run = 0; run < 20_000; run++) {
+      // Adjacent runs can differ in either column alone, and each key has a second run later.
+      List<Object> row =
+          TestRows.createRow(run == 15_000 ? null : run % 10_000 / 2, (run % 10_000 + 1) / 2);
+      rows.addAll(Collections.nCopies(random.nextInt(1, 16), row));
+    }
+    List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT);
+    GroupTable table = new GroupTable(types);
+    checkTable(table, TestRows.createBatches(types, rows, random), 4);
+    assertThat(table.hasSeenRuns()).isTrue();
   }
 
   @Test

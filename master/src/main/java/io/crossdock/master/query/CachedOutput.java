@@ -2,7 +2,9 @@ package io.crossdock.master.query;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.master.query.StageLayout.TaskInput;
+import io.crossdock.plan.Column;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.protocol.CachedExchange;
@@ -30,9 +32,9 @@ final class CachedOutput {
 
   CachedOutput(Stage stage, JobPlan plan, Collection<WorkerSlots> workers) {
     splits = plan.getSplits(stage.getScans().getFirst().scanId());
-    // A dense key indexes arrays, which sorted rows access sequentially.
+    // Sorted rows need one lookup per run of an integer key, and access arrays sequentially.
     sortColumnIndexes =
-        stage.keepsPages()
+        stage.partitionKeys().stream().map(Column::type).allMatch(IntegerColumns::isSupported)
             ? stage.partitionKeys().stream().map(stage.root().getOutputColumns()::indexOf).toList()
             : List.of();
     TableFiles files = new TableFiles(splits);

@@ -50,8 +50,7 @@ public final class Optimizer {
     result = rewritePlan(result, estimator, stagePlanner);
     if (settings.isEnabled(Rewrite.TOP_N_AGGREGATION)) {
       result =
-          new TopNAggregationRewriter(estimator, idAllocator, stagePlanner::planSharedStage)
-              .rewritePlan(result);
+          new TopNAggregationRewriter(estimator, idAllocator, stagePlanner).rewritePlan(result);
     }
     return new DistributedPlan(stagePlanner.planStages(result), context);
   }

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,8 @@ final class PartitionCachePlanner {
    * hot values.
    */
   private static final double MAX_ROWS_PER_KEY = 16;
+
+  private record CachedScan(TableScan originalScan, TableScan fullScan, String cacheLayout) {}
 
   private final @Nullable PartitionCacheAdvisor advisor;
   private final CardinalityEstimator estimator;
@@ -58,13 +61,26 @@ final class PartitionCachePlanner {
 
   /** Returns {@code input} partitioned by one of {@code keys}, or else unchanged. */
   Fragment partitionGroups(Fragment input, List<Column> keys, InputSize shuffledRows) {
-    return keys.stream()
-        .filter(key ->
-            hasFewRowsPerValue(key)
-                && input.listDividedScans().stream().anyMatch(scan -> scan.outputs().contains(key)))
+    return partitionRows(input, chooseGroupKeys(input, keys), shuffledRows);
+  }
+
+  /** Predicts whether {@link #partitionGroups} changes {@code input}. */
+  boolean canPartitionGroups(Fragment input, List<Column> keys, InputSize shuffledRows) {
+    return findCachedScan(input, chooseGroupKeys(input, keys), shuffledRows) != null;
+  }
+
+  /** Prefers a single key, whose partitions more queries can share. */
+  private List<Column> chooseGroupKeys(Fragment input, List<Column> keys) {
+    List<Column> scannedKeys =
+        keys.stream()
+            .filter(key ->
+                input.listDividedScans().stream().anyMatch(scan -> scan.outputs().contains(key)))
+            .toList();
+    return scannedKeys.stream()
+        .map(List::of)
+        .filter(this::hasFewRowsPerValue)
         .findFirst()
-        .map(key -> partitionRows(input, List.of(key), shuffledRows))
-        .orElse(input);
+        .orElse(scannedKeys);
   }
 
   /**
@@ -73,33 +89,17 @@ final class PartitionCachePlanner {
    * @param shuffledRows what an ordinary shuffle of {@code input} would move
    */
   Fragment partitionRows(Fragment input, List<Column> keys, InputSize shuffledRows) {
-    TableScan scan = findReplaceableScan(input);
-    if (advisor == null
-        || scan == null
-        || !scan.outputs().containsAll(keys)
-        || keys.stream().noneMatch(this::hasFewRowsPerValue)) {
+    CachedScan cached = findCachedScan(input, keys, shuffledRows);
+    if (cached == null) {
       return input;
     }
-    TableScan fullScan =
-        TableScan.of(
-            scan.scanId(),
-            scan.source(),
-            scan.columns().stream()
-                .sorted(Comparator.comparingInt(column -> column.source().fieldId()))
-                .toList());
-    InputSize table =
-        new InputSize(
-            estimator.getSourceRowCount(scan.source()), CardinalityEstimator.getRowBytes(fullScan));
-    if (!costModel.prefersCachedPartitions(table, shuffledRows)) {
-      return input;
-    }
-    String cacheLayout = hashLayout(fullScan, keys);
-    if (!admissions.computeIfAbsent(
-        cacheLayout, _ -> requireNonNull(advisor).requestLayout(cacheLayout, fullScan))) {
-      return input;
-    }
+    TableScan scan = cached.originalScan();
     Fragment reader =
-        stages.addCachedExchange(fullScan, keys, cacheLayout, advisor.getPartitionCount());
+        stages.addCachedExchange(
+            cached.fullScan(),
+            keys,
+            cached.cacheLayout(),
+            requireNonNull(advisor).getPartitionCount());
     // Above a bare read, a later exchange would read the cached stage itself in another
     // partitioning.
     PlanNode rows =
@@ -136,10 +136,49 @@ final class PartitionCachePlanner {
         false);
   }
 
-  boolean hasFewRowsPerValue(Column key) {
-    ColumnEstimate estimate = estimator.findScanEstimate(key);
-    return estimate != null
-        && estimate.sourceRowCount() <= MAX_ROWS_PER_KEY * estimate.domainSize();
+  /**
+   * Assumes that the columns are independent. The advisor rejects the partitions if they turn out
+   * uneven.
+   */
+  boolean hasFewRowsPerValue(List<Column> keys) {
+    List<ColumnEstimate> estimates =
+        keys.stream().map(estimator::findScanEstimate).filter(Objects::nonNull).toList();
+    double valueCount =
+        estimates.stream()
+            .mapToDouble(ColumnEstimate::domainSize)
+            .reduce(1, (first, second) -> first * second);
+    return estimates.stream()
+        .anyMatch(estimate -> estimate.sourceRowCount() <= MAX_ROWS_PER_KEY * valueCount);
+  }
+
+  private @Nullable CachedScan findCachedScan(
+      Fragment input, List<Column> keys, InputSize shuffledRows) {
+    TableScan scan = findReplaceableScan(input);
+    if (advisor == null
+        || scan == null
+        || !scan.outputs().containsAll(keys)
+        || !hasFewRowsPerValue(keys)) {
+      return null;
+    }
+    TableScan fullScan =
+        TableScan.of(
+            scan.scanId(),
+            scan.source(),
+            scan.columns().stream()
+                .sorted(Comparator.comparingInt(column -> column.source().fieldId()))
+                .toList());
+    InputSize table =
+        new InputSize(
+            estimator.getSourceRowCount(scan.source()), CardinalityEstimator.getRowBytes(fullScan));
+    if (!costModel.prefersCachedPartitions(table, shuffledRows)) {
+      return null;
+    }
+    String cacheLayout = hashLayout(fullScan, keys);
+    if (!admissions.computeIfAbsent(
+        cacheLayout, _ -> requireNonNull(advisor).requestLayout(cacheLayout, fullScan))) {
+      return null;
+    }
+    return new CachedScan(scan, fullScan, cacheLayout);
   }
 
   /**

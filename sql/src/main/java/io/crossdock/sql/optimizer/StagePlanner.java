@@ -124,6 +124,17 @@ final class StagePlanner {
     };
   }
 
+  /**
+   * Predicts whether {@code aggregate}, whose input only filters and projects one scan, reads
+   * cached partitions.
+   */
+  boolean readsCachedPartitions(Aggregate aggregate) {
+    return cachePlanner.canPartitionGroups(
+        new Fragment(aggregate.input(), Distribution.SPLITS, List.of()),
+        aggregate.groupKeys(),
+        estimateStates(aggregate));
+  }
+
   private Fragment planNode(PlanNode node) {
     return switch (node) {
       case ExchangeRead read when sharedReaders.containsKey(read) -> sharedReaders.get(read);
@@ -342,7 +353,7 @@ final class StagePlanner {
     }
     List<Column> probeKeys = partitionKeys.stream().map(JoinKey::left).toList();
     List<Column> buildKeys = partitionKeys.stream().map(JoinKey::right).toList();
-    if (probeKeys.stream().anyMatch(cachePlanner::hasFewRowsPerValue)) {
+    if (cachePlanner.hasFewRowsPerValue(probeKeys)) {
       probe = cachePlanner.partitionRows(probe, probeKeys, estimator.getSize(join.left()));
       build = cachePlanner.partitionRows(build, buildKeys, estimator.getSize(join.right()));
     }

@@ -35,7 +35,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,12 +86,10 @@ final class TopNAggregationRewriter {
 
   private final CardinalityEstimator estimator;
   private final IdAllocator idAllocator;
-  private final Function<PlanNode, SharedStage> stagePlanner;
+  private final StagePlanner stagePlanner;
 
   TopNAggregationRewriter(
-      CardinalityEstimator estimator,
-      IdAllocator idAllocator,
-      Function<PlanNode, SharedStage> stagePlanner) {
+      CardinalityEstimator estimator, IdAllocator idAllocator, StagePlanner stagePlanner) {
     this.estimator = estimator;
     this.idAllocator = idAllocator;
     this.stagePlanner = stagePlanner;
@@ -117,7 +114,8 @@ final class TopNAggregationRewriter {
                 > 0;
     return !ranksNullsFirst
         && isRepeatableScan(input)
-        && estimator.getRowCount(topN.input()) >= MIN_GROUPS_PER_BUCKET * getBucketCount(topN);
+        && estimator.getRowCount(topN.input()) >= MIN_GROUPS_PER_BUCKET * getBucketCount(topN)
+        && !stagePlanner.readsCachedPartitions(getAggregate(topN));
   }
 
   /** Returns the count or exact sum by which {@code topN} first orders, descending, or null. */
@@ -347,7 +345,7 @@ final class TopNAggregationRewriter {
   }
 
   private StoredRows storeRows(PlanNode plan) {
-    return new StoredRows(stagePlanner.apply(plan), plan.getOutputColumns());
+    return new StoredRows(stagePlanner.planSharedStage(plan), plan.getOutputColumns());
   }
 
   /** Reads all rows in one task. They are few, and a parallel read would need a further stage. */
