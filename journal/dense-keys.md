@@ -98,5 +98,5 @@ q14 did not gain. An earlier run, in which DuckDB had a higher scheduler priorit
 
 ## Not done
 
-One task still builds a broadcast table while the others wait. High-cardinality string keys miss the cache up to five times
+One task still builds a broadcast table while the others wait, unless it is [cached](partition-cache.md). High-cardinality string keys miss the cache up to five times
 per row (slot, start, length, bytes, state).

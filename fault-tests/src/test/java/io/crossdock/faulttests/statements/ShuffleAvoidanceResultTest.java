@@ -47,9 +47,15 @@ final class ShuffleAvoidanceResultTest {
   void cachedPartitionsGiveTheResultsOfAShuffle() throws Exception {
     try (Connection connection = createTables("cached", "bigint", "", "")) {
       for (String query : QUERIES) {
-        runUntilCached(connection, query); }
-      executeSql(connection, "CREATE TABLE legs AS SELECT nullif(i % 331, 7) AS origin, i % 127 AS destination, i AS amount FROM generate_series(1, 450000) t(i)");
-      runUntilCached(connection, "SELECT origin, destination, sum(amount) FROM legs GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 500"); }
+        runUntilCached(connection, query);
+      }
+      executeSql(
+          connection,
+          "CREATE TABLE legs AS SELECT nullif(i % 331, 7) AS origin, i % 127 AS destination, i AS amount FROM generate_series(1, 450000) t(i)");
+      runUntilCached(
+          connection,
+          "SELECT origin, destination, sum(amount) FROM legs GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 500");
+    }
   }
 
   @Test
@@ -77,13 +83,19 @@ final class ShuffleAvoidanceResultTest {
   @Test
   void aHotKeyOfTheOtherInputIsStillSplit() throws Exception {
     try (Connection connection = createTables("skewed", "bigint", "", "")) {
-      executeSql(connection, "INSERT INTO scans SELECT 9, i % 101 FROM generate_series(1, 900000) t(i)");
+      executeSql(
+          connection, "INSERT INTO scans SELECT 9, i % 101 FROM generate_series(1, 900000) t(i)");
       // A filter that can fail keeps the probe side out of the cache.
-      String query = "SELECT count(*), sum(amount * weight) FROM scans JOIN parcels USING (id) WHERE 1000 / (amount + 1) <> 3";
-      executeSql(connection, "INSERT INTO parcels SELECT i, 1 FROM generate_series(400000, 1100000) t(i)");
+      String query =
+          "SELECT count(*), sum(amount * weight) FROM scans JOIN parcels USING (id) WHERE 1000 / (amount + 1) <> 3";
+      executeSql(
+          connection, "INSERT INTO parcels SELECT i, 1 FROM generate_series(400000, 1100000) t(i)");
       List<String> expectedRows = queryExpectedRows(connection, query);
-      runUntilCached(connection, "SELECT max(total) FROM (SELECT sum(weight) AS total FROM parcels GROUP BY id) t");
-      assertThat(analyzeQuery(connection, query)).containsPattern("\\(cached\\)\n  Scan skewed.parcels .*rows=1000008 ");
+      runUntilCached(
+          connection,
+          "SELECT max(total) FROM (SELECT sum(weight) AS total FROM parcels GROUP BY id) t");
+      assertThat(analyzeQuery(connection, query))
+          .containsPattern("\\(cached\\)\n  Scan skewed.parcels .*rows=1000008 ");
       assertThat(queryRows(connection, query)).isEqualTo(expectedRows);
     }
   }

@@ -3,10 +3,11 @@ package io.crossdock.master.job;
 import io.crossdock.master.cluster.Membership;
 import io.crossdock.master.query.JobPlan;
 import io.crossdock.master.query.JobSpec;
-import io.crossdock.master.query.PartitionCachePolicy;
+import io.crossdock.master.query.PartitionCacheRequests;
 import io.crossdock.master.query.QueryScheduler;
 import io.crossdock.master.query.RecentQueries;
 import io.crossdock.master.query.RunningJob;
+import io.crossdock.plan.ScanPlanner;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.Transport;
@@ -237,7 +238,8 @@ public final class JobRegistry {
     }
   }
 
-  public PartitionCachePolicy getPartitionCachePolicy() {
-    return scheduler.getPartitionCachePolicy();
+  public PartitionCacheRequests createCacheRequests(
+      ScanPlanner scanPlanner, int coreCount, boolean isExecuted) {
+    return new PartitionCacheRequests(scheduler, scanPlanner, coreCount, isExecuted);
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.master.query;
 
+import io.crossdock.vector.WorkloadClass;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,12 +22,12 @@ final class CachedStageInputs {
    * Assigns the partitions of {@code consumer}. Requires a cached input, and one of {@code workers}
    * in service.
    */
-  CachedStageInputs(StageRun consumer, JobPlan plan, Collection<WorkerSlots> workers) {
+  CachedStageInputs(StageRun consumer, JobSpec job, Collection<WorkerSlots> workers) {
     this.consumer = consumer;
     int partitionCount = 0;
     for (StageRun input : consumer.inputs) {
       if (input.stage.cacheLayout() != null) {
-        input.cachedOutput = new CachedOutput(input.stage, plan, workers);
+        input.cachedOutput = new CachedOutput(input.stage, job.plan(), workers);
         outputs.put(input, input.cachedOutput);
         partitionCount = input.stage.partitionCount();
       }
@@ -39,7 +40,8 @@ final class CachedStageInputs {
         PartitionOwners.assignPartitions(
             partitionCount,
             List.copyOf(outputs.values()),
-            workers.stream().filter(isCandidate).toList());
+            workers.stream().filter(isCandidate).toList(),
+            job.workloadClass() == WorkloadClass.BATCH);
   }
 
   StageLayout getLayout() {

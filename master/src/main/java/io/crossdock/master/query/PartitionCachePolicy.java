@@ -1,19 +1,14 @@
 package io.crossdock.master.query;
 
-import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
-import io.crossdock.plan.PlanNode.TableScan;
-import io.crossdock.plan.Split;
 import io.crossdock.protocol.CachedPartitions;
 import io.crossdock.protocol.FileSetVersion;
-import io.crossdock.sql.optimizer.PartitionCacheAdvisor;
+import io.crossdock.protocol.PartitionCacheKey;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Decides which queries read cached partitions. Filling the cache shuffles a table without its
@@ -49,7 +44,28 @@ public final class PartitionCachePolicy {
    */
   private record LastRequest(FileSetVersion files, int fillCount) {}
 
-  private final Supplier<List<CachedPartitions>> inventorySupplier;
+  /**
+   * Whether a query reads a layout's partitions, and whether a background job fills or rebalances
+   * them.
+   */
+  record Decision(boolean readsCache, boolean startsFill) {}
+
+  /**
+   * The partitions of the {@code workerCount} workers that take tasks, with one element per worker
+   * and key.
+   */
+  record Inventory(List<CachedPartitions> partitions, int workerCount) {
+    int choosePartitionCount(int coreCount) {
+      return partitions.stream()
+          .mapToInt(held -> held.key().partitionCount())
+          .filter(count ->
+              count >= MIN_PARTITIONS_PER_CORE * coreCount
+                  && count <= MAX_PARTITIONS_PER_CORE * coreCount)
+          .max()
+          .orElse(coreCount);
+    }
+  }
+
   private final Map<String, LastRequest> requestsByLayout =
       CacheBuilder.newBuilder()
           .maximumSize(MAX_HISTORY_SIZE)
@@ -57,67 +73,50 @@ public final class PartitionCachePolicy {
           .<String, LastRequest>build()
           .asMap();
 
-  /** {@code inventorySupplier} returns the partitions of all workers. */
-  PartitionCachePolicy(Supplier<List<CachedPartitions>> inventorySupplier) {
-    this.inventorySupplier = inventorySupplier;
-  }
-
-  /** Returns the advisor of one statement, on workers with {@code coreCount} cores in total. */
-  public PartitionCacheAdvisor createAdvisor(
-      Function<TableScan, List<Split>> splitPlanner, int coreCount) {
-    Supplier<List<CachedPartitions>> inventory = Suppliers.memoize(inventorySupplier::get);
-    return new PartitionCacheAdvisor() {
-      @Override
-      public int getPartitionCount() {
-        return inventory.get().stream()
-            .mapToInt(partitions -> partitions.key().partitionCount())
-            .filter(count ->
-                count >= MIN_PARTITIONS_PER_CORE * coreCount
-                    && count <= MAX_PARTITIONS_PER_CORE * coreCount)
-            .max()
-            .orElse(coreCount);
-      }
-
-      @Override
-      public boolean requestLayout(String cacheLayout, TableScan scan) {
-        return admitRequest(
-            cacheLayout,
-            getPartitionCount(),
-            new TableFiles(splitPlanner.apply(scan)),
-            inventory.get());
-      }
-    };
-  }
-
-  private boolean admitRequest(
-      String cacheLayout, int partitionCount, TableFiles files, List<CachedPartitions> inventory) {
+  /** Without {@code allowsFill}, the request is not recorded. */
+  Decision decideRequest(
+      String cacheLayout,
+      int partitionCount,
+      TableFiles files,
+      Inventory inventory,
+      boolean allowsFill) {
+    PartitionCacheKey usableKey =
+        files
+            .findUsableKey(
+                inventory.partitions(),
+                key ->
+                    key.cacheLayout().equals(cacheLayout) && key.partitionCount() == partitionCount)
+            .orElse(null);
+    List<CachedPartitions> holdings =
+        inventory.partitions().stream().filter(held -> held.key().equals(usableKey)).toList();
     Map<Integer, Long> rowCounts = new HashMap<>();
-    files
-        .findUsableKey(
-            inventory,
-            key -> key.cacheLayout().equals(cacheLayout) && key.partitionCount() == partitionCount)
-        .ifPresent(key ->
-            inventory.stream()
-                .filter(partitions -> partitions.key().equals(key))
-                .forEach(partitions -> rowCounts.putAll(partitions.rowCountsByPartition())));
+    holdings.forEach(held -> rowCounts.putAll(held.rowCountsByPartition()));
     LongSummaryStatistics sizes =
         rowCounts.values().stream().mapToLong(Long::longValue).summaryStatistics();
     if ((double) sizes.getMax() > MAX_IMBALANCE * sizes.getAverage()) {
-      return false;
+      return new Decision(false, false);
     }
-    if (rowCounts.size() == partitionCount) {
+    // The query itself shuffles the missing partitions, if they are at most half.
+    boolean readsCache = 2 * rowCounts.size() >= partitionCount;
+    boolean isComplete = rowCounts.size() == partitionCount;
+    // Workers that already hold their share, rounded up, have no surplus for the others.
+    int neededHolderCount =
+        Math.ceilDiv(
+            partitionCount, Math.ceilDiv(partitionCount, Math.max(1, inventory.workerCount())));
+    if (isComplete && holdings.size() >= neededHolderCount) {
       requestsByLayout.remove(cacheLayout);
-      return true;
+      return new Decision(true, false);
     }
     LastRequest previous = requestsByLayout.get(cacheLayout);
     int fillCount = previous == null ? 0 : previous.fillCount();
-    if (fillCount >= MAX_FILL_COUNT) {
-      return false;
+    if (!allowsFill || fillCount >= MAX_FILL_COUNT) {
+      return new Decision(isComplete, false);
     }
-    boolean isAdmitted =
-        !rowCounts.isEmpty() || (previous != null && files.canUseVersion(previous.files()));
+    boolean startsFill =
+        readsCache ? isComplete : previous != null && files.canUseVersion(previous.files());
     requestsByLayout.put(
-        cacheLayout, new LastRequest(files.computeVersion(), fillCount + (isAdmitted ? 1 : 0)));
-    return isAdmitted;
+        cacheLayout,
+        new LastRequest(files.computeVersion(), fillCount + (readsCache || startsFill ? 1 : 0)));
+    return new Decision(readsCache, startsFill);
   }
 }

@@ -19,6 +19,12 @@ import java.util.stream.Stream;
  * owners.
  */
 final class PartitionOwners {
+  /**
+   * Unless a job rebalances, a holder runs up to this multiple of its share: a move takes far
+   * longer than a task.
+   */
+  private static final double MAX_OVERLOAD = 2;
+
   private PartitionOwners() {}
 
   /**
@@ -26,7 +32,10 @@ final class PartitionOwners {
    * {@code inputs}.
    */
   static StageLayout assignPartitions(
-      int partitionCount, List<CachedOutput> inputs, List<WorkerSlots> workers) {
+      int partitionCount,
+      List<CachedOutput> inputs,
+      List<WorkerSlots> workers,
+      boolean rebalances) {
     List<Map<WorkerSlots, Long>> heldRowCounts =
         Stream.<Map<WorkerSlots, Long>>generate(HashMap::new).limit(partitionCount).toList();
     for (WorkerSlots worker : workers) {
@@ -36,7 +45,7 @@ final class PartitionOwners {
               .forEach((partition, rowCount) ->
                   heldRowCounts.get(partition).merge(worker, rowCount, Long::sum)));
     }
-    WorkerSlots[] owners = chooseOwners(heldRowCounts, workers);
+    WorkerSlots[] owners = chooseOwners(heldRowCounts, workers, rebalances);
     List<TaskInput> tasks = new ArrayList<>();
     for (int partition = 0; partition < partitionCount; partition++) {
       for (CachedOutput input : inputs) {
@@ -52,7 +61,7 @@ final class PartitionOwners {
   }
 
   private static WorkerSlots[] chooseOwners(
-      List<Map<WorkerSlots, Long>> heldRowCounts, List<WorkerSlots> workers) {
+      List<Map<WorkerSlots, Long>> heldRowCounts, List<WorkerSlots> workers, boolean rebalances) {
     WorkerSlots[] owners = new WorkerSlots[heldRowCounts.size()];
     double meanLoad =
         (double) owners.length
@@ -62,21 +71,24 @@ final class PartitionOwners {
         worker -> (double) taskCounts.count(worker) / worker.getWorker().coreCount();
     Comparator<WorkerSlots> byLoad =
         Comparator.comparingDouble(load).thenComparing(worker -> worker.getWorker().name());
-    // A partition with several holders has alternatives, so it is assigned last.
-    IntStream.range(0, owners.length)
-        .boxed()
-        .sorted(Comparator.comparingInt(partition -> heldRowCounts.get(partition).size()))
-        .forEachOrdered(partition ->
-            heldRowCounts.get(partition).entrySet().stream()
-                .filter(holder -> load.applyAsDouble(holder.getKey()) < meanLoad)
-                .min(
-                    Map.Entry.<WorkerSlots, Long>comparingByValue()
-                        .reversed()
-                        .thenComparing(Map.Entry.comparingByKey(byLoad)))
-                .ifPresent(holder -> {
-                  owners[partition] = holder.getKey();
-                  taskCounts.add(holder.getKey());
-                }));
+    for (double maxLoad : List.of(meanLoad, rebalances ? meanLoad : MAX_OVERLOAD * meanLoad)) {
+      // A partition with several holders has alternatives, so it is assigned last.
+      IntStream.range(0, owners.length)
+          .filter(partition -> owners[partition] == null)
+          .boxed()
+          .sorted(Comparator.comparingInt(partition -> heldRowCounts.get(partition).size()))
+          .forEachOrdered(partition ->
+              heldRowCounts.get(partition).entrySet().stream()
+                  .filter(holder -> load.applyAsDouble(holder.getKey()) < maxLoad)
+                  .min(
+                      Map.Entry.<WorkerSlots, Long>comparingByValue()
+                          .reversed()
+                          .thenComparing(Map.Entry.comparingByKey(byLoad)))
+                  .ifPresent(holder -> {
+                    owners[partition] = holder.getKey();
+                    taskCounts.add(holder.getKey());
+                  }));
+    }
     PriorityQueue<WorkerSlots> queue = new PriorityQueue<>(byLoad);
     queue.addAll(workers);
     for (int partition = 0; partition < owners.length; partition++) {

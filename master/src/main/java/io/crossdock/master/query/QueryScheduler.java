@@ -9,7 +9,6 @@ import io.crossdock.master.cluster.Membership;
 import io.crossdock.master.job.JobCounters;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
-import io.crossdock.protocol.CachedPartitions;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
@@ -54,11 +53,13 @@ public final class QueryScheduler implements Membership.Listener {
   /** Queries and batch jobs lose at most a tenth of the workers to streams. */
   private static final int WORKERS_PER_RESERVED_WORKER = 10;
 
+  final PartitionCachePolicy partitionCachePolicy = new PartitionCachePolicy();
+  final PartitionFiller partitionFiller = new PartitionFiller(this);
+
   private final Map<NodeAddress, WorkerSlots> workers = new LinkedHashMap<>();
   private final Map<String, JobCoordinator> jobs = new LinkedHashMap<>();
   private final Queue<Runnable> deferredEvents = new ArrayDeque<>();
-  private final PartitionCachePolicy partitionCachePolicy =
-      new PartitionCachePolicy(this::listCachedPartitions);
+
   private boolean isHandlingEvent;
   private boolean isBatchThrottled;
 
@@ -155,12 +156,11 @@ public final class QueryScheduler implements Membership.Listener {
     return jobs.values().stream().flatMap(job -> job.summarizeStages().stream()).toList();
   }
 
-  public PartitionCachePolicy getPartitionCachePolicy() {
-    return partitionCachePolicy;
-  }
-
-  private synchronized List<CachedPartitions> listCachedPartitions() {
-    return WorkerSlots.listCachedPartitions(workers.values());
+  synchronized PartitionCachePolicy.Inventory getPartitionInventory() {
+    List<WorkerSlots> available =
+        workers.values().stream().filter(WorkerSlots::isAvailable).toList();
+    return new PartitionCachePolicy.Inventory(
+        WorkerSlots.listCachedPartitions(available), available.size());
   }
 
   public synchronized boolean hasJob(String jobId) {

@@ -217,7 +217,7 @@ final class StageRun {
   StageLayout chooseLayout(TaskSizer sizer, Map<NodeAddress, WorkerSlots> workers) {
     if (stage.cacheLayout() != null && cachedOutput == null && job.durability() == null) {
       StageRun consumer = requireNonNull(Iterables.getOnlyElement(consumers));
-      consumer.cachedInputs = new CachedStageInputs(consumer, job.plan(), workers.values());
+      consumer.cachedInputs = new CachedStageInputs(consumer, job, workers.values());
     }
     isOutputEmpty =
         !isRoot()

@@ -16,7 +16,6 @@ import io.crossdock.sql.SqlPlanner;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.optimizer.Optimizer;
 import io.crossdock.sql.optimizer.OptimizerSettings;
-import io.crossdock.sql.optimizer.PartitionCacheAdvisor;
 import io.crossdock.storage.Defence;
 import java.util.List;
 import java.util.Optional;
@@ -76,6 +75,11 @@ record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
 
   /** Optimizes {@code root}, which is or contains this plan's root, for the live workers. */
   DistributedPlan distribute(PlanNode root, StatementScope scope) {
+    return distribute(root, scope, true);
+  }
+
+  /** {@code isExecuted} is false for a plan that is only displayed. */
+  DistributedPlan distribute(PlanNode root, StatementScope scope, boolean isExecuted) {
     List<LiveWorker> workers = scope.services().context().membership().getLiveWorkers();
     OptimizerSettings settings =
         new OptimizerSettings(
@@ -85,16 +89,15 @@ record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
             (int) workers.stream().map(worker -> worker.address().host()).distinct().count(),
             scope.settings().getDisabledRewrites());
     ScanPlanner scanPlanner = scope.getScanPlanner();
+    Optimizer optimizer = new Optimizer(scanPlanner, ids, scope.getEvaluationContext(), settings);
     // Another master can adopt a write, and would not know which partitions its tasks have output.
-    PartitionCacheAdvisor cacheAdvisor =
-        root instanceof PlanNode.TableWrite || !Defence.PARTITION_CACHE.isEnabled()
-            ? null
-            : scope
-                .services()
-                .jobs()
-                .getPartitionCachePolicy()
-                .createAdvisor(scanPlanner::planSplits, settings.coreCount());
-    return new Optimizer(scanPlanner, ids, scope.getEvaluationContext(), settings)
-        .optimize(root, cacheAdvisor);
+    if (root instanceof PlanNode.TableWrite || !Defence.PARTITION_CACHE.isEnabled()) {
+      return optimizer.optimize(root);
+    }
+    return scope
+        .services()
+        .jobs()
+        .createCacheRequests(scanPlanner, settings.coreCount(), isExecuted)
+        .optimizePlan(advisor -> optimizer.optimize(root, advisor));
   }
 }

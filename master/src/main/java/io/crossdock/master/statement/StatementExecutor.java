@@ -305,7 +305,7 @@ public final class StatementExecutor {
                       new PlanEvaluator(sql, WorkloadClass.INTERACTIVE, cancellation)))
               .orElseThrow(
                   () -> QueryException.createUnsupported("EXPLAIN of this kind of statement"));
-      plan = query.distribute(query.logical().root(), scope);
+      plan = query.distribute(query.logical().root(), scope, explain.isAnalyze());
       execution =
           () -> {
             try (QueryResult result =

@@ -56,6 +56,7 @@ final class CachedStageInputsTest {
   private final QueryScheduler scheduler = new QueryScheduler();
   private final List<SimulatedWorker> workers = new ArrayList<>();
   private final Map<SimulatedWorker, CachedExchange> lastExchanges = new HashMap<>();
+  private WorkloadClass workloadClass = WorkloadClass.INTERACTIVE;
 
   @BeforeEach
   void addWorkers() {
@@ -99,11 +100,14 @@ final class CachedStageInputsTest {
   }
 
   @Test
-  void movesOnlySurplusPartitionsToANewWorker() {
+  void onlyABatchJobMovesSurplusPartitionsToANewWorker() {
     scheduler.onWorkerLost(workers.get(1).identity);
     reportPartitions(workers.get(0), 0, 4, 5);
     reportPartitions(workers.get(2), 1, 2, 3);
     addWorker();
+    submitJob(BASE_FILE);
+    assertThat(takeTasks(1)).extracting(StartedTask::worker).doesNotContain(workers.getLast());
+    workloadClass = WorkloadClass.BATCH;
     submitJob(BASE_FILE);
     assertThat(takeOnlyTask(0).exchange().shuffledPartitions()).containsExactly(3, 5);
   }
@@ -173,7 +177,7 @@ final class CachedStageInputsTest {
             Map.of(0, List.of(splits)),
             Map.of(),
             1);
-    return scheduler.submitJob(new JobSpec("query", WorkloadClass.INTERACTIVE, plan, null));
+    return scheduler.submitJob(new JobSpec("query", workloadClass, plan, null));
   }
 
   /**

@@ -2,8 +2,8 @@ package io.crossdock.master.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.plan.PlanNode.TableScan;
-import io.crossdock.plan.ScanSource;
+import io.crossdock.master.query.PartitionCachePolicy.Decision;
+import io.crossdock.master.query.PartitionCachePolicy.Inventory;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.plan.table.FileSplit;
@@ -18,51 +18,62 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class PartitionCachePolicyTest {
+  private static final Decision SHUFFLE = new Decision(false, false);
+  private static final Decision FILL = new Decision(false, true);
+  private static final Decision READ = new Decision(true, false);
   private static final String LAYOUT = "layout";
   private static final Split BASE_FILE = createSplit("base", 1000, 1, null);
 
   private final List<CachedPartitions> inventory = new ArrayList<>();
-  private final PartitionCachePolicy policy = new PartitionCachePolicy(() -> inventory);
+  private final PartitionCachePolicy policy = new PartitionCachePolicy();
 
   @Test
   void fillsFromTheSecondRequestUntilFillsProveUseless() {
     assertThat(Stream.generate(() -> requestLayout(BASE_FILE)).limit(7))
-        .containsExactly(false, true, true, true, true, false, false);
+        .containsExactly(SHUFFLE, FILL, FILL, FILL, FILL, SHUFFLE, SHUFFLE);
     addPartitions(250, 250, 250, 250);
-    assertThat(requestLayout(BASE_FILE)).isTrue();
+    assertThat(requestLayout(BASE_FILE)).isEqualTo(READ);
   }
 
   @Test
   void neverFillsForATableThatIsRewrittenBetweenRequests() {
     for (int version = 1; version < 5; version++) {
-      assertThat(requestLayout(createSplit("file-" + version, 1000, version, null))).isFalse();
+      assertThat(requestLayout(createSplit("file-" + version, 1000, version, null)))
+          .isEqualTo(SHUFFLE);
     }
   }
 
   @Test
   void usesThePartitionsOfAnotherMasterOnlyWithUnchangedFilesAndSmallAppends() {
     addPartitions(250, 250, 250, 250);
-    assertThat(requestLayout(createSplit("small append", 50, 2, null), BASE_FILE)).isTrue();
-    assertThat(requestLayout(createSplit("large append", 60, 2, null), BASE_FILE)).isFalse();
+    assertThat(requestLayout(createSplit("small append", 50, 2, null), BASE_FILE)).isEqualTo(READ);
+    assertThat(requestLayout(createSplit("large append", 60, 2, null), BASE_FILE))
+        .isEqualTo(SHUFFLE);
     assertThat(
             requestLayout(
                 createSplit("base", 1000, 1, new DeletionVectorLocation("deletes", 4, 40, 1))))
-        .isFalse();
+        .isEqualTo(SHUFFLE);
+  }
+
+  @Test
+  void readsAfterTheLossOfAWorkerAndRebalancesForItsReplacement() {
+    addPartitions(250, 250, 250, 250);
+    PartitionCacheKey key = inventory.removeLast().key();
+    assertThat(requestLayout(BASE_FILE)).isEqualTo(READ);
+    inventory.set(0, new CachedPartitions(key, Map.of(0, 250L, 3, 250L)));
+    assertThat(requestLayout(BASE_FILE)).isEqualTo(new Decision(true, true));
   }
 
   @Test
   void rejectsAHotPartition() {
     addPartitions(700, 100, 100, 100);
-    assertThat(Stream.generate(() -> requestLayout(BASE_FILE)).limit(3)).containsOnly(false);
+    assertThat(Stream.generate(() -> requestLayout(BASE_FILE)).limit(3)).containsOnly(SHUFFLE);
   }
 
   @Test
   void keepsThePartitionCountUntilTheClusterSizeChangesMuch() {
     addPartitions(250, 250, 250, 250);
-    assertThat(
-            Stream.of(1, 2, 3, 4, 8)
-                .map(coreCount ->
-                    policy.createAdvisor(_ -> List.of(), coreCount).getPartitionCount()))
+    assertThat(Stream.of(1, 2, 3, 4, 8).map(new Inventory(inventory, 4)::choosePartitionCount))
         .containsExactly(1, 4, 4, 4, 8);
   }
 
@@ -75,11 +86,9 @@ final class PartitionCachePolicyTest {
     }
   }
 
-  private boolean requestLayout(Split... splits) {
-    return policy
-        .createAdvisor(_ -> List.of(splits), 4)
-        .requestLayout(
-            LAYOUT, TableScan.of(0, new ScanSource.IcebergTable("parcels", "metadata"), List.of()));
+  private Decision requestLayout(Split... splits) {
+    return policy.decideRequest(
+        LAYOUT, 4, new TableFiles(List.of(splits)), new Inventory(inventory, 4), true);
   }
 
   static Split createSplit(

@@ -11,6 +11,8 @@ public interface PartitionCacheAdvisor {
    * Records a request for the partitions of {@code cacheLayout}, and returns whether the plan
    * should read them.
    *
+   * <p>Repeated calls for one layout count as one request.
+   *
    * @param scan produces the rows of the partitions, and has no filter
    */
   boolean requestLayout(String cacheLayout, TableScan scan);

@@ -17,9 +17,7 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.sql.optimizer.CostModel.InputSize;
 import io.crossdock.sql.optimizer.Fragment.Distribution;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +40,6 @@ final class PartitionCachePlanner {
   private final CardinalityEstimator estimator;
   private final CostModel costModel;
   private final StageList stages;
-
-  /** By cache layout, the advisor's answer. A statement counts as one request. */
-  private final Map<String, Boolean> admissions = new HashMap<>();
 
   private final Set<PlanNode> unfilteredReads = Sets.newIdentityHashSet();
 
@@ -174,8 +169,7 @@ final class PartitionCachePlanner {
       return null;
     }
     String cacheLayout = hashLayout(fullScan, keys);
-    if (!admissions.computeIfAbsent(
-        cacheLayout, _ -> requireNonNull(advisor).requestLayout(cacheLayout, fullScan))) {
+    if (!advisor.requestLayout(cacheLayout, fullScan)) {
       return null;
     }
     return new CachedScan(scan, fullScan, cacheLayout);

@@ -67,10 +67,19 @@ final class ShuffleAvoidanceTest {
 
   @Test
   void replacesThePassesOfATopNAggregationOnlyIfItsCompositeKeyIsAdmitted() {
-    String query = "SELECT customer_id, route_id, count(*) FROM shipment_events GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10";
-    assertThat(explainOnCluster(query, 32)).contains("partitions by customer_id, route_id (cached)").doesNotContain("hash_bucket");
-    assertThat(FreightSchema.explainQuery(query, new FreightSchema(8, Map.of()), createSettings(32, 32), new FixedAdvisor(128, false)))
-        .contains("hash_bucket").doesNotContain("(cached)");
+    String query =
+        "SELECT customer_id, route_id, count(*) FROM shipment_events GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10";
+    assertThat(explainOnCluster(query, 32))
+        .contains("partitions by customer_id, route_id (cached)")
+        .doesNotContain("hash_bucket");
+    assertThat(
+            FreightSchema.explainQuery(
+                query,
+                new FreightSchema(8, Map.of()),
+                createSettings(32, 32),
+                new FixedAdvisor(128, false)))
+        .contains("hash_bucket")
+        .doesNotContain("(cached)");
   }
 
   @Test
