@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import org.apache.iceberg.AppendFiles;
@@ -26,6 +27,7 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types.NestedField;
 
@@ -61,7 +63,7 @@ final class SnapshotWriter {
       addedFiles.forEach(append::appendFile);
       commitUpdate(append);
     } else {
-      commitUpdate(createRowDelta(staged.getTable(), change, addedFiles, changedFiles));
+      commitRowDelta(staged, change, addedFiles, changedFiles);
     }
     ColumnTotals.updateTotals(staged, addedFiles, change.replacesAllFiles());
   }
@@ -79,6 +81,27 @@ final class SnapshotWriter {
     update.scanManifestsWith(createExecutor());
     update.writeManifestsWith(createExecutor(), 1);
     update.commit();
+  }
+
+  /**
+   * A view's checkpoint rewrites most of its small manifests. Merging them makes that one request
+   * for data files and one for deletion vectors. A table with a merge setting of its own keeps it.
+   */
+  private void commitRowDelta(
+      StagedTable staged,
+      TableChange change,
+      List<DataFile> addedFiles,
+      List<DataFile> changedFiles) {
+    String property = TableProperties.MANIFEST_MIN_MERGE_COUNT;
+    String usualCount = Objects.requireNonNull(TableOptions.MAINTENANCE_PROPERTIES.get(property));
+    boolean mergesManifests = usualCount.equals(staged.current().properties().get(property));
+    if (mergesManifests) {
+      staged.setProperties(Map.of(property, "2"));
+    }
+    commitUpdate(createRowDelta(staged.getTable(), change, addedFiles, changedFiles));
+    if (mergesManifests) {
+      staged.setProperties(Map.of(property, usualCount));
+    }
   }
 
   private RowDelta createRowDelta(
