@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
@@ -30,13 +31,15 @@ final class S3BlobStore implements BlobStore {
   /**
    * Garage deletes a request's keys one after another, so 1,000 would exceed the socket timeout.
    */
-  private static final int MAX_KEYS_PER_DELETION = 25;
+  private static final int MAX_KEYS_PER_DELETION = 10;
 
-  private static final int MAX_CONCURRENT_DELETIONS = 8;
+  /** Of the whole process, because a burst of deletions delays the writes of checkpoints. */
+  private static final int MAX_CONCURRENT_DELETIONS = 16;
 
   private static final Counter READ_BYTES = Counter.forName("store_read_bytes");
 
   private final S3Requests requests;
+  private final Semaphore deletionPermits = new Semaphore(MAX_CONCURRENT_DELETIONS, true);
 
   S3BlobStore(S3Config config) {
     requests = new S3Requests(config);
@@ -163,11 +166,14 @@ final class S3BlobStore implements BlobStore {
                   Gatherers.mapConcurrent(
                       MAX_CONCURRENT_DELETIONS,
                       names -> {
+                        deletionPermits.acquireUninterruptibly();
                         try {
                           deleteBatch(names);
                           return names.size();
                         } catch (IOException failure) {
                           throw new UncheckedIOException(failure);
+                        } finally {
+                          deletionPermits.release();
                         }
                       }))
               .toList();

@@ -121,11 +121,11 @@ class S3BlobStoreTest {
   }
 
   @Test
-  void deletesTwentyFiveObjectsPerRequest() throws IOException {
+  void deletesTenObjectsPerRequest() throws IOException {
     IntStream.range(0, 2001).forEach(index -> server.objects.put("key-" + index, new byte[1]));
     store.deleteAll(server.objects.keySet().stream().map(key -> "s3://bucket/" + key).toList());
     assertThat(server.objects).isEmpty();
-    assertThat(server.batchDeletionCount).hasValue(81);
+    assertThat(server.batchDeletionCount).hasValue(201);
   }
 
   @Test
