@@ -31,6 +31,9 @@ final class EventProducer implements AutoCloseable {
   /** About half of what one thread encodes and compresses on a slow core. */
   private static final long EVENTS_PER_SECOND_PER_SENDER = 200_000;
 
+  /** A broker handles one request of a connection at a time, and each waits for its replicas. */
+  private static final int MAX_PRODUCER_COUNT = 8;
+
   private static final int MAX_QUEUED_STEP_COUNT = 32;
   private static final int BATCH_BYTES = 256 << 10;
 
@@ -48,11 +51,12 @@ final class EventProducer implements AutoCloseable {
     }
   }
 
-  private final KafkaProducer<byte[], byte[]> producer;
+  private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
   private final String topic;
   private final AtomicReference<@Nullable Exception> sendFailure = new AtomicReference<>();
 
   EventProducer(String bootstrapServers, String topic, int partitionCount) {
+    int producerCount = Math.min(partitionCount, MAX_PRODUCER_COUNT);
     Map<String, Object> config =
         Map.of(
             "bootstrap.servers",
@@ -68,13 +72,16 @@ final class EventProducer implements AutoCloseable {
             "linger.ms",
             20,
             "buffer.memory",
-            Math.max(128L << 20, (long) partitionCount * BATCHES_PER_PARTITION * BATCH_BYTES),
+            Math.max(128L << 20, (long) partitionCount * BATCHES_PER_PARTITION * BATCH_BYTES)
+                / producerCount,
             "enable.metrics.push",
             false);
-    this.producer =
-        new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
     this.topic = topic;
-    producer.partitionsFor(topic);
+    while (producers.size() < producerCount) {
+      producers.add(
+          new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer()));
+      producers.getLast().partitionsFor(topic);
+    }
   }
 
   /**
@@ -123,7 +130,7 @@ final class EventProducer implements AutoCloseable {
     } finally {
       senders.forEach(sender -> sender.executor.shutdownNow());
     }
-    producer.flush();
+    producers.forEach(KafkaProducer::flush);
     checkSendFailure();
     return new Production(settings, markers, nextOffsets, maxLagSeconds);
   }
@@ -162,14 +169,16 @@ final class EventProducer implements AutoCloseable {
           };
       long recordTimestamp = System.currentTimeMillis();
       for (KeyedEvent keyed : step) {
-        producer.send(
-            new ProducerRecord<>(
-                topic,
-                keyed.partition(),
-                recordTimestamp,
-                keyed.key(),
-                encoder.encodeEvent(keyed.event())),
-            callback);
+        producers
+            .get(keyed.partition() % producers.size())
+            .send(
+                new ProducerRecord<>(
+                    topic,
+                    keyed.partition(),
+                    recordTimestamp,
+                    keyed.key(),
+                    encoder.encodeEvent(keyed.event())),
+                callback);
       }
     }
   }
@@ -183,6 +192,6 @@ final class EventProducer implements AutoCloseable {
 
   @Override
   public void close() {
-    producer.close(Duration.ZERO);
+    producers.forEach(producer -> producer.close(Duration.ZERO));
   }
 }
