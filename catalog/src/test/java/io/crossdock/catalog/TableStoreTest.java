@@ -344,6 +344,20 @@ class TableStoreTest {
   }
 
   @Test
+  void sizesSplitsByTheTableAndNotByTheScan() {
+    String small =
+        store.prepareCommit(
+            createTable(Map.of()), TableChange.ofAppend(List.of(createFile("a", 0))));
+    WrittenFile largeFile =
+        new WrittenFile("b", 1000, 1L << 33, List.of(), List.of(4L), createFile("b", 100).columns());
+    String large = store.prepareCommit(small, TableChange.ofAppend(List.of(largeFile)));
+
+    assertThat(planPaths(store, small, ComparisonOperator.EQUAL, 1)).containsExactly("a", "a");
+    assertThat(planPaths(store, large, ComparisonOperator.EQUAL, 1)).containsExactly("a");
+    assertThat(store.loadTable(large).createWriteTarget("w").rowGroupsPerSplit()).isEqualTo(8);
+  }
+
+  @Test
   void recordsCompactionAsSeparateReplaceSnapshot() {
     String base =
         store.prepareCommit(

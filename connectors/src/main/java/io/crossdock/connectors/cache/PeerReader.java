@@ -33,6 +33,9 @@ final class PeerReader {
   /** Longer than the masters need to remove a frozen worker from their lists. */
   private static final Duration SUSPICION_PERIOD = Duration.ofSeconds(5);
 
+  /** A footer or a small file, which should not wait behind the shuffles of large queries. */
+  private static final int MAX_SHORT_REQUEST_PAGE_COUNT = 8;
+
   private static final Counter READ_BYTES = Counter.forName("peer_cache_read_bytes");
   private static final Counter COPIED_BYTES = Counter.forName("peer_cache_copied_bytes");
   private static final Counter FAILURE_COUNT = Counter.forName("peer_cache_failure_count");
@@ -66,7 +69,7 @@ final class PeerReader {
     RoaringBitmap pages = RoaringBitmap.bitmapOf(request.pages());
     IoClass ioClass = request.ioClass();
     boolean isBulk = ioClass.compareTo(IoClass.BATCH) >= 0;
-    PeerLane peerLane = new PeerLane(peer, Lanes.getLane(ioClass));
+    PeerLane peerLane = new PeerLane(peer, selectLane(request));
     if (pages.isEmpty() || suspectedLanes.getIfPresent(peerLane) != null) {
       return CompletableFuture.completedFuture(pages);
     }
@@ -93,6 +96,12 @@ final class PeerReader {
           suspectedLanes.put(peerLane, true);
           return pages;
         });
+  }
+
+  private static Lane selectLane(ReadPages request) {
+    return request.ioClass() == IoClass.QUERY && request.pages().length <= MAX_SHORT_REQUEST_PAGE_COUNT
+        ? Lane.SHORT_QUERY
+        : Lanes.getLane(request.ioClass());
   }
 
   private void storePages(Blob blob, RoaringBitmap pages, byte[] payload) {
