@@ -34,7 +34,12 @@ public interface BlobCache {
         }
 
         @Override
-        public boolean tryRead(
+public CompletableFuture<Void> copyFromOwners(Blob blob, IoClass ioClass) {
+return CompletableFuture.allOf();
+}
+
+@Override
+public boolean tryRead(
             Blob blob, long position, byte[] destination, int offset, int length) {
           return false;
         }
@@ -59,6 +64,9 @@ public interface BlobCache {
    */
   CompletableFuture<Boolean> loadRanges(
       Section section, List<ByteRange> ranges, IoClass ioClass, String jobId);
+
+  /** Brings to the local disk what the owners of a small object have of it. Never blocks. */
+  CompletableFuture<Void> copyFromOwners(Blob blob, IoClass ioClass);
 
   /** Reads from the local disk. Returns false if a part of the range is missing or corrupt. */
   boolean tryRead(Blob blob, long position, byte[] destination, int offset, int length);

@@ -1,5 +1,8 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.connectors.cache.Blob;
+import io.crossdock.connectors.cache.BlobCache;
+import io.crossdock.storage.IoClass;
 import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WrittenDeletionVector;
@@ -38,7 +41,7 @@ public final class DeletionVectors {
 
   /** Writes one durable file in {@code directory} for all of {@code positionsByDataFile}. */
   public static List<WrittenDeletionVector> writeVectors(
-      BlobStore blobStore, String directory, Map<String, RoaringBitmap> positionsByDataFile) {
+      BlobStore blobStore, BlobCache diskCache, String directory, Map<String, RoaringBitmap> positionsByDataFile) {
     if (positionsByDataFile.isEmpty()) {
       return List.of();
     }
@@ -55,16 +58,31 @@ public final class DeletionVectors {
       file.writeBytes(blob);
     });
     file.writeBytes(encodeFooter(locations));
-    try {
-      blobStore.writeAll(path, file.toByteArray());
+    byte[] fileBytes = file.toByteArray();
+try { blobStore.writeAll(path, fileBytes);
     } catch (IOException failure) {
       throw new QueryException(
           SqlState.IO_ERROR, "could not write file %s: %s".formatted(path, failure), failure);
     }
-    List<WrittenDeletionVector> vectors = new ArrayList<>();
+    locations.values().forEach(location -> cacheVector(diskCache, location, fileBytes));
+List<WrittenDeletionVector> vectors = new ArrayList<>();
     locations.forEach((dataFilePath, location) ->
         vectors.add(new WrittenDeletionVector(dataFilePath, location, file.size())));
     return vectors;
+  }
+
+  private static void cacheVector(BlobCache diskCache, DeletionVectorLocation location, byte[] fileBytes) {
+    BlobCache.FileCopy copy =
+        diskCache.startWriteThrough(toCacheEntry(location).location(), 1, IoClass.CHECKPOINT);
+    if (copy != null) {
+      copy.appendBytes(fileBytes, (int) location.offset(), location.length());
+      copy.finishFile(List.of(0L));
+    }
+  }
+
+  /** A vector is cached as an object of its own, because a scan does not know its file's size. */
+  static Blob toCacheEntry(DeletionVectorLocation location) {
+    return new Blob(location.path() + "#" + location.offset(), location.length(), 0);
   }
 
   private static byte[] encodeBlob(RoaringBitmap positions) {
@@ -112,6 +130,16 @@ public final class DeletionVectors {
     byte[] bytes = new byte[location.length()];
     try (BlobReader reader = blobStore.openReader(location.path())) {
       reader.readFully(location.offset(), bytes, 0, bytes.length);
+return decodeVector(bytes, location);
+    } catch (IOException failure) {
+      throw new QueryException(
+          SqlState.IO_ERROR,
+          "could not read file %s: %s".formatted(location.path(), failure),
+          failure);
+    }
+  }
+
+  static RoaringBitmap decodeVector(byte[] bytes, DeletionVectorLocation location) throws IOException {
       ByteBuffer blob = ByteBuffer.wrap(bytes);
       if (bytes.length < PAYLOAD_HEADER_BYTES + Integer.BYTES
           || blob.getInt() != bytes.length - 2 * Integer.BYTES
@@ -132,13 +160,7 @@ public final class DeletionVectors {
         positions.deserialize(blob);
       }
       return positions;
-    } catch (IOException failure) {
-      throw new QueryException(
-          SqlState.IO_ERROR,
-          "could not read file %s: %s".formatted(location.path(), failure),
-          failure);
-    }
-  }
+}
 
   private static int computeChecksum(byte[] blob) {
     CRC32 checksum = new CRC32();

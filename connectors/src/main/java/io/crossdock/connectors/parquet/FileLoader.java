@@ -98,10 +98,21 @@ final class FileLoader {
         location,
         RoaringBitmap.class,
         () ->
-            submitRead(
-                BlobStores.isRemote(location.path()),
-                () -> DeletionVectors.readVector(blobStore, location)),
+            BlobStores.isRemote(location.path())
+ ? readRemoteVector(location) : submitRead(false, () -> DeletionVectors.readVector(blobStore, location)),
         RoaringBitmap::getLongSizeInBytes);
+  }
+
+  private CompletableFuture<RoaringBitmap> readRemoteVector(DeletionVectorLocation location) {
+    Blob entry = DeletionVectors.toCacheEntry(location);
+    Callable<RoaringBitmap> read =
+        () -> {
+          byte[] bytes = new byte[location.length()];
+          return diskCache.tryRead(entry, 0, bytes, 0, bytes.length)
+              ? DeletionVectors.decodeVector(bytes, location)
+              : DeletionVectors.readVector(blobStore, location);
+        };
+    return diskCache.copyFromOwners(entry, ioClass).thenCompose(_ -> submitRead(true, read));
   }
 
   CompletableFuture<BloomFilter> loadBloomFilter(Section section, ColumnMetaData chunk) {

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.connectors.cache.BlobCache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.catalog.TableChange;
@@ -69,8 +70,7 @@ class PyIcebergTest {
                     file.path(),
                     RoaringBitmap.bitmapOf(random.ints(100, 0, (int) file.rowCount()).toArray())));
         var vectors =
-            DeletionVectors.writeVectors(
-                fixture.blobStore, directory.resolve("table/data").toString(), deletedRows);
+            DeletionVectors.writeVectors(fixture.blobStore, BlobCache.DISABLED, directory.resolve("table/data").toString(), deletedRows);
         location =
             fixture.tableStore.prepareCommit(
                 location,

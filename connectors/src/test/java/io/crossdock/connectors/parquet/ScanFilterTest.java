@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.connectors.cache.BlobCache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.catalog.TableChange;
@@ -115,8 +116,7 @@ class ScanFilterTest {
             fixture.tableStore.loadTable(location).createWriteTarget("w"), table.batches());
     location = fixture.tableStore.prepareCommit(location, TableChange.ofAppend(files));
     var vectors =
-        DeletionVectors.writeVectors(
-            fixture.blobStore,
+        DeletionVectors.writeVectors(fixture.blobStore, BlobCache.DISABLED,
             directory.toString(),
             deletedRows.isEmpty() ? Map.of() : Map.of(files.getFirst().path(), deletedRows));
     return fixture.tableStore.prepareCommit(

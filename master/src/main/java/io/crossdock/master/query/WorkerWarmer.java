@@ -1,5 +1,10 @@
 package io.crossdock.master.query;
 
+import io.crossdock.plan.Split;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.cluster.Membership;
 import io.crossdock.protocol.WorkerMessage;
@@ -26,7 +31,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerWarmer implements Membership.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerWarmer.class);
-  private static final Duration MAX_DURATION = Duration.ofSeconds(20);
+  private static final Duration MAX_DURATION = Duration.ofSeconds(60);
+
+  /** A replay mostly waits for the caches of other workers and for its own stages. */
+  private static final int CONCURRENT_REPLAY_COUNT = 4;
 
   /** A replay has a scheduler of its own, whose only worker is the new one. */
   private record Replay(QueryScheduler scheduler, Thread thread) {}
@@ -118,17 +126,22 @@ public final class WorkerWarmer implements Membership.Listener {
   private void replayPlans(
       LiveWorker worker, List<JobPlan> plans, TaskSizer placement, QueryScheduler replayScheduler) {
     long startNanos = System.nanoTime();
-    int replayedCount = 0;
-    try {
-      for (JobPlan plan : plans) {
-        JobPlan share = plan.selectSplits(split -> placement.isPreferred(split, worker.name()));
+    AtomicInteger replayedCount = new AtomicInteger();
+    List<Callable<Integer>> queries = new ArrayList<>();
+    for (JobPlan plan : plans) {
+      queries.add(() -> {
+        JobPlan share =
+            removeDeletionVectors(plan.selectSplits(split -> placement.isPreferred(split, worker.name())));
         discardResult(
             replayScheduler.submitJob(
-                new JobSpec(jobIdGenerator.get(), WorkloadClass.INTERACTIVE, share, null)),
-            startNanos + maxDuration.toNanos());
-        replayedCount++;
-      }
-    } catch (TimeoutException | InterruptedException e) {
+                new JobSpec(jobIdGenerator.get(), WorkloadClass.INTERACTIVE, share, null)));
+        return replayedCount.incrementAndGet();
+      });
+    }
+    try (ExecutorService threads =
+        Executors.newFixedThreadPool(CONCURRENT_REPLAY_COUNT, Thread.ofVirtual().factory())) {
+      threads.invokeAll(queries, maxDuration.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
       LOGGER.debug("The warm-up of worker {} ends early", worker.name(), e);
     } finally {
       endWarmUp(worker);
@@ -136,19 +149,25 @@ public final class WorkerWarmer implements Membership.Listener {
     LOGGER.info(
         "Worker {} replayed {} of {} recent queries in {} ms",
         worker.name(),
-        replayedCount,
-        plans.size(),
+        replayedCount.get(), plans.size(),
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
   }
 
-  private static void discardResult(RunningJob job, long deadlineNanos)
-      throws InterruptedException, TimeoutException {
+  /** A view replaces its vectors at each checkpoint, so those of an earlier query are deleted. */
+  private static JobPlan removeDeletionVectors(JobPlan plan) {
+    Map<Integer, List<Split>> splitsByScanId = new HashMap<>();
+    plan.splitsByScanId().forEach((scanId, splits) -> splitsByScanId.put(scanId,
+        splits.stream().<Split>map(split -> new Split.File(((Split.File) split).file().withoutDeletionVector())).toList()));
+    return new JobPlan(plan.plan(), splitsByScanId, plan.keyBoundsByScanId(), plan.sizeFactor());
+  }
+
+  private static void discardResult(RunningJob job) throws InterruptedException {
     try {
       boolean hasOutput = false;
       do {
         hasOutput =
             job.requestNextOutput(hasOutput)
-                .get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                .get()
                 .isPresent();
       } while (hasOutput);
     } catch (ExecutionException e) {

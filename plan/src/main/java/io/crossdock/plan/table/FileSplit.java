@@ -45,6 +45,10 @@ public record FileSplit(
         null);
   }
 
+  public FileSplit withoutDeletionVector() {
+    return new FileSplit(path, fileSizeBytes, contentVersion, startOffset, endOffset, rowCount, null, projection, firstRowId, sequenceNumber);
+  }
+
   /** Returns a split of all rows of an immutable file that are not in {@code deletionVector}. */
   public static FileSplit ofFile(
       String path,
