@@ -349,7 +349,8 @@ class TableStoreTest {
         store.prepareCommit(
             createTable(Map.of()), TableChange.ofAppend(List.of(createFile("a", 0))));
     WrittenFile largeFile =
-        new WrittenFile("b", 1000, 1L << 33, List.of(), List.of(4L), createFile("b", 100).columns());
+        new WrittenFile(
+            "b", 1000, 1L << 33, List.of(), List.of(4L), createFile("b", 100).columns());
     String large = store.prepareCommit(small, TableChange.ofAppend(List.of(largeFile)));
 
     assertThat(planPaths(store, small, ComparisonOperator.EQUAL, 1)).containsExactly("a", "a");

@@ -30,7 +30,7 @@ public final class WorkerCommand implements Callable<Integer> {
 
   private static final int DISK_CACHE_DIVISOR = 4;
 
-  /** The cache's index is in the heap, and takes about 1/2,000 of the cached bytes. */
+  /** The cache's index is in the heap, with an entry for each 256 KiB to 8 MiB. */
   private static final int MAX_DISK_CACHE_BYTES_PER_POOL_BYTE = 64;
 
   @Mixin private NodeOptions node;

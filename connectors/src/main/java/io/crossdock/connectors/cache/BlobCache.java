@@ -34,12 +34,12 @@ public interface BlobCache {
         }
 
         @Override
-public CompletableFuture<Void> copyFromOwners(Blob blob, IoClass ioClass) {
-return CompletableFuture.allOf();
-}
+        public CompletableFuture<Void> copyFromOwners(Blob blob, IoClass ioClass) {
+          return CompletableFuture.allOf();
+        }
 
-@Override
-public boolean tryRead(
+        @Override
+        public boolean tryRead(
             Blob blob, long position, byte[] destination, int offset, int length) {
           return false;
         }

@@ -134,12 +134,17 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
   }
 
   @Override
-public CompletableFuture<Void> copyFromOwners(Blob blob, IoClass ioClass) {
-return fetcher.fetchPages(Section.ofMetadata(blob), Pages.coverRange(blob, 0, blob.sizeBytes()), PageFetcher.Mode.CACHED_ONLY, ioClass, "");
-}
+  public CompletableFuture<Void> copyFromOwners(Blob blob, IoClass ioClass) {
+    return fetcher.fetchPages(
+        Section.ofMetadata(blob),
+        Pages.coverRange(blob, 0, blob.sizeBytes()),
+        PageFetcher.Mode.CACHED_ONLY,
+        ioClass,
+        "");
+  }
 
-@Override
-public boolean tryRead(Blob blob, long position, byte[] destination, int offset, int length) {
+  @Override
+  public boolean tryRead(Blob blob, long position, byte[] destination, int offset, int length) {
     return disk.tryRead(blob, position, destination, offset, length);
   }
 

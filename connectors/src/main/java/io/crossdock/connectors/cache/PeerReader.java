@@ -99,7 +99,8 @@ final class PeerReader {
   }
 
   private static Lane selectLane(ReadPages request) {
-    return request.ioClass() == IoClass.QUERY && request.pages().length <= MAX_SHORT_REQUEST_PAGE_COUNT
+    return request.ioClass() == IoClass.QUERY
+            && request.pages().length <= MAX_SHORT_REQUEST_PAGE_COUNT
         ? Lane.SHORT_QUERY
         : Lanes.getLane(request.ioClass());
   }

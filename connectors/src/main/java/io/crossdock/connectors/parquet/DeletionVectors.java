@@ -2,12 +2,12 @@ package io.crossdock.connectors.parquet;
 
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.cache.BlobCache;
-import io.crossdock.storage.IoClass;
 import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WrittenDeletionVector;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.IoClass;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.ByteArrayOutputStream;
@@ -41,7 +41,10 @@ public final class DeletionVectors {
 
   /** Writes one durable file in {@code directory} for all of {@code positionsByDataFile}. */
   public static List<WrittenDeletionVector> writeVectors(
-      BlobStore blobStore, BlobCache diskCache, String directory, Map<String, RoaringBitmap> positionsByDataFile) {
+      BlobStore blobStore,
+      BlobCache diskCache,
+      String directory,
+      Map<String, RoaringBitmap> positionsByDataFile) {
     if (positionsByDataFile.isEmpty()) {
       return List.of();
     }
@@ -59,19 +62,21 @@ public final class DeletionVectors {
     });
     file.writeBytes(encodeFooter(locations));
     byte[] fileBytes = file.toByteArray();
-try { blobStore.writeAll(path, fileBytes);
+    try {
+      blobStore.writeAll(path, fileBytes);
     } catch (IOException failure) {
       throw new QueryException(
           SqlState.IO_ERROR, "could not write file %s: %s".formatted(path, failure), failure);
     }
     locations.values().forEach(location -> cacheVector(diskCache, location, fileBytes));
-List<WrittenDeletionVector> vectors = new ArrayList<>();
+    List<WrittenDeletionVector> vectors = new ArrayList<>();
     locations.forEach((dataFilePath, location) ->
         vectors.add(new WrittenDeletionVector(dataFilePath, location, file.size())));
     return vectors;
   }
 
-  private static void cacheVector(BlobCache diskCache, DeletionVectorLocation location, byte[] fileBytes) {
+  private static void cacheVector(
+      BlobCache diskCache, DeletionVectorLocation location, byte[] fileBytes) {
     BlobCache.FileCopy copy =
         diskCache.startWriteThrough(toCacheEntry(location).location(), 1, IoClass.CHECKPOINT);
     if (copy != null) {
@@ -130,7 +135,7 @@ List<WrittenDeletionVector> vectors = new ArrayList<>();
     byte[] bytes = new byte[location.length()];
     try (BlobReader reader = blobStore.openReader(location.path())) {
       reader.readFully(location.offset(), bytes, 0, bytes.length);
-return decodeVector(bytes, location);
+      return decodeVector(bytes, location);
     } catch (IOException failure) {
       throw new QueryException(
           SqlState.IO_ERROR,
@@ -139,28 +144,28 @@ return decodeVector(bytes, location);
     }
   }
 
-  static RoaringBitmap decodeVector(byte[] bytes, DeletionVectorLocation location) throws IOException {
-      ByteBuffer blob = ByteBuffer.wrap(bytes);
-      if (bytes.length < PAYLOAD_HEADER_BYTES + Integer.BYTES
-          || blob.getInt() != bytes.length - 2 * Integer.BYTES
-          || blob.getInt() != BLOB_MAGIC
-          || blob.getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes)) {
-        throw new QueryException(
-            SqlState.DATA_CORRUPTED,
-            "the deletion vector at offset %d of file %s is damaged"
-                .formatted(location.offset(), location.path()));
-      }
-      long bitmapCount = blob.order(ByteOrder.LITTLE_ENDIAN).getLong();
-      RoaringBitmap positions = new RoaringBitmap();
-      if (bitmapCount > 1 || (bitmapCount == 1 && blob.getInt() != 0)) {
-        throw QueryException.createUnsupported(
-            "deletion vectors with row positions of 2^32 or more");
-      }
-      if (bitmapCount == 1) {
-        positions.deserialize(blob);
-      }
-      return positions;
-}
+  static RoaringBitmap decodeVector(byte[] bytes, DeletionVectorLocation location)
+      throws IOException {
+    ByteBuffer blob = ByteBuffer.wrap(bytes);
+    if (bytes.length < PAYLOAD_HEADER_BYTES + Integer.BYTES
+        || blob.getInt() != bytes.length - 2 * Integer.BYTES
+        || blob.getInt() != BLOB_MAGIC
+        || blob.getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes)) {
+      throw new QueryException(
+          SqlState.DATA_CORRUPTED,
+          "the deletion vector at offset %d of file %s is damaged"
+              .formatted(location.offset(), location.path()));
+    }
+    long bitmapCount = blob.order(ByteOrder.LITTLE_ENDIAN).getLong();
+    RoaringBitmap positions = new RoaringBitmap();
+    if (bitmapCount > 1 || (bitmapCount == 1 && blob.getInt() != 0)) {
+      throw QueryException.createUnsupported("deletion vectors with row positions of 2^32 or more");
+    }
+    if (bitmapCount == 1) {
+      positions.deserialize(blob);
+    }
+    return positions;
+  }
 
   private static int computeChecksum(byte[] blob) {
     CRC32 checksum = new CRC32();

@@ -99,7 +99,8 @@ final class FileLoader {
         RoaringBitmap.class,
         () ->
             BlobStores.isRemote(location.path())
- ? readRemoteVector(location) : submitRead(false, () -> DeletionVectors.readVector(blobStore, location)),
+                ? readRemoteVector(location)
+                : submitRead(false, () -> DeletionVectors.readVector(blobStore, location)),
         RoaringBitmap::getLongSizeInBytes);
   }
 

@@ -334,7 +334,7 @@ class ClusterCacheTest {
     BlobCache.FileCopy copy =
         Objects.requireNonNull(node.cache().startWriteThrough(file.location(), 1, IoClass.BATCH));
     copy.appendBytes(contents, 0, 4);
-    copy.appendBytes(contents, 4, FILE_BYTES - 4);
+    copy.appendBytes(contents, 4, (int) file.sizeBytes() - 4);
     copy.finishFile(listSections(file).stream().map(Section::startOffset).toList());
   }
 
@@ -351,6 +351,22 @@ class ClusterCacheTest {
     assertThat(cache.startWriteThrough(createBlob("b").location(), 1, IoClass.CHECKPOINT)).isNull();
     cache.recordScan(listSections(blob).getFirst(), IoClass.QUERY);
     assertThat(cache.startWriteThrough(createBlob("b").location(), 1, IoClass.BATCH)).isNull();
+  }
+
+  @Test
+  void copiesASmallWrittenObjectFromItsOwnerAndNeverFetchesIt() throws Exception {
+    startNodes(4);
+    Blob small = new Blob(blob.location(), 40, 0);
+    nodes.getLast().cache().copyFromOwners(small, IoClass.QUERY).join();
+    writeFile(nodes.getFirst(), small);
+    waitUntilCached(listOwners(Section.ofMetadata(small)).getFirst(), new Section(small, 0, 40));
+    for (Node node : nodes) {
+      byte[] bytes = new byte[40];
+      node.cache().copyFromOwners(small, IoClass.QUERY).join();
+      assertThat(node.cache().tryRead(small, 0, bytes, 0, 40)).isTrue();
+      assertThat(bytes).isEqualTo(Arrays.copyOf(contents, 40));
+    }
+    assertThat(storeRequestCount).hasValue(0);
   }
 
   @Test

@@ -1,11 +1,11 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.connectors.cache.BlobCache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
+import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WrittenFile;
@@ -70,7 +70,11 @@ class PyIcebergTest {
                     file.path(),
                     RoaringBitmap.bitmapOf(random.ints(100, 0, (int) file.rowCount()).toArray())));
         var vectors =
-            DeletionVectors.writeVectors(fixture.blobStore, BlobCache.DISABLED, directory.resolve("table/data").toString(), deletedRows);
+            DeletionVectors.writeVectors(
+                fixture.blobStore,
+                BlobCache.DISABLED,
+                directory.resolve("table/data").toString(),
+                deletedRows);
         location =
             fixture.tableStore.prepareCommit(
                 location,

@@ -1,9 +1,9 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.connectors.cache.BlobCache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.catalog.TableChange;
+import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.execution.expression.RowFilter;
 import io.crossdock.plan.Column;
@@ -116,7 +116,9 @@ class ScanFilterTest {
             fixture.tableStore.loadTable(location).createWriteTarget("w"), table.batches());
     location = fixture.tableStore.prepareCommit(location, TableChange.ofAppend(files));
     var vectors =
-        DeletionVectors.writeVectors(fixture.blobStore, BlobCache.DISABLED,
+        DeletionVectors.writeVectors(
+            fixture.blobStore,
+            BlobCache.DISABLED,
             directory.toString(),
             deletedRows.isEmpty() ? Map.of() : Map.of(files.getFirst().path(), deletedRows));
     return fixture.tableStore.prepareCommit(

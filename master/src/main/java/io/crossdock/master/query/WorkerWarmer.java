@@ -1,12 +1,8 @@
 package io.crossdock.master.query;
 
-import io.crossdock.plan.Split;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.cluster.Membership;
+import io.crossdock.plan.Split;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.storage.Defence;
 import io.crossdock.vector.WorkloadClass;
@@ -15,10 +11,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -131,7 +130,8 @@ public final class WorkerWarmer implements Membership.Listener {
     for (JobPlan plan : plans) {
       queries.add(() -> {
         JobPlan share =
-            removeDeletionVectors(plan.selectSplits(split -> placement.isPreferred(split, worker.name())));
+            removeDeletionVectors(
+                plan.selectSplits(split -> placement.isPreferred(split, worker.name())));
         discardResult(
             replayScheduler.submitJob(
                 new JobSpec(jobIdGenerator.get(), WorkloadClass.INTERACTIVE, share, null)));
@@ -149,15 +149,22 @@ public final class WorkerWarmer implements Membership.Listener {
     LOGGER.info(
         "Worker {} replayed {} of {} recent queries in {} ms",
         worker.name(),
-        replayedCount.get(), plans.size(),
+        replayedCount.get(),
+        plans.size(),
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
   }
 
   /** A view replaces its vectors at each checkpoint, so those of an earlier query are deleted. */
   private static JobPlan removeDeletionVectors(JobPlan plan) {
     Map<Integer, List<Split>> splitsByScanId = new HashMap<>();
-    plan.splitsByScanId().forEach((scanId, splits) -> splitsByScanId.put(scanId,
-        splits.stream().<Split>map(split -> new Split.File(((Split.File) split).file().withoutDeletionVector())).toList()));
+    plan.splitsByScanId()
+        .forEach((scanId, splits) ->
+            splitsByScanId.put(
+                scanId,
+                splits.stream()
+                    .<Split>map(split ->
+                        new Split.File(((Split.File) split).file().withoutDeletionVector()))
+                    .toList()));
     return new JobPlan(plan.plan(), splitsByScanId, plan.keyBoundsByScanId(), plan.sizeFactor());
   }
 
@@ -165,10 +172,7 @@ public final class WorkerWarmer implements Membership.Listener {
     try {
       boolean hasOutput = false;
       do {
-        hasOutput =
-            job.requestNextOutput(hasOutput)
-                .get()
-                .isPresent();
+        hasOutput = job.requestNextOutput(hasOutput).get().isPresent();
       } while (hasOutput);
     } catch (ExecutionException e) {
       // The plan's snapshot is no longer pinned, so its files may have been deleted.

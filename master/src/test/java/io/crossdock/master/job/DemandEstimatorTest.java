@@ -1,5 +1,7 @@
 package io.crossdock.master.job;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.master.query.JobPlan;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.DistributedPlan;
@@ -15,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class DemandEstimatorTest {
   private static final String REMOTE_PATH = "s3://bucket/file";
@@ -50,7 +51,8 @@ class DemandEstimatorTest {
     List<Column> outputs = columns.stream().map(PlanNode.ScanColumn::column).toList();
     PlanNode scan =
         new PlanNode.TableScan(0, new ScanSource.ParquetFiles(path), columns, null, outputs, false);
-    Stage stage = new Stage(0, scan, partitionCount > 1 ? outputs : List.of(), partitionCount, false);
+    Stage stage =
+        new Stage(0, scan, partitionCount > 1 ? outputs : List.of(), partitionCount, false);
     return new JobPlan(
         new DistributedPlan(List.of(stage), null),
         Map.of(0, List.of(new Split.File(FileSplit.ofFile(path, 1, 1000, null)))),

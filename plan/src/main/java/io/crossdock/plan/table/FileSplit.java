@@ -46,7 +46,17 @@ public record FileSplit(
   }
 
   public FileSplit withoutDeletionVector() {
-    return new FileSplit(path, fileSizeBytes, contentVersion, startOffset, endOffset, rowCount, null, projection, firstRowId, sequenceNumber);
+    return new FileSplit(
+        path,
+        fileSizeBytes,
+        contentVersion,
+        startOffset,
+        endOffset,
+        rowCount,
+        null,
+        projection,
+        firstRowId,
+        sequenceNumber);
   }
 
   /** Returns a split of all rows of an immutable file that are not in {@code deletionVector}. */

@@ -90,7 +90,9 @@ final class ViewWriter implements ViewSink {
     Callable<List<WrittenDeletionVector>> write =
         () -> {
           List<WrittenDeletionVector> vectors =
-              DeletionVectors.writeVectors(worker.blobStore(), worker.connectors().getDiskCache(),
+              DeletionVectors.writeVectors(
+                  worker.blobStore(),
+                  worker.connectors().getDiskCache(),
                   getTarget(table, checkpointId).directory(),
                   Maps.transformValues(positionsByPath, BitSetUtil::bitmapOf));
           updateChanges(table, changes -> changes.deletionVectors().addAll(vectors));
