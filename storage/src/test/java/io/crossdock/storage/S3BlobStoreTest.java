@@ -122,7 +122,7 @@ class S3BlobStoreTest {
 
   @Test
   void deletesTenObjectsPerRequest() throws IOException {
-    IntStream.range(0, 201).forEach(index -> server.objects.put("key-" + index, new byte[1]));
+    IntStream.range(0, 2001).forEach(index -> server.objects.put("key-" + index, new byte[1]));
     store.deleteAll(server.objects.keySet().stream().map(key -> "s3://bucket/" + key).toList());
     assertThat(server.objects).isEmpty();
     assertThat(server.batchDeletionCount).hasValue(201);
