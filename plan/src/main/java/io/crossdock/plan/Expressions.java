@@ -33,6 +33,12 @@ public final class Expressions {
         : conjunct;
   }
 
+  /** Returns {@code value} where {@code condition} is true, and otherwise NULL. */
+  public static Expression selectIf(Expression condition, Expression value) {
+    return new Expression.Case(
+        List.of(new Expression.When(condition, value)), Expression.Literal.ofNull(value.type()));
+  }
+
   public static @Nullable Expression combineConjuncts(Collection<Expression> conjuncts) {
     return switch (conjuncts.size()) {
       case 0 -> null;

@@ -24,6 +24,13 @@ import org.jspecify.annotations.Nullable;
  * GROUP} column.
  */
 public final class AggregateRegistry {
+  /**
+   * The mergeable form of percentiles, which only the optimizer calls. Its arguments are a column
+   * of physical type INT, LONG or DOUBLE, and then literals: whether the order ascends, and for
+   * each percentile its fraction and whether it interpolates.
+   */
+  public static final String SELECT_PERCENTILES = "select_percentiles";
+
   private static final List<DataType> DOUBLE_PAIR = List.of(DataType.DOUBLE, DataType.DOUBLE);
 
   /** A resolved function and the factory of its accumulators. */
@@ -342,6 +349,14 @@ public final class AggregateRegistry {
   }
 
   private static Binding resolveBinding(String name, List<DataType> types) {
+    if (name.equals(SELECT_PERCENTILES)) {
+      return bind(
+          name,
+          types,
+          DataType.ofArray(types.getFirst()),
+          PercentileAccumulator.STATE_TYPES,
+          options -> new PercentileAccumulator(options.arguments()));
+    }
     Resolver resolver = RESOLVERS.get(name);
     Binding binding = resolver == null ? null : resolver.resolveTypes(name, types);
     if (binding == null) {

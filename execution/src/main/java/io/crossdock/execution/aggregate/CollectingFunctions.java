@@ -101,11 +101,7 @@ final class CollectingFunctions {
       return;
     }
     double fraction = checkFraction(fractions.getDouble(fractionRow));
-    if (!interpolates) {
-      results.appendRow(values, rows[Math.max(0, (int) Math.ceil(fraction * rows.length) - 1)]);
-      return;
-    }
-    double position = fraction * (rows.length - 1);
+    double position = findPercentilePosition(fraction, rows.length, interpolates);
     int lowerRow = rows[(int) Math.floor(position)];
     int upperRow = rows[(int) Math.ceil(position)];
     double weight = position - Math.floor(position);
@@ -113,11 +109,27 @@ final class CollectingFunctions {
       results.appendRow(values, lowerRow);
     } else if (results instanceof DoubleVector doubles) {
       doubles.appendDouble(
-          values.getDouble(lowerRow)
-              + weight * (values.getDouble(upperRow) - values.getDouble(lowerRow)));
+          interpolateValues(values.getDouble(lowerRow), values.getDouble(upperRow), position));
     } else {
       appendInterpolatedInterval(values, lowerRow, upperRow, weight, (Int128Vector) results);
     }
+  }
+
+  /**
+   * Returns an index into {@code count} sorted values, which is an integer unless it {@code
+   * interpolates}.
+   */
+  static double findPercentilePosition(double fraction, int count, boolean interpolates) {
+    return interpolates ? fraction * (count - 1) : Math.max(0, Math.ceil(fraction * count) - 1);
+  }
+
+  /**
+   * {@code lower} and {@code upper} are the values at the floor and the ceiling of {@code
+   * position}.
+   */
+  static double interpolateValues(double lower, double upper, double position) {
+    double weight = position - Math.floor(position);
+    return weight == 0 ? lower : lower + weight * (upper - lower);
   }
 
   /** As in PostgreSQL, the fraction of a scaled field moves to the next smaller field. */

@@ -1,5 +1,6 @@
 package io.crossdock.execution.join;
 
+import io.crossdock.execution.sort.Pivots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -73,13 +74,9 @@ final class RangeIndex {
   }
 
   private static int computeSkipMask(long sortKey, long key, boolean skipsEqual) {
-    return skipsEqual ? ~computeLessMask(key, sortKey) : computeLessMask(sortKey, key);
-  }
-
-  /** Returns -1 if {@code left < right} and otherwise 0, without a branch. */
-  private static int computeLessMask(long left, long right) {
-    long difference = left - right;
-    return (int) ((difference ^ ((left ^ right) & (difference ^ left))) >> 63);
+    return skipsEqual
+        ? ~Pivots.computeLessMask(key, sortKey)
+        : Pivots.computeLessMask(sortKey, key);
   }
 
   /**

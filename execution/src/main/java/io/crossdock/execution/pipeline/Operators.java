@@ -42,7 +42,7 @@ public final class Operators {
       case PlanNode.TimeWindow window -> new TimeWindowOperator(window);
       case PlanNode.Sort sort -> new SortOperator(sort, context);
       case PlanNode.TopN topN -> new TopNOperator(topN, context);
-      case PlanNode.Window window -> new WindowOperator(window, context);
+      case PlanNode.Window window -> new WindowOperator(window, null, context);
       case PlanNode.TableScan _,
           PlanNode.ExchangeRead _,
           PlanNode.Values _,

@@ -13,9 +13,12 @@ import io.crossdock.execution.operator.Pipeline;
 import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SlicingSource;
 import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.execution.window.WindowOperator;
 import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.RankBound;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,6 +33,7 @@ public final class PlanCompiler {
   private final SharedJoinBuilds sharedBuilds;
   private final OperatorContext context;
   private final OperatorProfiler profiler = new OperatorProfiler();
+  private final IdentityHashMap<PlanNode.Window, RankBound> rankBounds = new IdentityHashMap<>();
 
   public PlanCompiler(
       TaskOperatorFactory factory, SharedJoinBuilds sharedBuilds, OperatorContext context) {
@@ -76,6 +80,10 @@ public final class PlanCompiler {
       case PlanNode.ExchangeRead read -> factory.createExchangeRead(read);
       case PlanNode.Values values -> BatchSource.ofValues(values);
       case PlanNode.Join join -> createJoin(join, filters);
+      case PlanNode.Window window ->
+          appendOperator(
+              createSlicedInput(window, 0, filters),
+              () -> new WindowOperator(window, rankBounds.get(window), context));
       case PlanNode.UnionAll union ->
           SequentialSource.concatenate(
               IntStream.range(0, union.inputs().size())
@@ -111,6 +119,10 @@ public final class PlanCompiler {
   }
 
   private SourceOperator createInput(PlanNode node, int inputIndex, List<RuntimeFilter> filters) {
+    RankBound bound = node instanceof PlanNode.Filter filter ? RankBound.findBound(filter) : null;
+    if (bound != null) {
+      rankBounds.put(bound.window(), bound);
+    }
     return createSource(
         node.getInputs().get(inputIndex),
         RuntimeFilterPushdown.pushFilters(node, inputIndex, filters));

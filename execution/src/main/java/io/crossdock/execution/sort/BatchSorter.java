@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -31,8 +30,6 @@ public final class BatchSorter {
 
   /** A longer range is partitioned before it is sorted, so that no step takes long. */
   private static final int MAX_STEP_ROW_COUNT = 1 << 19;
-
-  private static final int PIVOT_SAMPLE_SIZE = 31;
 
   /** A stack, so that a step's own steps precede those that were pending before it. */
   private final Deque<Runnable> pendingSteps = new ArrayDeque<>();
@@ -250,7 +247,8 @@ public final class BatchSorter {
 
   private void sortWords(int from, int to) {
     if (to - from > MAX_STEP_ROW_COUNT) {
-      int split = partitionWords(from, to);
+      // Packed words are distinct, so neither part is empty.
+      int split = Pivots.partitionBelow(words, from, to, Pivots.sampleMedian(words, from, to));
       pendingSteps.push(() -> sortWords(split, to));
       pendingSteps.push(() -> sortWords(from, split));
       return;
@@ -259,27 +257,6 @@ public final class BatchSorter {
     for (int i = from; i < to; i++) {
       rows[i] = (int) (words[i] & ((1L << indexBits) - 1));
     }
-  }
-
-  /**
-   * Moves the words below a sampled median to the front, and returns their end. Packed words are
-   * distinct, so neither part is empty.
-   */
-  private int partitionWords(int from, int to) {
-    long[] sample = new long[PIVOT_SAMPLE_SIZE];
-    int stride = (to - from) / sample.length;
-    Arrays.setAll(
-        sample, i -> words[from + i * stride + ThreadLocalRandom.current().nextInt(stride)]);
-    Arrays.sort(sample);
-    long pivot = sample[sample.length / 2];
-    int split = from;
-    for (int i = from; i < to; i++) {
-      long word = words[i];
-      words[i] = words[split];
-      words[split] = word;
-      split += word < pivot ? 1 : 0;
-    }
-    return split;
   }
 
   /** Moves the NULL rows to one end, and returns the index at which the second part starts. */

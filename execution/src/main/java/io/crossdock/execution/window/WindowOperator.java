@@ -6,11 +6,11 @@ import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.OperatorMemory;
 import io.crossdock.execution.operator.Resources;
-import io.crossdock.execution.sort.SortOperator;
+import io.crossdock.execution.sort.PartitionSorter;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.SortKey;
+import io.crossdock.plan.RankBound;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
@@ -18,7 +18,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +29,7 @@ public final class WindowOperator implements Operator {
   private final List<DataType> types;
   private final int[] partitionColumns;
   private final WindowCalls calls;
-  private final SortOperator sort;
+  private final PartitionSorter sort;
   private final OperatorMemory memory;
   // The sorted rows that have not been returned. Among the first markedCount, startsPartition
   // is true where a row after the first starts a partition.
@@ -43,19 +42,20 @@ public final class WindowOperator implements Operator {
   // Precedes the queued rows. Until it is sealed, the first of them belongs to it.
   private @Nullable SpilledPartition spilled;
 
-  public WindowOperator(PlanNode.Window node, OperatorContext context) {
+  /**
+   * With a {@code bound}, rows whose rank exceeds it may be omitted or have a lower rank that still
+   * does.
+   */
+  public WindowOperator(PlanNode.Window node, @Nullable RankBound bound, OperatorContext context) {
     this.context = context;
     List<Column> columns = node.input().getOutputColumns();
     types = ColumnLayout.getTypes(columns);
     partitionColumns = ColumnLayout.getIndexes(columns, node.partitionKeys());
     calls = new WindowCalls(node, context.getEvaluationContext());
     rows = new RowQueue(types);
-    List<SortKey> keys =
-        Stream.concat(
-                node.partitionKeys().stream().map(SortKey::ofAscending), node.sortKeys().stream())
-            .toList();
+
     boolean breaksTies = node.calls().stream().anyMatch(WindowOperator::dependsOnPeerOrder);
-    sort = new SortOperator(columns, keys, breaksTies, Long.MAX_VALUE, context);
+    sort = new PartitionSorter(node, breaksTies, bound, context);
     memory = new OperatorMemory(context);
   }
 

@@ -31,13 +31,6 @@ import org.apache.calcite.rex.RexSubQuery;
 /** Adds a window function to the plan over which it is evaluated. */
 final class WindowConverter {
 
-  static final WindowCall.Frame WHOLE_PARTITION =
-      new WindowCall.Frame(
-          WindowCall.FrameMode.ROWS,
-          new WindowCall.Bound(BoundKind.UNBOUNDED_PRECEDING, null),
-          new WindowCall.Bound(BoundKind.UNBOUNDED_FOLLOWING, null),
-          WindowCall.Exclusion.NO_OTHERS);
-
   private final QueryContext context;
   private final PlanBuilder builder;
   private final ExpressionConverter converter;
@@ -98,7 +91,7 @@ final class WindowConverter {
             new WindowCall(output, function.name(), arguments, null, false, frame))) {
       sortKeys = inputOrder;
       // Without ORDER BY all rows are peers, so a RANGE frame is the whole partition.
-      frame = frame.mode() == WindowCall.FrameMode.ROWS ? frame : WHOLE_PARTITION;
+      frame = frame.mode() == WindowCall.FrameMode.ROWS ? frame : LogicalNodes.WHOLE_PARTITION;
     }
     builder.addWindowCall(
         partitionKeys,

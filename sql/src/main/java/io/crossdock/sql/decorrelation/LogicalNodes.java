@@ -31,6 +31,13 @@ public final class LogicalNodes {
           new WindowCall.Bound(WindowCall.BoundKind.CURRENT_ROW, null),
           WindowCall.Exclusion.NO_OTHERS);
 
+  public static final WindowCall.Frame WHOLE_PARTITION =
+      new WindowCall.Frame(
+          WindowCall.FrameMode.ROWS,
+          new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, null),
+          new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_FOLLOWING, null),
+          WindowCall.Exclusion.NO_OTHERS);
+
   /** The input of a select without FROM. */
   public static final PlanNode SINGLE_ROW = new PlanNode.Values(List.of(), List.of(List.of()));
 

@@ -70,7 +70,9 @@ public final class Optimizer {
 
   private PlanNode planOperators(PlanNode plan, CardinalityEstimator estimator) {
     PlanNode result =
-        new DistinctAggregateRewriter(idAllocator).rewritePlan(planJoins(plan, estimator));
+        new PercentileRewriter(estimator, settings, idAllocator)
+            .rewritePlan(planJoins(plan, estimator));
+    result = new DistinctAggregateRewriter(idAllocator).rewritePlan(result);
     result = ColumnPruner.prunePlan(Plans.selectColumns(result, plan.getOutputColumns()));
     return settings.isEnabled(Rewrite.AGGREGATION_PUSHDOWN)
         ? new AggregationPushdown(estimator, new CostModel(settings), idAllocator)

@@ -2,54 +2,33 @@ package io.crossdock.sql.optimizer;
 
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
-import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Comparison;
 import io.crossdock.plan.Expression.Literal;
-import io.crossdock.plan.Expressions;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Filter;
 import io.crossdock.plan.PlanNode.Project;
 import io.crossdock.plan.PlanNode.TopN;
 import io.crossdock.plan.PlanNode.Window;
+import io.crossdock.plan.RankBound;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.ScalarValue.LongValue;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A filter such as {@code rank <= 10} on a window of ranking functions. It keeps a prefix of each
- * partition, and a row's rank among some of the rows is at most its rank among all. So each task
- * can drop the rows beyond its own prefixes before they are shuffled, and the ranks of the rows
- * that pass the filter stay the same.
+ * The partial step of a {@link RankBound}. The bound keeps a prefix of each partition, and a row's
+ * rank among some of the rows is at most its rank among all. So each task can drop the rows beyond
+ * its own prefixes before they are shuffled, and the ranks of the rows that pass the filter stay
+ * the same.
  */
 record RankLimit(Window window, WindowCall call, long maxRank) {
-  private static final Set<String> RANKING_FUNCTIONS = Set.of("row_number", "rank", "dense_rank");
-  private static final Set<ComparisonOperator> UPPER_BOUNDS =
-      Set.of(ComparisonOperator.LESS, ComparisonOperator.LESS_OR_EQUAL, ComparisonOperator.EQUAL);
-
   /** A task sorts its rows once more, which must remove most of them. */
   private static final double MIN_REDUCTION = 10;
 
   static @Nullable RankLimit findLimit(Filter filter) {
-    if (!(filter.input() instanceof Window window)
-        || window.sortKeys().isEmpty()
-        || !window.calls().stream().allMatch(call -> RANKING_FUNCTIONS.contains(call.name()))) {
-      return null;
-    }
-    for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
-      for (WindowCall call : window.calls()) {
-        if (conjunct instanceof Comparison(var operator, Column column, Literal(_, LongValue bound))
-            && column.equals(call.output())
-            && UPPER_BOUNDS.contains(operator)
-            && bound.value() > 0) {
-          return new RankLimit(window, call, bound.value());
-        }
-      }
-    }
-    return null;
+    RankBound bound = RankBound.findBound(filter);
+    return bound == null ? null : new RankLimit(bound.window(), bound.call(), bound.maxRank());
   }
 
   boolean isSelective(CardinalityEstimator estimator, CostModel costModel) {

@@ -276,7 +276,9 @@ final class StagePlanner {
   private boolean prefersSingleFinalStep(Aggregate aggregate) {
     return aggregate.groupKeys().isEmpty()
         || costModel.prefersSingleFinalStep(
-            estimator.getRowCount(aggregate), estimator.getRowCount(aggregate.input()));
+            estimator.getRowCount(
+                PercentileRewriter.collectsValues(aggregate) ? aggregate.input() : aggregate),
+            estimator.getRowCount(aggregate.input()));
   }
 
   /** Plans the build side first, as a stage of its own if it reduces scans of the probe side. */
