@@ -1,5 +1,6 @@
 package io.crossdock.vector;
 
+import java.util.stream.IntStream;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
@@ -14,7 +15,11 @@ public final class Quotients {
   private static final int GROUP_DIGITS = 4;
   private static final int MAX_SHIFT = DataType.MAX_LONG_PRECISION;
 
-  private Quotients() {}
+  private static final int MAX_DIVIDEND_HIGH_BITS = 46;
+private static final int MAX_DIVISOR_BITS = 60;
+private static final double[] INVERSE_POWERS_OF_TWO = IntStream.range(0, Long.SIZE).mapToDouble(exponent -> Math.scalb(1.0, -exponent)).toArray();
+
+private Quotients() {}
 
   /** Returns the power of 10,000 of the first nonzero group of four digits; 0 for zero. */
   public static int getWeight(BigDecimal value) {
@@ -59,7 +64,7 @@ public final class Quotients {
     }
   }
 
-  /** Returns false if the division needs more than 128 bits. */
+  /** Returns false if the division needs more than 110 bits. */
   private static boolean tryAppendQuotient(
       BytesVector vector, long dividend, int dividendScale, long divisor, int divisorScale) {
     long numerator = Math.abs(dividend);
@@ -86,10 +91,16 @@ public final class Quotients {
     long factor = Decimals.getPowerOfTen(shift - firstShift);
     long high = Math.multiplyHigh(numerator, factor);
     long low = numerator * factor;
-    // Adding half of the divisor turns truncation into rounding.
-    high += Decimals.computeCarry(low, denominator / 2);
-    low = divideUnsigned(high % denominator, low + denominator / 2, denominator);
-    high /= denominator;
+if (high >>> MAX_DIVIDEND_HIGH_BITS != 0 || denominator >>> MAX_DIVISOR_BITS != 0) { return false; }
+// A floating-point quotient has 48 correct bits, so the low words determine its remainder.
+double estimate = (double) numerator * (double) factor / (double) denominator * (1 - 0x1p-49);
+int exponent = Math.max(0, Math.getExponent(estimate) - MAX_DIVISOR_BITS);
+long significand = (long) (estimate * INVERSE_POWERS_OF_TWO[exponent]);
+long estimateLow = significand << exponent;
+// Adding half of the divisor turns truncation into rounding.
+long correction = (low - estimateLow * denominator + denominator / 2) / denominator;
+high = (significand >>> 1 >>> (63 - exponent)) + Decimals.computeCarry(estimateLow, correction);
+low = estimateLow + correction;
     if ((dividend ^ divisor) < 0) {
       ScaledDecimals.appendUnscaled(vector, Decimals.negateHigh(high, low), -low, scale);
     } else {
@@ -116,32 +127,4 @@ public final class Quotients {
         : value / Decimals.getPowerOfTen(digitCount);
   }
 
-  /** Divides an unsigned 128-bit integer whose high word is less than {@code divisor}. */
-  private static long divideUnsigned(long high, long low, long divisor) {
-    if (high == 0) {
-      return Long.divideUnsigned(low, divisor);
-    }
-    // Schoolbook division in base 2^32 with a normalized divisor.
-    int shift = Long.numberOfLeadingZeros(divisor);
-    long normalized = divisor << shift;
-    long top = (high << shift) | (low >>> (Long.SIZE - shift));
-    long bottom = low << shift;
-    long firstDigit = computeQuotientDigit(top, bottom >>> 32, normalized);
-    long remainder = ((top << 32) | (bottom >>> 32)) - firstDigit * normalized;
-    return (firstDigit << 32) | computeQuotientDigit(remainder, bottom & 0xFFFFFFFFL, normalized);
-  }
-
-  private static long computeQuotientDigit(long top, long nextDigit, long divisor) {
-    long divisorHigh = divisor >>> 32;
-    long digit = Long.divideUnsigned(top, divisorHigh);
-    long remainder = top - digit * divisorHigh;
-    while (remainder >>> 32 == 0
-        && (digit >>> 32 != 0
-            || Long.compareUnsigned(digit * (divisor & 0xFFFFFFFFL), (remainder << 32) | nextDigit)
-                > 0)) {
-      digit--;
-      remainder += divisorHigh;
-    }
-    return digit;
-  }
 }

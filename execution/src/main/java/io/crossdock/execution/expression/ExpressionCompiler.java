@@ -1,5 +1,7 @@
 package io.crossdock.execution.expression;
 
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.vector.TypeKind;
 import io.crossdock.execution.function.BoundKernel;
 import io.crossdock.execution.function.Casts;
 import io.crossdock.execution.function.Comparisons;
@@ -86,7 +88,8 @@ public final class ExpressionCompiler {
       case Expression.Cast cast ->
           createKernelEvaluator(
               cast, Casts.bindKernel(cast.operand().type(), cast.type(), context));
-      case Expression.Comparison comparison ->
+      case Expression.Comparison comparison when comparison.left().type().isUnconstrainedNumeric() && comparison.operator() != ComparisonOperator.NOT_DISTINCT -> createKernelEvaluator(comparison.mapChildren(ExpressionCompiler::removeExactCast), Comparisons.bindDecimalKernel(comparison.operator()));
+case Expression.Comparison comparison ->
           createKernelEvaluator(
               prepareOperands(comparison), Comparisons.bindKernel(comparison.operator()));
       case Expression.InList list ->
@@ -263,7 +266,10 @@ public final class ExpressionCompiler {
                 : operand);
   }
 
-  private static boolean isLimitedWidening(Expression expression) {
+  /** Requires an operand of unconstrained NUMERIC, which holds any exact number unchanged. */
+private static Expression removeExactCast(Expression operand) { return operand instanceof Expression.Cast(Expression value, _) && (value.type().isInteger() || value.type().kind() == TypeKind.NUMERIC) ? value : operand; }
+
+private static boolean isLimitedWidening(Expression expression) {
     return expression instanceof Expression.Cast(Expression operand, DataType type)
         && type.precision() == DataType.MAX_PRECISION
         && operand.type().precision() > 0

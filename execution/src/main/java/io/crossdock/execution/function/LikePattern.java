@@ -57,11 +57,11 @@ final class LikePattern {
     String signature = "text, text, text? -> boolean";
     table
         .define("like, ~~", "`string LIKE pattern [ESCAPE character]`.")
-        .add(signature, site -> createKernel(site, false), DENSE);
+        .add(signature, site -> createKernel(site, false));
     table
         .define(
             "ilike, ~~*", "`string ILIKE pattern [ESCAPE character]`: `LIKE` that ignores case.")
-        .add(signature, site -> createKernel(site, true), DENSE);
+        .add(signature, site -> createKernel(site, true));
   }
 
   /** Returns the code point of an {@code ESCAPE} clause, or -1 if it is empty. */

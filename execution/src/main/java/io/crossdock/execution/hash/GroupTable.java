@@ -29,7 +29,9 @@ public final class GroupTable {
    */
   private static final int MAX_INTERNED_VALUE_COUNT = 1 << 15;
 
-  private enum Mode {
+  private static final int MIN_SAMPLE_VALUE_COUNT = 1 << 10;
+
+private enum Mode {
     UNDECIDED,
     /** One dense code indexes an array. */
     ARRAY,
@@ -50,7 +52,7 @@ public final class GroupTable {
   private final ArrayLimits limits;
   private final GroupKeys keys;
   private final KeyLookup lookup;
-  private boolean allowsPages;
+  private boolean allowsPages; private boolean avoidsInterning;
   private Mode mode = Mode.UNDECIDED;
   private @Nullable KeyPacking packing;
   private HashIndex index = new HashIndex();
@@ -225,9 +227,10 @@ public final class GroupTable {
 
   /** Removes all groups and keeps the arrays for reuse. */
   public void clear() {
-    keys.clear();
-    discardInternedValues();
-    mode = Mode.UNDECIDED;
+    // The next rows, such as another hash partition, probably resemble these.
+avoidsInterning |= isInterningWasteful(Math.max(MIN_SAMPLE_VALUE_COUNT, getGroupCount() / 4));
+keys.clear(); discardInternedValues(); mode = avoidsInterning ? Mode.UNPACKED : Mode.UNDECIDED;
+if (avoidsInterning) { index.clear(); }
     packing = null;
     wordTable = null;
     pagedIndex = null;
@@ -288,7 +291,7 @@ public final class GroupTable {
     }
     List<ColumnVector> integerKeys = lookup.internKeys(keyColumns, rowCount, true);
     int groupBound = getGroupCount() + rowCount;
-    if (isInterningWasteful()) {
+    if (isInterningWasteful(MAX_INTERNED_VALUE_COUNT)) { avoidsInterning = true;
       rebuildIndex(null, groupBound);
       return integerKeys;
     }
@@ -380,10 +383,10 @@ public final class GroupTable {
     return candidate.getCodeBits() <= index.getTagBits(groupCount) ? Mode.TAGGED : Mode.WORDS;
   }
 
-  private boolean isInterningWasteful() {
+  private boolean isInterningWasteful(int maxValueCount) {
     for (ValueInterner interner : lookup.interners) {
       if (interner != null
-          && interner.getValues().getSize() > MAX_INTERNED_VALUE_COUNT
+          && interner.getValues().getSize() > maxValueCount
           && !interner.isCacheEffective()) {
         return true;
       }

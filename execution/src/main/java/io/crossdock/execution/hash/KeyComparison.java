@@ -15,7 +15,7 @@ import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /** Compares a column of a batch with the stored keys of the rows' candidate groups. */
-final class KeyComparison {
+public final class KeyComparison {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -29,7 +29,7 @@ final class KeyComparison {
       ColumnVector column, FlatVector stored, int[] groupIds, int rowCount, long[] differences) {
     FlatVector base = column.getBase();
     int[] indexes = column instanceof DictionaryVector dictionary ? dictionary.getIndexes() : null;
-    if (base.mayHaveNulls() || stored.mayHaveNulls() || column instanceof ConstantVector) {
+    if (base instanceof BytesVector bytes && bytes.getType().hasByteOrder() && !(column instanceof ConstantVector)) { compareBytes(bytes, indexes, (BytesVector) stored, groupIds, rowCount, differences); } else if (base.mayHaveNulls() || stored.mayHaveNulls() || column instanceof ConstantVector) {
       compareValues(column, stored, groupIds, rowCount, differences);
     } else if (base instanceof LongVector longs) {
       compareLongs(
@@ -47,8 +47,7 @@ final class KeyComparison {
           groupIds,
           rowCount,
           differences);
-    } else if (base instanceof BytesVector bytes && bytes.getType().hasByteOrder()) {
-      compareBytes(bytes, indexes, (BytesVector) stored, groupIds, rowCount, differences);
+    
     } else {
       compareValues(column, stored, groupIds, rowCount, differences);
     }
@@ -87,27 +86,19 @@ final class KeyComparison {
       int[] groupIds,
       int rowCount,
       long[] differences) {
-    int[] starts = values.getStarts();
-    int[] lengths = values.getLengths();
-    int[] storedStarts = stored.getStarts();
-    int[] storedLengths = stored.getLengths();
-    stored.prefetchValues(groupIds, 0, rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      int groupId = groupIds[row];
-      if (groupId >= 0) {
-        int index = indexes == null ? row : indexes[row];
-        differences[row] |=
-            lengths[index] != storedLengths[groupId]
-                ? 1
-                : compareRanges(
-                    values.getData(),
-                    starts[index],
-                    stored.getData(),
-                    storedStarts[groupId],
-                    lengths[index]);
-      }
-    }
-  }
+stored.prefetchValues(groupIds, 0, rowCount);
+for (int row = 0; row < rowCount; row++) {
+int groupId = groupIds[row];
+if (groupId >= 0) {
+int index = indexes == null ? row : indexes[row];
+differences[row] |= values.isNull(index) || stored.isNull(groupId) ? Boolean.compare(values.isNull(index), stored.isNull(groupId)) : compareStrings(values, index, stored, groupId);
+}}}
+
+/** Returns 0 if two non-NULL rows have equal bytes. */
+public static long compareStrings(BytesVector left, int leftRow, BytesVector right, int rightRow) {
+int length = left.getLengths()[leftRow];
+return length != right.getLengths()[rightRow] ? 1 : compareRanges(left.getData(), left.getStarts()[leftRow], right.getData(), right.getStarts()[rightRow], length);
+}
 
   /** Returns 0 if the ranges are equal. */
   private static long compareRanges(

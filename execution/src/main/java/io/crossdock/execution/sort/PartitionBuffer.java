@@ -56,7 +56,7 @@ final class PartitionBuffer {
   private final IntVector batchIds = new IntVector(DataType.INTEGER);
   private final LongVector batchPrefixes = new LongVector(DataType.BIGINT);
   private final int[] batchRows = new int[RowBatch.MAX_ROW_COUNT];
-  private long maxRowBytes;
+  
 
   // The counting sort. A partition's ordinal is its position in the output.
   private int[] idsByOrdinal = new int[0];
@@ -100,7 +100,7 @@ final class PartitionBuffer {
 
   void addRows(RowBatch batch) {
     int rowCount = batch.rowCount();
-    maxRowBytes = Math.max(maxRowBytes, batch.getMaxRowBytes());
+    
     batchIds.reset(rowCount);
     int[] ids = batchIds.getValues();
     partitions.addRows(batch.selectColumns(keyIndexes).columns(), rowCount, ids);
@@ -237,7 +237,13 @@ final class PartitionBuffer {
    * Returns as many of the first {@code count} of {@link #batchRows} as are small enough to copy.
    */
   private RowBatch readRows(int count) {
-    int rowCount = Math.clamp(RowBatch.MAX_BYTES / Math.max(1, maxRowBytes), 1, count);
+    RowBatch batch = selectRows(count);
+int rowCount = batch.countRowsWithin(0, RowBatch.MAX_BYTES);
+readOffset += rowCount;
+return rowCount == count ? batch : selectRows(rowCount);
+}
+
+private RowBatch selectRows(int rowCount) {
     batchIds.reset(rowCount);
     int[] ids = batchIds.getValues();
     for (int i = 0; storedIndexes.length < columnCount && i < rowCount; i++) {
@@ -253,7 +259,6 @@ final class PartitionBuffer {
               : selector.selectRows(
                   i, partitions.getKeyColumn(Ints.indexOf(keyIndexes, i)), ids, rowCount);
     }
-    readOffset += rowCount;
     return RowBatch.of(rowCount, output);
   }
 }

@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * side.
  */
 final class JoinPlanner {
-  private final CardinalityEstimator estimator;
+  /** With this ratio, an operand is cheaper to compute per build row than per pair. */
+private static final int MIN_PROBES_PER_BUILD_ROW = 4;
+
+private final CardinalityEstimator estimator;
   private final CostModel costModel;
   private final JoinKeyExtractor keyExtractor;
 
@@ -214,7 +217,8 @@ final class JoinPlanner {
           takeConjuncts(
               new HashSet<>(
                   Plans.concatenate(probe.getOutputColumns(), build.getOutputColumns()))));
-      return keyExtractor.createJoin(JoinType.INNER, probe, build, condition, null);
+      Join join = keyExtractor.createJoin(JoinType.INNER, probe, build, condition, null);
+return estimator.getRowCount(build) * MIN_PROBES_PER_BUILD_ROW < estimator.getRowCount(probe) ? keyExtractor.precomputeBuildOperands(join) : join;
     }
 
     private static List<Column> findMembers(Set<Column> members, PlanNode node) {
