@@ -15,11 +15,7 @@ public final class Quotients {
   private static final int GROUP_DIGITS = 4;
   private static final int MAX_SHIFT = DataType.MAX_LONG_PRECISION;
 
-  private static final int MAX_DIVIDEND_HIGH_BITS = 46;
-private static final int MAX_DIVISOR_BITS = 60;
-private static final double[] INVERSE_POWERS_OF_TWO = IntStream.range(0, Long.SIZE).mapToDouble(exponent -> Math.scalb(1.0, -exponent)).toArray();
-
-private Quotients() {}
+  private Quotients() {}
 
   /** Returns the power of 10,000 of the first nonzero group of four digits; 0 for zero. */
   public static int getWeight(BigDecimal value) {
@@ -91,16 +87,11 @@ private Quotients() {}
     long factor = Decimals.getPowerOfTen(shift - firstShift);
     long high = Math.multiplyHigh(numerator, factor);
     long low = numerator * factor;
-if (high >>> MAX_DIVIDEND_HIGH_BITS != 0 || denominator >>> MAX_DIVISOR_BITS != 0) { return false; }
-// A floating-point quotient has 48 correct bits, so the low words determine its remainder.
-double estimate = (double) numerator * (double) factor / (double) denominator * (1 - 0x1p-49);
-int exponent = Math.max(0, Math.getExponent(estimate) - MAX_DIVISOR_BITS);
-long significand = (long) (estimate * INVERSE_POWERS_OF_TWO[exponent]);
-long estimateLow = significand << exponent;
 // Adding half of the divisor turns truncation into rounding.
-long correction = (low - estimateLow * denominator + denominator / 2) / denominator;
-high = (significand >>> 1 >>> (63 - exponent)) + Decimals.computeCarry(estimateLow, correction);
-low = estimateLow + correction;
+high += Decimals.computeCarry(low, denominator / 2);
+if (!Decimals.canDivide(high, denominator)) { return false; }
+low = Decimals.divideToLowWord(high, low + denominator / 2, denominator);
+high /= denominator;
     if ((dividend ^ divisor) < 0) {
       ScaledDecimals.appendUnscaled(vector, Decimals.negateHigh(high, low), -low, scale);
     } else {

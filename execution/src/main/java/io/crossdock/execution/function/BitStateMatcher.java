@@ -58,7 +58,9 @@ final class BitStateMatcher implements RegexMatcher {
     RegexProgram.State first = states[program.startState];
     int lastStart = first.kind == RegexProgram.Kind.TEXT_START ? 0 : text.length();
     for (int start = startIndex; start <= lastStart; start++) {
-      if ((first.kind != RegexProgram.Kind.CHARACTER || acceptsPosition(first, start)) && searchPaths(start, false)) {
+      start = program.literalPrefix.isEmpty() ? start : text.indexOf(program.literalPrefix, start);
+if (start < 0) { return false; }
+if ((first.kind != RegexProgram.Kind.CHARACTER || acceptsPosition(first, start)) && searchPaths(start, false)) {
         isResolved = !program.requiresUniquePath && !program.prefersShortest && matchBoundaries[1] == text.length();
         return true;
       }

@@ -204,7 +204,7 @@ public final class Casts {
     FixedPrecisionMath math = new FixedPrecisionMath();
     for (int i = 0; i < rowCount; i++) {
       double value = arguments[0].getDouble(i);
-      if (math.tryConvertDouble(value, digitCount) && math.result.tryRoundLong(result.getType())) {
+      if (math.tryConvertDouble(value, digitCount, result.getType())) {
         math.result.appendTo(result);
       } else {
         Decimals.appendBigDecimal(result, convertToDecimal(value, from));
@@ -248,7 +248,7 @@ public final class Casts {
       if (Math.abs(shift) > DataType.MAX_LONG_PRECISION
           || ((shift != 0 || arguments[0] instanceof BytesVector)
               && !Decimals.fitsLong(arguments[0], i))) {
-        if (!type.isInteger() && math.tryRound(arguments[0], i, type.scale())) {
+        if (!type.isInteger() && math.tryRound(arguments[0], i, type.scale(), RoundingMode.HALF_UP)) {
           math.result.appendTo(result);
           continue;
         }

@@ -192,14 +192,15 @@ final class RegexFunctions {
       LastValueCache<List<String>, Function<String, RegexMatcher>> patterns =
           new LastValueCache<>(key ->
               RegexTranslator.compilePattern(Arguments.checkPattern(key.get(0)), key.get(1)));
-      return mapRows(
-              row -> {
-                Function<String, RegexMatcher> compiled =
-                    patterns.getValue(List.of(pattern.apply(row), options.apply(row)));
-                String text = row.getString(0);
-                return function.apply(row, compiled.apply(text), text);
-              })
-          .createKernel(site);
+      boolean isConstant = site.areConstantFrom(1);
+Arguments row = new Arguments(site);
+return (arguments, rowCount, result) -> {
+Function<String, RegexMatcher> compiled = null;
+for (int i = 0; i < rowCount; i++) {
+String text = row.moveTo(arguments, i).getString(0);
+if (compiled == null || !isConstant) { compiled = patterns.getValue(List.of(pattern.apply(row), options.apply(row))); }
+Kernels.appendObject(function.apply(row, compiled.apply(text), text), result);
+}};
     };
   }
 

@@ -46,6 +46,9 @@ final class RegexProgram {
   final int startState;
   final boolean prefersShortest;
 
+/** Every match starts with this text. */
+final String literalPrefix;
+
   /** True if the first path to the end of a match may not have the groups that PostgreSQL selects. */
   final boolean requiresUniquePath;
 
@@ -54,7 +57,8 @@ final class RegexProgram {
 
   private RegexProgram(RegexNode root, boolean needsPreferences) {
     startState = compileNode(root, addState(Kind.MATCH, 0, 0, null), false);
-    prefersShortest = root.getPreference() == Preference.SHORTEST;
+    literalPrefix = findLiteralPrefix(states.get(startState));
+prefersShortest = root.getPreference() == Preference.SHORTEST;
     requiresUniquePath =
         needsPreferences && groupCount > 0
             && !(root instanceof RegexNode.Sequence(List<RegexNode> items) && items.stream().allMatch(RegexProgram::triesLengthsInOrder));
@@ -66,7 +70,12 @@ final class RegexProgram {
     return program.isSupported ? program : null;
   }
 
-  int getGroupCount() {
+  private String findLiteralPrefix(State state) {
+Pattern pattern = state.characterClass;
+return pattern == null || (pattern.flags() & Pattern.CASE_INSENSITIVE) != 0 || pattern.pattern().length() > 1 || pattern.pattern().equals(".") ? "" : pattern.pattern() + findLiteralPrefix(states.get(state.next));
+}
+
+int getGroupCount() {
     return groupCount;
   }
 

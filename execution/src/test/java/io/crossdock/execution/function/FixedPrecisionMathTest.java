@@ -75,16 +75,12 @@ class FixedPrecisionMathTest {
 
   @Test
   void conversionsRoundCorrectly() {
-    checkPath(
-        1,
-        (math, arguments, row) -> math.tryRound(arguments[0], row, 2),
-        values -> values.get(0).setScale(2, RoundingMode.HALF_UP));
+    for (RoundingMode mode : List.of(RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) { checkPath(1, (math, arguments, row) -> math.tryRound(arguments[0], row, 2, mode), values -> values.get(0).setScale(2, mode)); }
     for (DataType type : List.of(DataType.NUMERIC, DataType.ofNumeric(30, 4))) {
       checkPath(
           1,
           (math, arguments, row) ->
-              math.tryConvertDouble(Decimals.toDouble(arguments[0], row), 15)
-                  && math.result.tryRoundLong(type),
+              math.tryConvertDouble(Decimals.toDouble(arguments[0], row), 15, type),
           values -> {
             BigDecimal value = Casts.convertToDecimal(values.get(0).doubleValue(), DataType.DOUBLE);
             return value.setScale(

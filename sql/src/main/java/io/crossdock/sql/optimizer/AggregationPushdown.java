@@ -119,8 +119,7 @@ final class AggregationPushdown {
   /** Grouping sets have such a branch. The other rows would be shuffled only to meet its rows. */
   private static boolean hasConstantBranch(UnionAll union) {
     return union.inputs().stream()
-        .map(input -> input instanceof Project project ? project.input() : input)
-        .anyMatch(Values.class::isInstance);
+        .anyMatch(Plans::isConstant);
   }
 
   private States aggregateBranches(

@@ -61,7 +61,9 @@ final class Plans {
     return definitions;
   }
 
-  static Set<Column> getOutputSet(PlanNode node) {
+  static boolean isConstant(PlanNode node) { return (node instanceof Project project ? project.input() : node) instanceof PlanNode.Values; }
+
+static Set<Column> getOutputSet(PlanNode node) {
     return new HashSet<>(node.getOutputColumns());
   }
 
