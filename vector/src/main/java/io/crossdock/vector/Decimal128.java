@@ -1,6 +1,7 @@
 package io.crossdock.vector;
 
 import java.math.RoundingMode;
+
 /**
  * A mutable decimal number with a 128-bit unscaled value. An operation that returns false may not
  * fit 38 digits and leaves an arbitrary value; the caller then uses {@link BigDecimal}.
@@ -69,27 +70,43 @@ public final class Decimal128 {
     return bitCount <= MAX_BITS;
   }
 
-/** {@code mode} is HALF_UP, DOWN, FLOOR or CEILING. */
-public boolean tryRound(int newScale, RoundingMode mode) {
-boolean isNegative = high < 0;
-if (isNegative) { negate(); }
-while (scale > newScale) {
-int shift = Math.min(scale - newScale, DataType.MAX_LONG_PRECISION);
-long divisor = Decimals.getPowerOfTen(shift);
-scale -= shift;
-long bias = mode == (isNegative ? RoundingMode.FLOOR : RoundingMode.CEILING) ? divisor - 1 : mode == RoundingMode.HALF_UP && scale == newScale ? divisor / 2 : 0;
-high += Decimals.computeCarry(low, bias);
-low += bias;
-if (Decimals.fitsLong(high, low)) { low /= divisor; }
-else if (Decimals.canDivide(high, divisor)) { low = Decimals.divideToLowWord(high, low, divisor); high /= divisor; }
-else { return false; }
-}
-if (isNegative) { negate(); }
-return tryIncreaseScale(newScale);
-}
+  /** {@code mode} is HALF_UP, DOWN, FLOOR or CEILING. */
+  public boolean tryRound(int newScale, RoundingMode mode) {
+    boolean isNegative = high < 0;
+    if (isNegative) {
+      negate();
+    }
+    while (scale > newScale) {
+      int shift = Math.min(scale - newScale, DataType.MAX_LONG_PRECISION);
+      long divisor = Decimals.getPowerOfTen(shift);
+      scale -= shift;
+      long bias =
+          mode == (isNegative ? RoundingMode.FLOOR : RoundingMode.CEILING)
+              ? divisor - 1
+              : mode == RoundingMode.HALF_UP && scale == newScale ? divisor / 2 : 0;
+      high += Decimals.computeCarry(low, bias);
+      low += bias;
+      if (Decimals.fitsLong(high, low)) {
+        low /= divisor;
+      } else if (Decimals.canDivide(high, divisor)) {
+        low = Decimals.divideToLowWord(high, low, divisor);
+        high /= divisor;
+      } else {
+        return false;
+      }
+    }
+    if (isNegative) {
+      negate();
+    }
+    return tryIncreaseScale(newScale);
+  }
 
-/** Requires an unscaled value of at most 64 bits. */
-public void stripFractionZeros() { for (; scale > 0 && low % 10 == 0; scale--) { low /= 10; } }
+  /** Requires an unscaled value of at most 64 bits. */
+  public void stripFractionZeros() {
+    for (; scale > 0 && low % 10 == 0; scale--) {
+      low /= 10;
+    }
+  }
 
   /** Appends to a NUMERIC vector that is unconstrained or has this scale. */
   public void appendTo(FlatVector vector) {

@@ -1,17 +1,18 @@
 package io.crossdock.vector;
 
-import java.util.stream.IntStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.stream.IntStream;
 
 /** Exact arithmetic on the unscaled values of NUMERIC types. Rounding is half away from zero. */
 public final class Decimals {
 
   private static final long[] POWER_HIGHS = new long[DataType.MAX_PRECISION + 1];
   private static final long[] POWER_LOWS = new long[DataType.MAX_PRECISION + 1];
-  private static final double[] INVERSE_POWERS_OF_TWO = IntStream.range(0, Long.SIZE).mapToDouble(exponent -> Math.scalb(1.0, -exponent)).toArray();
-private static final double[] DOUBLE_POWERS = new double[23];
+  private static final double[] INVERSE_POWERS_OF_TWO =
+      IntStream.range(0, Long.SIZE).mapToDouble(exponent -> Math.scalb(1.0, -exponent)).toArray();
+  private static final double[] DOUBLE_POWERS = new double[23];
 
   static {
     for (int i = 0; i < POWER_LOWS.length; i++) {
@@ -119,18 +120,21 @@ private static final double[] DOUBLE_POWERS = new double[23];
   }
 
   /** Returns true for a dividend below 2^110 and a divisor below 2^60, neither negative. */
-static boolean canDivide(long dividendHigh, long divisor) { return ((dividendHigh >>> 46) | (divisor >>> 60)) == 0; }
+  static boolean canDivide(long dividendHigh, long divisor) {
+    return ((dividendHigh >>> 46) | (divisor >>> 60)) == 0;
+  }
 
-/** Returns the low word of the truncated quotient. Requires {@link #canDivide}. */
-static long divideToLowWord(long high, long low, long divisor) {
-// The estimate is too small by less than 2^-48 of itself, so its remainder fits 63 bits.
-double estimate = ((double) high * 0x1p64 + (double) (low >>> 1) * 2) * (1 - 0x1p-49) / (double) divisor;
-int shift = Math.max(0, Math.getExponent(estimate) - 60);
-long quotient = (long) (estimate * INVERSE_POWERS_OF_TWO[shift]) << shift;
-return quotient + (low - quotient * divisor) / divisor;
-}
+  /** Returns the low word of the truncated quotient. Requires {@link #canDivide}. */
+  static long divideToLowWord(long high, long low, long divisor) {
+    // The estimate is too small by less than 2^-48 of itself, so its remainder fits 63 bits.
+    double estimate =
+        ((double) high * 0x1p64 + (double) (low >>> 1) * 2) * (1 - 0x1p-49) / (double) divisor;
+    int shift = Math.max(0, Math.getExponent(estimate) - 60);
+    long quotient = (long) (estimate * INVERSE_POWERS_OF_TWO[shift]) << shift;
+    return quotient + (low - quotient * divisor) / divisor;
+  }
 
-public static BigInteger toBigInteger(long high, long low) {
+  public static BigInteger toBigInteger(long high, long low) {
     return fitsLong(high, low)
         ? BigInteger.valueOf(low)
         : new ScalarValue.Int128Value(high, low).toBigInteger();

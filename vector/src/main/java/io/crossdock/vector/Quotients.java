@@ -1,6 +1,5 @@
 package io.crossdock.vector;
 
-import java.util.stream.IntStream;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
@@ -87,11 +86,13 @@ public final class Quotients {
     long factor = Decimals.getPowerOfTen(shift - firstShift);
     long high = Math.multiplyHigh(numerator, factor);
     long low = numerator * factor;
-// Adding half of the divisor turns truncation into rounding.
-high += Decimals.computeCarry(low, denominator / 2);
-if (!Decimals.canDivide(high, denominator)) { return false; }
-low = Decimals.divideToLowWord(high, low + denominator / 2, denominator);
-high /= denominator;
+    // Adding half of the divisor turns truncation into rounding.
+    high += Decimals.computeCarry(low, denominator / 2);
+    if (!Decimals.canDivide(high, denominator)) {
+      return false;
+    }
+    low = Decimals.divideToLowWord(high, low + denominator / 2, denominator);
+    high /= denominator;
     if ((dividend ^ divisor) < 0) {
       ScaledDecimals.appendUnscaled(vector, Decimals.negateHigh(high, low), -low, scale);
     } else {
@@ -117,5 +118,4 @@ high /= denominator;
         ? value * Decimals.getPowerOfTen(-digitCount)
         : value / Decimals.getPowerOfTen(digitCount);
   }
-
 }

@@ -42,10 +42,10 @@ public final class ScaledDecimals {
 
   /** Returns the high word of an unscaled value that fits 128 bits. */
   public static long getHigh(BytesVector vector, int row) {
-long firstWord = (long) LONGS.get(vector.getData(), vector.starts[row] + Short.BYTES);
-// Quotients have either length at random, so a branch would be mispredicted.
-return firstWord >> (((vector.lengths[row] - INT128_VALUE_BYTES) >> 31) & 63);
-}
+    long firstWord = (long) LONGS.get(vector.getData(), vector.starts[row] + Short.BYTES);
+    // Quotients have either length at random, so a branch would be mispredicted.
+    return firstWord >> (((vector.lengths[row] - INT128_VALUE_BYTES) >> 31) & 63);
+  }
 
   /** Returns the low word of the unscaled value. */
   public static long getLow(BytesVector vector, int row) {
@@ -107,14 +107,19 @@ return firstWord >> (((vector.lengths[row] - INT128_VALUE_BYTES) >> 31) & 63);
     if (!fitsInt128(vector, row) || scale >= INVERSE_POWERS.length) {
       return Double.NaN;
     }
-return estimateValue(getHigh(vector, row), getLow(vector, row), scale);
-}
+    return estimateValue(getHigh(vector, row), getLow(vector, row), scale);
+  }
 
-/** Requires a scale below 100. */
-public static double estimateValue(long high, long low, int scale) { return (((double) high + (double) (low >>> 63)) * 0x1p64 + (double) low) * INVERSE_POWERS[scale]; }
+  /** Requires a scale below 100. */
+  public static double estimateValue(long high, long low, int scale) {
+    return (((double) high + (double) (low >>> 63)) * 0x1p64 + (double) low)
+        * INVERSE_POWERS[scale];
+  }
 
-/** Returns true if the values of two estimates have the order of the estimates. */
-public static boolean areDistinctEstimates(double first, double second) { return Math.abs(first - second) > MAX_ESTIMATE_ERROR * Math.abs(first); }
+  /** Returns true if the values of two estimates have the order of the estimates. */
+  public static boolean areDistinctEstimates(double first, double second) {
+    return Math.abs(first - second) > MAX_ESTIMATE_ERROR * Math.abs(first);
+  }
 
   /** Appends a row, and returns the position of its unscaled value of {@code byteCount} bytes. */
   private static int appendScale(BytesVector vector, int scale, int byteCount) {

@@ -1,7 +1,7 @@
 package io.crossdock.vector;
 
-import io.crossdock.vector.text.Utf8;
 import io.crossdock.vector.text.JsonValue;
+import io.crossdock.vector.text.Utf8;
 import java.util.Arrays;
 import java.util.UUID;
 
@@ -59,13 +59,19 @@ public final class ValueOrder {
 
   /** Compares two non-NULL rows by their unsigned bytes. */
   public static int compareBytes(BytesVector left, int i, BytesVector right, int j) {
-if (left.starts[i] <= left.getData().length - Long.BYTES && right.starts[j] <= right.getData().length - Long.BYTES) {
-// The first words decide most comparisons.
-long first = Utf8.readWord(left.getData(), left.starts[i]);
-long second = Utf8.readWord(right.getData(), right.starts[j]);
-if (Long.numberOfTrailingZeros(first ^ second) / Byte.SIZE >= Math.min(left.lengths[i], right.lengths[j])) { return left.lengths[i] - right.lengths[j]; }
-if (first != second) { return Long.compareUnsigned(Long.reverseBytes(first), Long.reverseBytes(second)); }
-}
+    if (left.starts[i] <= left.getData().length - Long.BYTES
+        && right.starts[j] <= right.getData().length - Long.BYTES) {
+      // The first words decide most comparisons.
+      long first = Utf8.readWord(left.getData(), left.starts[i]);
+      long second = Utf8.readWord(right.getData(), right.starts[j]);
+      if (Long.numberOfTrailingZeros(first ^ second) / Byte.SIZE
+          >= Math.min(left.lengths[i], right.lengths[j])) {
+        return left.lengths[i] - right.lengths[j];
+      }
+      if (first != second) {
+        return Long.compareUnsigned(Long.reverseBytes(first), Long.reverseBytes(second));
+      }
+    }
     return Arrays.compareUnsigned(
         left.getData(),
         left.starts[i],

@@ -4,10 +4,10 @@ import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimal128;
 import io.crossdock.vector.Decimals;
+import io.crossdock.vector.DoubleDouble;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Quotients;
 import io.crossdock.vector.ScaledDecimals;
-import io.crossdock.vector.DoubleDouble;
 
 /**
  * Computes the common statistics of {@link Moments} in double-double precision, with an error bound
@@ -18,16 +18,18 @@ final class MomentEstimator {
   private static final double MAX_MAGNITUDE = 1e100;
 
   /** Double-double arithmetic on integers below this is exact. */
-private static final double MAX_EXACT_MAGNITUDE = 0x1p100;
+  private static final double MAX_EXACT_MAGNITUDE = 0x1p100;
 
-private final String name;
+  private final String name;
   private final BinnedSumAccumulator[] sums;
   private final DoubleDouble sumX = new DoubleDouble();
   private final DoubleDouble sumY = new DoubleDouble();
   private final DoubleDouble spreadX = new DoubleDouble();
   private final DoubleDouble spreadY = new DoubleDouble();
   private final DoubleDouble coSpread = new DoubleDouble();
-  private final DoubleDouble product = new DoubleDouble(); private final FlatVector variance = FlatVector.create(DataType.NUMERIC); private final Decimal128 deviation = new Decimal128();
+  private final DoubleDouble product = new DoubleDouble();
+  private final FlatVector variance = FlatVector.create(DataType.NUMERIC);
+  private final Decimal128 deviation = new Decimal128();
 
   /** {@code sums} are those of x and x², and for two arguments those of y, y² and xy. */
   MomentEstimator(String name, BinnedSumAccumulator[] sums) {
@@ -65,24 +67,39 @@ private final String name;
     return value.roundToDouble(conditionNumber * DoubleDouble.MAX_ERROR);
   }
 
-  /** Appends the NUMERIC variance or deviation of integers that have {@code scale}, or returns false. */
-boolean tryAppendNumeric(int groupId, long count, int scale, FlatVector results) {
-if (count > Integer.MAX_VALUE || !(computeSpread(0, groupId, (double) count, sumX, spreadX) < MAX_EXACT_MAGNITUDE) || spreadX.getHigh() > 0x1p62) { return false; }
-long spread = (long) spreadX.getHigh() + (long) spreadX.getLow();
-long pairCount = count * (name.endsWith("_pop") ? count : count - 1);
-if (pairCount == 0) { results.appendNull(); }
-else if (spread == 0) { ScaledDecimals.appendUnscaled((BytesVector) results, 0, 0, 0); }
-else if (name.startsWith("var")) { Quotients.appendQuotient(results, spread, 2 * scale, pairCount, 0); }
-else {
-variance.clear();
-Quotients.appendQuotient(variance, spread, 2 * scale, pairCount, 0);
-if (!product.setDecimal(variance, 0).takeSquareRoot().tryRound(Decimals.getScale(variance, 0), 0, deviation)) { return false; }
-deviation.appendTo(results);
-}
-return true;
-}
+  /**
+   * Appends the NUMERIC variance or deviation of integers that have {@code scale}, or returns
+   * false.
+   */
+  boolean tryAppendNumeric(int groupId, long count, int scale, FlatVector results) {
+    if (count > Integer.MAX_VALUE
+        || !(computeSpread(0, groupId, (double) count, sumX, spreadX) < MAX_EXACT_MAGNITUDE)
+        || spreadX.getHigh() > 0x1p62) {
+      return false;
+    }
+    long spread = (long) spreadX.getHigh() + (long) spreadX.getLow();
+    long pairCount = count * (name.endsWith("_pop") ? count : count - 1);
+    if (pairCount == 0) {
+      results.appendNull();
+    } else if (spread == 0) {
+      ScaledDecimals.appendUnscaled((BytesVector) results, 0, 0, 0);
+    } else if (name.startsWith("var")) {
+      Quotients.appendQuotient(results, spread, 2 * scale, pairCount, 0);
+    } else {
+      variance.clear();
+      Quotients.appendQuotient(variance, spread, 2 * scale, pairCount, 0);
+      if (!product
+          .setDecimal(variance, 0)
+          .takeSquareRoot()
+          .tryRound(Decimals.getScale(variance, 0), 0, deviation)) {
+        return false;
+      }
+      deviation.appendTo(results);
+    }
+    return true;
+  }
 
-/** Sets {@code sum} and {@code spread}, and returns the magnitude of the spread's terms. */
+  /** Sets {@code sum} and {@code spread}, and returns the magnitude of the spread's terms. */
   private double computeSpread(
       int sumIndex, int groupId, double count, DoubleDouble sum, DoubleDouble spread) {
     sums[sumIndex].estimateTotal(groupId, sum);

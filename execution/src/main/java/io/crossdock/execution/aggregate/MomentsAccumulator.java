@@ -121,7 +121,9 @@ final class MomentsAccumulator extends CompositeAccumulator {
           doubles.appendDouble(estimate);
           continue;
         }
-      } else if (estimator.tryAppendNumeric(groupId, counts.getCount(groupId), scale, results)) { continue; }
+      } else if (estimator.tryAppendNumeric(groupId, counts.getCount(groupId), scale, results)) {
+        continue;
+      }
       BigDecimal value =
           statistic.computeValue(readMoments(groupId, !(results instanceof DoubleVector)));
       if (value == null) {

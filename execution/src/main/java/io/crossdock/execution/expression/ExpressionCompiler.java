@@ -1,7 +1,5 @@
 package io.crossdock.execution.expression;
 
-import io.crossdock.plan.ComparisonOperator;
-import io.crossdock.vector.TypeKind;
 import io.crossdock.execution.function.BoundKernel;
 import io.crossdock.execution.function.Casts;
 import io.crossdock.execution.function.Comparisons;
@@ -11,6 +9,7 @@ import io.crossdock.execution.function.NullPropagation;
 import io.crossdock.execution.function.Trait;
 import io.crossdock.execution.function.TypeCoercion;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
@@ -21,6 +20,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -88,8 +88,13 @@ public final class ExpressionCompiler {
       case Expression.Cast cast ->
           createKernelEvaluator(
               cast, Casts.bindKernel(cast.operand().type(), cast.type(), context));
-      case Expression.Comparison comparison when comparison.left().type().isUnconstrainedNumeric() && comparison.operator() != ComparisonOperator.NOT_DISTINCT -> createKernelEvaluator(comparison.mapChildren(ExpressionCompiler::removeExactCast), Comparisons.bindDecimalKernel(comparison.operator()));
-case Expression.Comparison comparison ->
+      case Expression.Comparison comparison
+          when comparison.left().type().isUnconstrainedNumeric()
+              && comparison.operator() != ComparisonOperator.NOT_DISTINCT ->
+          createKernelEvaluator(
+              comparison.mapChildren(ExpressionCompiler::removeExactCast),
+              Comparisons.bindDecimalKernel(comparison.operator()));
+      case Expression.Comparison comparison ->
           createKernelEvaluator(
               prepareOperands(comparison), Comparisons.bindKernel(comparison.operator()));
       case Expression.InList list ->
@@ -267,9 +272,14 @@ case Expression.Comparison comparison ->
   }
 
   /** Requires an operand of unconstrained NUMERIC, which holds any exact number unchanged. */
-private static Expression removeExactCast(Expression operand) { return operand instanceof Expression.Cast(Expression value, _) && (value.type().isInteger() || value.type().kind() == TypeKind.NUMERIC) ? value : operand; }
+  private static Expression removeExactCast(Expression operand) {
+    return operand instanceof Expression.Cast(Expression value, _)
+            && (value.type().isInteger() || value.type().kind() == TypeKind.NUMERIC)
+        ? value
+        : operand;
+  }
 
-private static boolean isLimitedWidening(Expression expression) {
+  private static boolean isLimitedWidening(Expression expression) {
     return expression instanceof Expression.Cast(Expression operand, DataType type)
         && type.precision() == DataType.MAX_PRECISION
         && operand.type().precision() > 0

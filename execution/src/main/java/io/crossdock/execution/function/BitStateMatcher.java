@@ -1,9 +1,10 @@
 package io.crossdock.execution.function;
 
-import java.util.Arrays;
 import com.google.common.base.CharMatcher;
+import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Backtracks through a {@link RegexProgram} and visits each pair of a branching state and a
  * position once, so its time is linear in the text. On short texts it is several times faster than
@@ -39,12 +40,14 @@ final class BitStateMatcher implements RegexMatcher {
   }
 
   /** Each call of the result invalidates the previous matcher. */
-  static Function<String, RegexMatcher> createFactory(RegexProgram program, Function<String, RegexMatcher> generalMatchers) {
+  static Function<String, RegexMatcher> createFactory(
+      RegexProgram program, Function<String, RegexMatcher> generalMatchers) {
     return new BitStateMatcher(program, generalMatchers)::startText;
   }
 
   private RegexMatcher startText(String newText) {
-    if ((newText.length() + 1L) * states.length > MAX_VISITED_BITS || !CharMatcher.ascii().matchesAllOf(newText)) {
+    if ((newText.length() + 1L) * states.length > MAX_VISITED_BITS
+        || !CharMatcher.ascii().matchesAllOf(newText)) {
       return generalMatchers.apply(newText);
     }
     text = newText;
@@ -59,9 +62,15 @@ final class BitStateMatcher implements RegexMatcher {
     int lastStart = first.kind == RegexProgram.Kind.TEXT_START ? 0 : text.length();
     for (int start = startIndex; start <= lastStart; start++) {
       start = program.literalPrefix.isEmpty() ? start : text.indexOf(program.literalPrefix, start);
-if (start < 0) { return false; }
-if ((first.kind != RegexProgram.Kind.CHARACTER || acceptsPosition(first, start)) && searchPaths(start, false)) {
-        isResolved = !program.requiresUniquePath && !program.prefersShortest && matchBoundaries[1] == text.length();
+      if (start < 0) {
+        return false;
+      }
+      if ((first.kind != RegexProgram.Kind.CHARACTER || acceptsPosition(first, start))
+          && searchPaths(start, false)) {
+        isResolved =
+            !program.requiresUniquePath
+                && !program.prefersShortest
+                && matchBoundaries[1] == text.length();
         return true;
       }
     }
@@ -119,7 +128,9 @@ if ((first.kind != RegexProgram.Kind.CHARACTER || acceptsPosition(first, start))
         continue;
       }
       int end = followPath(stateIndex, position);
-      if (end >= 0 && (!improvesMatch || (program.prefersShortest ? end < matchBoundaries[1] : end > matchBoundaries[1]))) {
+      if (end >= 0
+          && (!improvesMatch
+              || (program.prefersShortest ? end < matchBoundaries[1] : end > matchBoundaries[1]))) {
         System.arraycopy(boundaries, 0, matchBoundaries, 0, boundaries.length);
         matchBoundaries[1] = end;
         if (!improvesMatch) {
@@ -145,7 +156,8 @@ if ((first.kind != RegexProgram.Kind.CHARACTER || acceptsPosition(first, start))
           return -1;
         }
         RegexProgram.State alternative = states[state.operand];
-        if (alternative.kind != RegexProgram.Kind.CHARACTER || acceptsPosition(alternative, position)) {
+        if (alternative.kind != RegexProgram.Kind.CHARACTER
+            || acceptsPosition(alternative, position)) {
           pushEntry(state.operand, position);
         }
       } else if (kind == RegexProgram.Kind.SAVE) {

@@ -248,7 +248,8 @@ public final class Casts {
       if (Math.abs(shift) > DataType.MAX_LONG_PRECISION
           || ((shift != 0 || arguments[0] instanceof BytesVector)
               && !Decimals.fitsLong(arguments[0], i))) {
-        if (!type.isInteger() && math.tryRound(arguments[0], i, type.scale(), RoundingMode.HALF_UP)) {
+        if (!type.isInteger()
+            && math.tryRound(arguments[0], i, type.scale(), RoundingMode.HALF_UP)) {
           math.result.appendTo(result);
           continue;
         }

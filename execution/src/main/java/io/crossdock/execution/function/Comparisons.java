@@ -51,9 +51,11 @@ public final class Comparisons {
   }
 
   /** Returns a comparison of integer or NUMERIC operands, whose types may differ. */
-public static BoundKernel bindDecimalKernel(ComparisonOperator operator) { return new BoundKernel(new DecimalComparisonKernel(operator), Set.of(INFALLIBLE)); }
+  public static BoundKernel bindDecimalKernel(ComparisonOperator operator) {
+    return new BoundKernel(new DecimalComparisonKernel(operator), Set.of(INFALLIBLE));
+  }
 
-/** Returns the kernel that tests its argument of {@code type} for being one of the values. */
+  /** Returns the kernel that tests its argument of {@code type} for being one of the values. */
   public static BoundKernel bindInList(DataType type, List<ScalarValue> values) {
     return new BoundKernel(new InListKernel(type, values), TRAITS);
   }

@@ -1,10 +1,11 @@
 package io.crossdock.execution.function;
 
-import io.crossdock.vector.BytesVector;
 import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.ScaledDecimals;
+
 /**
  * Compares integer or NUMERIC operands of any scales. Floating-point estimates decide all rows
  * whose values are not nearly equal.
@@ -27,8 +28,12 @@ final class DecimalComparisonKernel implements Kernel {
     for (int row = 0; row < rowCount; row++) {
       output[row] =
           ScaledDecimals.areDistinctEstimates(leftEstimates[row], rightEstimates[row])
-              ? resultsBySign[(int) (Double.doubleToRawLongBits(leftEstimates[row] - rightEstimates[row]) >>> 63)]
-              : operator.matchesOrder(Decimals.toBigDecimal(arguments[0], row).compareTo(Decimals.toBigDecimal(arguments[1], row)));
+              ? resultsBySign[
+                  (int)
+                      (Double.doubleToRawLongBits(leftEstimates[row] - rightEstimates[row]) >>> 63)]
+              : operator.matchesOrder(
+                  Decimals.toBigDecimal(arguments[0], row)
+                      .compareTo(Decimals.toBigDecimal(arguments[1], row)));
     }
   }
 
@@ -41,7 +46,9 @@ final class DecimalComparisonKernel implements Kernel {
     } else {
       int scale = vector.getType().scale();
       for (int row = 0; row < rowCount; row++) {
-        estimates[row] = ScaledDecimals.estimateValue(Decimals.getHigh(vector, row), Decimals.getLow(vector, row), scale);
+        estimates[row] =
+            ScaledDecimals.estimateValue(
+                Decimals.getHigh(vector, row), Decimals.getLow(vector, row), scale);
       }
     }
     return estimates;

@@ -1,6 +1,5 @@
 package io.crossdock.execution.function;
 
-import java.math.RoundingMode;
 import static io.crossdock.vector.Decimals.getScale;
 
 import io.crossdock.vector.DataType;
@@ -9,6 +8,7 @@ import io.crossdock.vector.Decimals;
 import io.crossdock.vector.DoubleDouble;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Quotients;
+import java.math.RoundingMode;
 
 /**
  * The fast paths of {@link DecimalKernel}. Each sets {@link #result} and returns true only if its
@@ -70,16 +70,28 @@ final class FixedPrecisionMath {
     return isNearInteger(estimate) ? 0 : (long) estimate;
   }
 
-boolean tryRound(FlatVector vector, int row, int scale, RoundingMode mode) { return result.tryRead(vector, row) && result.tryRound(scale, mode); }
+  boolean tryRound(FlatVector vector, int row, int scale, RoundingMode mode) {
+    return result.tryRead(vector, row) && result.tryRound(scale, mode);
+  }
 
-/** Rounds to {@code digitCount} significant digits, at most 18, and then to the NUMERIC {@code type}. */
-boolean tryConvertDouble(double value, int digitCount, DataType type) {
-double magnitude = Math.log10(Math.abs(value));
-if (isNearInteger(magnitude) || !first.setSum(value, 0).tryRound(digitCount - 1 - (int) Math.floor(magnitude), 0, result)) { return false; }
-if (!type.isUnconstrainedNumeric()) { return result.tryRound(type.scale(), RoundingMode.HALF_UP); }
-result.stripFractionZeros();
-return true;
-}
+  /**
+   * Rounds to {@code digitCount} significant digits, at most 18, and then to the NUMERIC {@code
+   * type}.
+   */
+  boolean tryConvertDouble(double value, int digitCount, DataType type) {
+    double magnitude = Math.log10(Math.abs(value));
+    if (isNearInteger(magnitude)
+        || !first
+            .setSum(value, 0)
+            .tryRound(digitCount - 1 - (int) Math.floor(magnitude), 0, result)) {
+      return false;
+    }
+    if (!type.isUnconstrainedNumeric()) {
+      return result.tryRound(type.scale(), RoundingMode.HALF_UP);
+    }
+    result.stripFractionZeros();
+    return true;
+  }
 
   boolean trySquareRoot(FlatVector[] arguments, int row) {
     int scale =

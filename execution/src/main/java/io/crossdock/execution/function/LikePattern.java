@@ -1,9 +1,8 @@
 package io.crossdock.execution.function;
 
-import com.google.common.primitives.Bytes;
 import static io.crossdock.execution.function.Kernels.resetBooleans;
-import static io.crossdock.execution.function.Trait.DENSE;
 
+import com.google.common.primitives.Bytes;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -135,14 +134,16 @@ final class LikePattern {
 
   /** Returns the end of the earliest match of {@code segment}, or -1. */
   private int findSegment(byte[] segment, byte[] data, int start, int end) {
-int literalLength = hasSingleWildcard ? Bytes.indexOf(segment, ANY_CHARACTER) : -1;
-if (literalLength < 0) {
-int position = ByteSearch.findBytes(data, start, end, segment, 0, segment.length);
-return position < 0 ? -1 : position + segment.length;
-}
-for (int position = start; position <= end - segment.length; position++) {
-position = ByteSearch.findBytes(data, position, end, segment, 0, literalLength);
-if (position < 0) { return -1; }
+    int literalLength = hasSingleWildcard ? Bytes.indexOf(segment, ANY_CHARACTER) : -1;
+    if (literalLength < 0) {
+      int position = ByteSearch.findBytes(data, start, end, segment, 0, segment.length);
+      return position < 0 ? -1 : position + segment.length;
+    }
+    for (int position = start; position <= end - segment.length; position++) {
+      position = ByteSearch.findBytes(data, position, end, segment, 0, literalLength);
+      if (position < 0) {
+        return -1;
+      }
       int matchEnd =
           position < end && Utf8.isContinuation(data[position])
               ? -1

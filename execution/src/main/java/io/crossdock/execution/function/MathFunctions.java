@@ -280,10 +280,21 @@ final class MathFunctions {
   }
 
   private static KernelFactory roundDecimals(RoundingMode mode) {
-    return DecimalKernel.createFactory((math, arguments, row) -> {
-long digits = arguments.length == 1 ? 0 : arguments[1].getLong(row);
-return digits >= 0 && digits <= DataType.MAX_PRECISION && math.tryRound(arguments[0], row, (int) digits, mode); },
-operands -> operands.getFirst().setScale(operands.size() == 1 ? 0 : Math.clamp(operands.get(1).longValue(), -2_000, 2_000), mode));
+    return DecimalKernel.createFactory(
+        (math, arguments, row) -> {
+          long digits = arguments.length == 1 ? 0 : arguments[1].getLong(row);
+          return digits >= 0
+              && digits <= DataType.MAX_PRECISION
+              && math.tryRound(arguments[0], row, (int) digits, mode);
+        },
+        operands ->
+            operands
+                .getFirst()
+                .setScale(
+                    operands.size() == 1
+                        ? 0
+                        : Math.clamp(operands.get(1).longValue(), -2_000, 2_000),
+                    mode));
   }
 
   private static KernelFactory roundDoubles(RoundingMode mode) {

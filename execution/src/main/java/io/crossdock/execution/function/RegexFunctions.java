@@ -1,7 +1,6 @@
 package io.crossdock.execution.function;
 
 import static io.crossdock.execution.function.Kernels.createInvalidArgument;
-import static io.crossdock.execution.function.Kernels.mapRows;
 
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
@@ -193,14 +192,17 @@ final class RegexFunctions {
           new LastValueCache<>(key ->
               RegexTranslator.compilePattern(Arguments.checkPattern(key.get(0)), key.get(1)));
       boolean isConstant = site.areConstantFrom(1);
-Arguments row = new Arguments(site);
-return (arguments, rowCount, result) -> {
-Function<String, RegexMatcher> compiled = null;
-for (int i = 0; i < rowCount; i++) {
-String text = row.moveTo(arguments, i).getString(0);
-if (compiled == null || !isConstant) { compiled = patterns.getValue(List.of(pattern.apply(row), options.apply(row))); }
-Kernels.appendObject(function.apply(row, compiled.apply(text), text), result);
-}};
+      Arguments row = new Arguments(site);
+      return (arguments, rowCount, result) -> {
+        Function<String, RegexMatcher> compiled = null;
+        for (int i = 0; i < rowCount; i++) {
+          String text = row.moveTo(arguments, i).getString(0);
+          if (compiled == null || !isConstant) {
+            compiled = patterns.getValue(List.of(pattern.apply(row), options.apply(row)));
+          }
+          Kernels.appendObject(function.apply(row, compiled.apply(text), text), result);
+        }
+      };
     };
   }
 

@@ -1,17 +1,24 @@
 package io.crossdock.execution.function;
 
+import io.crossdock.execution.function.RegexNode.Preference;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.crossdock.execution.function.RegexNode.Preference;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The automaton that {@link BitStateMatcher} runs on ASCII text. Not thread-safe. */
 final class RegexProgram {
   private static final int MAX_STATE_COUNT = 1_000;
 
-  enum Kind { CHARACTER, SPLIT, SAVE, TEXT_START, TEXT_END, MATCH }
+  enum Kind {
+    CHARACTER,
+    SPLIT,
+    SAVE,
+    TEXT_START,
+    TEXT_END,
+    MATCH
+  }
 
   /** One state and its transitions. */
   static final class State {
@@ -36,7 +43,11 @@ final class RegexProgram {
 
     boolean acceptsCharacter(char character) {
       if (membership[character] == 0) {
-        membership[character] = (byte) (Objects.requireNonNull(characterClass).matcher(String.valueOf(character)).matches() ? 1 : -1);
+        membership[character] =
+            (byte)
+                (Objects.requireNonNull(characterClass).matcher(String.valueOf(character)).matches()
+                    ? 1
+                    : -1);
       }
       return membership[character] > 0;
     }
@@ -46,10 +57,12 @@ final class RegexProgram {
   final int startState;
   final boolean prefersShortest;
 
-/** Every match starts with this text. */
-final String literalPrefix;
+  /** Every match starts with this text. */
+  final String literalPrefix;
 
-  /** True if the first path to the end of a match may not have the groups that PostgreSQL selects. */
+  /**
+   * True if the first path to the end of a match may not have the groups that PostgreSQL selects.
+   */
   final boolean requiresUniquePath;
 
   private int groupCount;
@@ -58,10 +71,12 @@ final String literalPrefix;
   private RegexProgram(RegexNode root, boolean needsPreferences) {
     startState = compileNode(root, addState(Kind.MATCH, 0, 0, null), false);
     literalPrefix = findLiteralPrefix(states.get(startState));
-prefersShortest = root.getPreference() == Preference.SHORTEST;
+    prefersShortest = root.getPreference() == Preference.SHORTEST;
     requiresUniquePath =
-        needsPreferences && groupCount > 0
-            && !(root instanceof RegexNode.Sequence(List<RegexNode> items) && items.stream().allMatch(RegexProgram::triesLengthsInOrder));
+        needsPreferences
+            && groupCount > 0
+            && !(root instanceof RegexNode.Sequence(List<RegexNode> items)
+                && items.stream().allMatch(RegexProgram::triesLengthsInOrder));
   }
 
   /** Returns null for a large pattern, a repeated capturing group, or a line or word boundary. */
@@ -71,11 +86,16 @@ prefersShortest = root.getPreference() == Preference.SHORTEST;
   }
 
   private String findLiteralPrefix(State state) {
-Pattern pattern = state.characterClass;
-return pattern == null || (pattern.flags() & Pattern.CASE_INSENSITIVE) != 0 || pattern.pattern().length() > 1 || pattern.pattern().equals(".") ? "" : pattern.pattern() + findLiteralPrefix(states.get(state.next));
-}
+    Pattern pattern = state.characterClass;
+    return pattern == null
+            || (pattern.flags() & Pattern.CASE_INSENSITIVE) != 0
+            || pattern.pattern().length() > 1
+            || pattern.pattern().equals(".")
+        ? ""
+        : pattern.pattern() + findLiteralPrefix(states.get(state.next));
+  }
 
-int getGroupCount() {
+  int getGroupCount() {
     return groupCount;
   }
 
@@ -115,7 +135,8 @@ int getGroupCount() {
         int end = addState(Kind.SAVE, next, 2 * number + 1, null);
         yield addState(Kind.SAVE, compileNode(body, end, isRepeated), 2 * number, null);
       }
-      case RegexNode.Repetition repetition -> compileRepetition(repetition, next, isRepeated || repetition.maxCount() > 1);
+      case RegexNode.Repetition repetition ->
+          compileRepetition(repetition, next, isRepeated || repetition.maxCount() > 1);
     };
   }
 
@@ -157,7 +178,8 @@ int getGroupCount() {
       case RegexNode.Alternation _ -> 2;
       case RegexNode.Group group -> countChoices(group.body());
       case RegexNode.Repetition repetition -> 1 + countChoices(repetition.body());
-      case RegexNode.Sequence sequence -> sequence.items().stream().mapToInt(RegexProgram::countChoices).sum();
+      case RegexNode.Sequence sequence ->
+          sequence.items().stream().mapToInt(RegexProgram::countChoices).sum();
     };
   }
 }

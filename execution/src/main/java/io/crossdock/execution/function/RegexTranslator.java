@@ -1,6 +1,5 @@
 package io.crossdock.execution.function;
 
-import org.jspecify.annotations.Nullable;
 import static io.crossdock.execution.function.Kernels.createInvalidArgument;
 import static java.util.regex.Pattern.UNICODE_CASE;
 import static java.util.regex.Pattern.UNIX_LINES;
@@ -16,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles PostgreSQL's regular expressions for RE2/J, which matches in linear time. Back
@@ -27,10 +27,12 @@ final class RegexTranslator {
   private static final int MAX_GROUP_DEPTH = 100;
   private static final Pattern QUANTIFIED_GROUP = Pattern.compile("\\)[*+?{]");
   private static final Pattern EMBEDDED_OPTIONS = Pattern.compile("\\(\\?([bceimnpqstwx]+)\\)");
-  /** Escapes, group options and characters that a {@link RegexProgram} does not handle. */
-private static final Pattern UNCOMMON_SYNTAX = Pattern.compile("\\\\[^dDsSwWnrt [:punct:]]|\\(\\?[^:]|[^[:ascii:]]");
 
-private static final String WORD_CLASS = "\\p{L}\\p{Nd}_";
+  /** Escapes, group options and characters that a {@link RegexProgram} does not handle. */
+  private static final Pattern UNCOMMON_SYNTAX =
+      Pattern.compile("\\\\[^dDsSwWnrt [:punct:]]|\\(\\?[^:]|[^[:ascii:]]");
+
+  private static final String WORD_CLASS = "\\p{L}\\p{Nd}_";
   private static final String SPACE_CLASS =
       "\\t-\\r \\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200A}\\x{2028}\\x{2029}\\x{205F}\\x{3000}";
   private static final String WORD_START = "(?<![" + WORD_CLASS + "])(?=[" + WORD_CLASS + "])";
@@ -112,9 +114,10 @@ private static final String WORD_CLASS = "\\p{L}\\p{Nd}_";
           translator.hasLazyQuantifier
               || (pattern.contains("|") && pattern.contains("("))
               || QUANTIFIED_GROUP.matcher(pattern).find();
-Function<String, RegexMatcher> matchers = translator.compileGeneralMatcher(flags, needsPreferences);
-RegexProgram program = translator.compileProgram(flags, needsPreferences);
-return program == null ? matchers : BitStateMatcher.createFactory(program, matchers);
+      Function<String, RegexMatcher> matchers =
+          translator.compileGeneralMatcher(flags, needsPreferences);
+      RegexProgram program = translator.compileProgram(flags, needsPreferences);
+      return program == null ? matchers : BitStateMatcher.createFactory(program, matchers);
     } catch (PatternSyntaxException e) {
       throw createSyntaxError(e.getDescription(), e);
     } catch (java.util.regex.PatternSyntaxException e) {
@@ -123,29 +126,35 @@ return program == null ? matchers : BitStateMatcher.createFactory(program, match
   }
 
   private @Nullable RegexProgram compileProgram(int flags, boolean needsPreferences) {
-try {
-return UNCOMMON_SYNTAX.matcher(source).find() ? null : RegexProgram.compileTree(RegexTreeParser.parsePattern(translateForJdk(source, flags), convertFlags(flags)), needsPreferences);
-} catch (java.util.regex.PatternSyntaxException _) {
-// RE2/J accepts some bracket expressions that the JDK does not.
-return null; }
-}
+    try {
+      return UNCOMMON_SYNTAX.matcher(source).find()
+          ? null
+          : RegexProgram.compileTree(
+              RegexTreeParser.parsePattern(translateForJdk(source, flags), convertFlags(flags)),
+              needsPreferences);
+    } catch (java.util.regex.PatternSyntaxException _) {
+      // RE2/J accepts some bracket expressions that the JDK does not.
+      return null;
+    }
+  }
 
-private Function<String, RegexMatcher> compileGeneralMatcher(int flags, boolean needsPreferences) {
-      if (!needsPreferences || hasBackReference) {
-        return compileSearch(flags, !hasLazyQuantifier);
-      }
-      // Compilation validates the syntax, so it precedes the tree's parser.
-      Function<String, RegexMatcher> longestSearch = compileSearch(flags, true);
-      RegexNode root =
-          RegexTreeParser.parsePattern(translateForJdk(source, flags), convertFlags(flags));
-      Function<String, RegexMatcher> search =
-          root.getPreference() == RegexNode.Preference.SHORTEST
-              ? compileSearch(flags, false)
-              : longestSearch;
-      return text -> new PreferenceMatcher(search.apply(text), root, text);
-}
+  private Function<String, RegexMatcher> compileGeneralMatcher(
+      int flags, boolean needsPreferences) {
+    if (!needsPreferences || hasBackReference) {
+      return compileSearch(flags, !hasLazyQuantifier);
+    }
+    // Compilation validates the syntax, so it precedes the tree's parser.
+    Function<String, RegexMatcher> longestSearch = compileSearch(flags, true);
+    RegexNode root =
+        RegexTreeParser.parsePattern(translateForJdk(source, flags), convertFlags(flags));
+    Function<String, RegexMatcher> search =
+        root.getPreference() == RegexNode.Preference.SHORTEST
+            ? compileSearch(flags, false)
+            : longestSearch;
+    return text -> new PreferenceMatcher(search.apply(text), root, text);
+  }
 
-private Function<String, RegexMatcher> compileSearch(int flags, boolean findsLongest) {
+  private Function<String, RegexMatcher> compileSearch(int flags, boolean findsLongest) {
     if (needsBacktracking) {
       return compileForJdk(flags, findsLongest);
     }

@@ -31,7 +31,7 @@ public final class GroupTable {
 
   private static final int MIN_SAMPLE_VALUE_COUNT = 1 << 10;
 
-private enum Mode {
+  private enum Mode {
     UNDECIDED,
     /** One dense code indexes an array. */
     ARRAY,
@@ -52,7 +52,8 @@ private enum Mode {
   private final ArrayLimits limits;
   private final GroupKeys keys;
   private final KeyLookup lookup;
-  private boolean allowsPages; private boolean avoidsInterning;
+  private boolean allowsPages;
+  private boolean avoidsInterning;
   private Mode mode = Mode.UNDECIDED;
   private @Nullable KeyPacking packing;
   private HashIndex index = new HashIndex();
@@ -228,9 +229,13 @@ private enum Mode {
   /** Removes all groups and keeps the arrays for reuse. */
   public void clear() {
     // The next rows, such as another hash partition, probably resemble these.
-avoidsInterning |= isInterningWasteful(Math.max(MIN_SAMPLE_VALUE_COUNT, getGroupCount() / 4));
-keys.clear(); discardInternedValues(); mode = avoidsInterning ? Mode.UNPACKED : Mode.UNDECIDED;
-if (avoidsInterning) { index.clear(); }
+    avoidsInterning |= isInterningWasteful(Math.max(MIN_SAMPLE_VALUE_COUNT, getGroupCount() / 4));
+    keys.clear();
+    discardInternedValues();
+    mode = avoidsInterning ? Mode.UNPACKED : Mode.UNDECIDED;
+    if (avoidsInterning) {
+      index.clear();
+    }
     packing = null;
     wordTable = null;
     pagedIndex = null;
@@ -291,7 +296,8 @@ if (avoidsInterning) { index.clear(); }
     }
     List<ColumnVector> integerKeys = lookup.internKeys(keyColumns, rowCount, true);
     int groupBound = getGroupCount() + rowCount;
-    if (isInterningWasteful(MAX_INTERNED_VALUE_COUNT)) { avoidsInterning = true;
+    if (isInterningWasteful(MAX_INTERNED_VALUE_COUNT)) {
+      avoidsInterning = true;
       rebuildIndex(null, groupBound);
       return integerKeys;
     }

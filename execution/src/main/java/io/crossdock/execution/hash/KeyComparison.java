@@ -29,7 +29,11 @@ public final class KeyComparison {
       ColumnVector column, FlatVector stored, int[] groupIds, int rowCount, long[] differences) {
     FlatVector base = column.getBase();
     int[] indexes = column instanceof DictionaryVector dictionary ? dictionary.getIndexes() : null;
-    if (base instanceof BytesVector bytes && bytes.getType().hasByteOrder() && !(column instanceof ConstantVector)) { compareBytes(bytes, indexes, (BytesVector) stored, groupIds, rowCount, differences); } else if (base.mayHaveNulls() || stored.mayHaveNulls() || column instanceof ConstantVector) {
+    if (base instanceof BytesVector bytes
+        && bytes.getType().hasByteOrder()
+        && !(column instanceof ConstantVector)) {
+      compareBytes(bytes, indexes, (BytesVector) stored, groupIds, rowCount, differences);
+    } else if (base.mayHaveNulls() || stored.mayHaveNulls() || column instanceof ConstantVector) {
       compareValues(column, stored, groupIds, rowCount, differences);
     } else if (base instanceof LongVector longs) {
       compareLongs(
@@ -47,7 +51,7 @@ public final class KeyComparison {
           groupIds,
           rowCount,
           differences);
-    
+
     } else {
       compareValues(column, stored, groupIds, rowCount, differences);
     }
@@ -86,19 +90,32 @@ public final class KeyComparison {
       int[] groupIds,
       int rowCount,
       long[] differences) {
-stored.prefetchValues(groupIds, 0, rowCount);
-for (int row = 0; row < rowCount; row++) {
-int groupId = groupIds[row];
-if (groupId >= 0) {
-int index = indexes == null ? row : indexes[row];
-differences[row] |= values.isNull(index) || stored.isNull(groupId) ? Boolean.compare(values.isNull(index), stored.isNull(groupId)) : compareStrings(values, index, stored, groupId);
-}}}
+    stored.prefetchValues(groupIds, 0, rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      int groupId = groupIds[row];
+      if (groupId >= 0) {
+        int index = indexes == null ? row : indexes[row];
+        differences[row] |=
+            values.isNull(index) || stored.isNull(groupId)
+                ? Boolean.compare(values.isNull(index), stored.isNull(groupId))
+                : compareStrings(values, index, stored, groupId);
+      }
+    }
+  }
 
-/** Returns 0 if two non-NULL rows have equal bytes. */
-public static long compareStrings(BytesVector left, int leftRow, BytesVector right, int rightRow) {
-int length = left.getLengths()[leftRow];
-return length != right.getLengths()[rightRow] ? 1 : compareRanges(left.getData(), left.getStarts()[leftRow], right.getData(), right.getStarts()[rightRow], length);
-}
+  /** Returns 0 if two non-NULL rows have equal bytes. */
+  public static long compareStrings(
+      BytesVector left, int leftRow, BytesVector right, int rightRow) {
+    int length = left.getLengths()[leftRow];
+    return length != right.getLengths()[rightRow]
+        ? 1
+        : compareRanges(
+            left.getData(),
+            left.getStarts()[leftRow],
+            right.getData(),
+            right.getStarts()[rightRow],
+            length);
+  }
 
   /** Returns 0 if the ranges are equal. */
   private static long compareRanges(

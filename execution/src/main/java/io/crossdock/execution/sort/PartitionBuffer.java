@@ -56,7 +56,6 @@ final class PartitionBuffer {
   private final IntVector batchIds = new IntVector(DataType.INTEGER);
   private final LongVector batchPrefixes = new LongVector(DataType.BIGINT);
   private final int[] batchRows = new int[RowBatch.MAX_ROW_COUNT];
-  
 
   // The counting sort. A partition's ordinal is its position in the output.
   private int[] idsByOrdinal = new int[0];
@@ -100,7 +99,7 @@ final class PartitionBuffer {
 
   void addRows(RowBatch batch) {
     int rowCount = batch.rowCount();
-    
+
     batchIds.reset(rowCount);
     int[] ids = batchIds.getValues();
     partitions.addRows(batch.selectColumns(keyIndexes).columns(), rowCount, ids);
@@ -238,12 +237,12 @@ final class PartitionBuffer {
    */
   private RowBatch readRows(int count) {
     RowBatch batch = selectRows(count);
-int rowCount = batch.countRowsWithin(0, RowBatch.MAX_BYTES);
-readOffset += rowCount;
-return rowCount == count ? batch : selectRows(rowCount);
-}
+    int rowCount = batch.countRowsWithin(0, RowBatch.MAX_BYTES);
+    readOffset += rowCount;
+    return rowCount == count ? batch : selectRows(rowCount);
+  }
 
-private RowBatch selectRows(int rowCount) {
+  private RowBatch selectRows(int rowCount) {
     batchIds.reset(rowCount);
     int[] ids = batchIds.getValues();
     for (int i = 0; storedIndexes.length < columnCount && i < rowCount; i++) {

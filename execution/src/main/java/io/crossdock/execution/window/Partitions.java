@@ -1,7 +1,7 @@
 package io.crossdock.execution.window;
 
-import io.crossdock.vector.BytesVector;
 import io.crossdock.execution.hash.KeyComparison;
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.IntVector;
@@ -61,8 +61,15 @@ final class Partitions {
       } else if (column instanceof DoubleVector doubles && !column.mayHaveNulls()) {
         double[] values = doubles.getValues();
         for (int i = Math.max(from, 1); i < to; i++) {
-          changes[i] |= !ValueOrder.areDoublesEqual(values[i], values[i - 1]); } } else if (column instanceof BytesVector bytes && bytes.getType().hasByteOrder() && !column.mayHaveNulls()) {
-for (int i = Math.max(from, 1); i < to; i++) { changes[i] |= KeyComparison.compareStrings(bytes, i, bytes, i - 1) != 0; } } else {
+          changes[i] |= !ValueOrder.areDoublesEqual(values[i], values[i - 1]);
+        }
+      } else if (column instanceof BytesVector bytes
+          && bytes.getType().hasByteOrder()
+          && !column.mayHaveNulls()) {
+        for (int i = Math.max(from, 1); i < to; i++) {
+          changes[i] |= KeyComparison.compareStrings(bytes, i, bytes, i - 1) != 0;
+        }
+      } else {
         for (int i = Math.max(from, 1); i < to; i++) {
           changes[i] = changes[i] || ValueOrder.compareRows(column, i, column, i - 1) != 0;
         }

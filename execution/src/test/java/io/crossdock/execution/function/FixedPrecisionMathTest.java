@@ -75,7 +75,14 @@ class FixedPrecisionMathTest {
 
   @Test
   void conversionsRoundCorrectly() {
-    for (RoundingMode mode : List.of(RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) { checkPath(1, (math, arguments, row) -> math.tryRound(arguments[0], row, 2, mode), values -> values.get(0).setScale(2, mode)); }
+    for (RoundingMode mode :
+        List.of(
+            RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) {
+      checkPath(
+          1,
+          (math, arguments, row) -> math.tryRound(arguments[0], row, 2, mode),
+          values -> values.get(0).setScale(2, mode));
+    }
     for (DataType type : List.of(DataType.NUMERIC, DataType.ofNumeric(30, 4))) {
       checkPath(
           1,

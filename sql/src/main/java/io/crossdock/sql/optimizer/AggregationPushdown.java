@@ -18,7 +18,6 @@ import io.crossdock.plan.PlanNode.Filter;
 import io.crossdock.plan.PlanNode.Join;
 import io.crossdock.plan.PlanNode.Project;
 import io.crossdock.plan.PlanNode.UnionAll;
-import io.crossdock.plan.PlanNode.Values;
 import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -118,8 +117,7 @@ final class AggregationPushdown {
 
   /** Grouping sets have such a branch. The other rows would be shuffled only to meet its rows. */
   private static boolean hasConstantBranch(UnionAll union) {
-    return union.inputs().stream()
-        .anyMatch(Plans::isConstant);
+    return union.inputs().stream().anyMatch(Plans::isConstant);
   }
 
   private States aggregateBranches(

@@ -79,26 +79,48 @@ final class JoinKeyExtractor {
   }
 
   /** Moves the comparison operands of the filter that read only the build side into that side. */
-Join precomputeBuildOperands(Join join) {
-Set<Column> buildColumns = Plans.getOutputSet(join.right());
-List<Assignment> operands = new ArrayList<>();
-List<Expression> conjuncts = new ArrayList<>();
-for (Expression conjunct : Expressions.splitConjuncts(join.filter())) {
-conjuncts.add(conjunct instanceof Comparison ? conjunct.mapChildren(operand -> canPrecompute(operand, buildColumns) ? toColumn(operand, operands) : operand) : conjunct);
-}
-return new Join(join.type(), join.left(), Plans.addColumns(join.right(), operands), join.keys(), Expressions.combineConjuncts(conjuncts), join.markColumn(), join.outputs(), join.isBroadcast());
-}
+  Join precomputeBuildOperands(Join join) {
+    Set<Column> buildColumns = Plans.getOutputSet(join.right());
+    List<Assignment> operands = new ArrayList<>();
+    List<Expression> conjuncts = new ArrayList<>();
+    for (Expression conjunct : Expressions.splitConjuncts(join.filter())) {
+      conjuncts.add(
+          conjunct instanceof Comparison
+              ? conjunct.mapChildren(operand ->
+                  canPrecompute(operand, buildColumns) ? toColumn(operand, operands) : operand)
+              : conjunct);
+    }
+    return new Join(
+        join.type(),
+        join.left(),
+        Plans.addColumns(join.right(), operands),
+        join.keys(),
+        Expressions.combineConjuncts(conjuncts),
+        join.markColumn(),
+        join.outputs(),
+        join.isBroadcast());
+  }
 
-/** An operand must not fail for a build row that has no pair. The exception is the overflow of unconstrained NUMERIC at 38 integer digits. */
-private static boolean canPrecompute(Expression operand, Set<Column> buildColumns) {
-return !Expressions.findColumns(operand).isEmpty() && Plans.readsOnly(operand, buildColumns) && FunctionRegistry.isDeterministic(operand) && isSafeArithmetic(operand);
-}
+  /**
+   * An operand must not fail for a build row that has no pair. The exception is the overflow of
+   * unconstrained NUMERIC at 38 integer digits.
+   */
+  private static boolean canPrecompute(Expression operand, Set<Column> buildColumns) {
+    return !Expressions.findColumns(operand).isEmpty()
+        && Plans.readsOnly(operand, buildColumns)
+        && FunctionRegistry.isDeterministic(operand)
+        && isSafeArithmetic(operand);
+  }
 
-private static boolean isSafeArithmetic(Expression expression) {
-return expression instanceof Expression.Call call && call.type().isUnconstrainedNumeric() && Set.of("+", "-", "*").contains(call.name()) ? call.arguments().stream().allMatch(JoinKeyExtractor::isSafeArithmetic) : !FunctionRegistry.canFail(expression);
-}
+  private static boolean isSafeArithmetic(Expression expression) {
+    return (expression instanceof Expression.Call call
+            && call.type().isUnconstrainedNumeric()
+            && Set.of("+", "-", "*").contains(call.name()))
+        ? call.arguments().stream().allMatch(JoinKeyExtractor::isSafeArithmetic)
+        : !FunctionRegistry.canFail(expression);
+  }
 
-private Column toColumn(Expression operand, List<Assignment> assignments) {
+  private Column toColumn(Expression operand, List<Assignment> assignments) {
     if (operand instanceof Column column) {
       return column;
     }

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class JoinPlanner {
   /** With this ratio, an operand is cheaper to compute per build row than per pair. */
-private static final int MIN_PROBES_PER_BUILD_ROW = 4;
+  private static final int MIN_PROBES_PER_BUILD_ROW = 4;
 
-private final CardinalityEstimator estimator;
+  private final CardinalityEstimator estimator;
   private final CostModel costModel;
   private final JoinKeyExtractor keyExtractor;
 
@@ -218,7 +218,9 @@ private final CardinalityEstimator estimator;
               new HashSet<>(
                   Plans.concatenate(probe.getOutputColumns(), build.getOutputColumns()))));
       Join join = keyExtractor.createJoin(JoinType.INNER, probe, build, condition, null);
-return estimator.getRowCount(build) * MIN_PROBES_PER_BUILD_ROW < estimator.getRowCount(probe) ? keyExtractor.precomputeBuildOperands(join) : join;
+      return estimator.getRowCount(build) * MIN_PROBES_PER_BUILD_ROW < estimator.getRowCount(probe)
+          ? keyExtractor.precomputeBuildOperands(join)
+          : join;
     }
 
     private static List<Column> findMembers(Set<Column> members, PlanNode node) {

@@ -58,8 +58,10 @@ public final class Optimizer {
   private PlanNode rewritePlan(
       PlanNode plan, CardinalityEstimator estimator, StagePlanner stagePlanner) {
     PlanNode result = pushPredicates(plan);
-    if (settings.isEnabled(Rewrite.WINDOW_AGGREGATION)) { result = new WindowAggregationRewriter(estimator, idAllocator).rewritePlan(result); }
-if (settings.isEnabled(Rewrite.SHARED_SUBPLANS)) {
+    if (settings.isEnabled(Rewrite.WINDOW_AGGREGATION)) {
+      result = new WindowAggregationRewriter(estimator, idAllocator).rewritePlan(result);
+    }
+    if (settings.isEnabled(Rewrite.SHARED_SUBPLANS)) {
       result =
           new SubplanSharing(
                   estimator,

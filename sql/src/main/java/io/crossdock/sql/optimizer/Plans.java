@@ -61,9 +61,11 @@ final class Plans {
     return definitions;
   }
 
-  static boolean isConstant(PlanNode node) { return (node instanceof Project project ? project.input() : node) instanceof PlanNode.Values; }
+  static boolean isConstant(PlanNode node) {
+    return (node instanceof Project project ? project.input() : node) instanceof PlanNode.Values;
+  }
 
-static Set<Column> getOutputSet(PlanNode node) {
+  static Set<Column> getOutputSet(PlanNode node) {
     return new HashSet<>(node.getOutputColumns());
   }
 

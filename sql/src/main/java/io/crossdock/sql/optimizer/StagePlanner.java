@@ -387,8 +387,10 @@ final class StagePlanner {
   private Fragment planUnion(UnionAll union) {
     List<Fragment> inputs = new ArrayList<>(union.inputs().stream().map(this::planNode).toList());
     Distribution distribution = inputs.getFirst().distribution();
-    boolean addsConstants = estimator.getRowCount(union) > CostModel.SINGLE_TASK_ROW_COUNT && union.inputs().stream().skip(1).allMatch(Plans::isConstant);
-if ((union == rowChangeUnion || addsConstants) && distribution == Distribution.SPLITS) {
+    boolean addsConstants =
+        estimator.getRowCount(union) > CostModel.SINGLE_TASK_ROW_COUNT
+            && union.inputs().stream().skip(1).allMatch(Plans::isConstant);
+    if ((union == rowChangeUnion || addsConstants) && distribution == Distribution.SPLITS) {
       for (int i = 1; i < inputs.size(); i++) {
         inputs.set(i, attachToSplit(inputs.get(i), union.inputs().get(i)));
       }
