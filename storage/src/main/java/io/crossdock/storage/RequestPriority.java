@@ -11,7 +11,7 @@ enum RequestPriority {
   /** The first megabytes of each job, and requests without data. */
   SHORT_JOB(8, 8 << 20),
 
-  QUERY(4, 2 << 20),
+  QUERY(4, 8 << 20),
   BATCH(1, 1 << 20);
 
   /** The target delay, as a multiple of that of {@link #BATCH}. */
