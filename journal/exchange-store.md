@@ -36,7 +36,7 @@ which is the same loss as before. The master counts a replica only after the wri
   re-replication and inventories from the checkpoint path.
 - A restarted worker therefore has nothing to verify. Its shuffle files were never synced, so it deletes them all.
 - A replica whose writer was lost is not copied again. A second loss during the same job reruns those tasks.
-- A pushed shuffle, in which the consumer's copy is the replica, has not been built, so the two are not compared.
+- A pushed shuffle, in which the consumer's copy is the replica, was compared later; see [pushed-shuffle.md](pushed-shuffle.md).
 
 ## Credits
 

@@ -36,3 +36,39 @@ per column, until that has 4,096 values, and a block renumbers the entries that 
 partition, instead of hashing the keys again.
 
 Integers are now narrowed with a SIMD byte permutation. That loop had 2.7% of q14's samples, and the gain is within the noise.
+
+## Compression between hosts
+
+The trial above had no network. On the machines of [network-priorities.md](network-priorities.md), a byte costs 14 ns of CPU. q15 sent
+838 MB: 0.7 s of the 8 links at 150 MB/s, and 12 CPU-seconds. Any method below about 10 ns per saved byte pays there, and none does on one host.
+So a worker compresses only if it has a peer on another host. The compressor rewrites the sections of a finished block, and the
+reader restores it, which leaves the decoder and the column cache unchanged.
+
+One column in blocks of 2,048 rows; the best of 200 passes on a shared AMD EPYC machine:
+
+| Values | Method | Bytes a row, before; after | Added ns a row, both directions |
+| --- | --- | ---: | ---: |
+| Random ids below 50 million | Bit packing | 4.0; 3.3 | 3.6 |
+| Timestamps in whole seconds | Common divisor | 6.0; 2.9 | 4.2 |
+| Log-normal amounts | A width per 32 values | 3.0; 1.9 | 3.4 |
+| Formatted codes of 27 bytes | Differing bits | 29.0; 6.9 | 15 |
+| URLs | Zstandard level 1 | 33.6; 4.4 | 53 |
+
+With the replica delay and without windows, compression took q14 from 575 to 446 ms and q15 from 1,197 to 1,012 ms; q16 stayed at about 420 ms.
+q14 sends 175 instead of 254 MB, and q15 497 instead of 838 MB. Under the first design of the windows, q14 took 761 ms without the integer
+methods and 699 ms with them. There, Zstandard for all strings gave q15 the same time as the differing bits (1,430 and 1,427 ms), because the window was
+the limit. That method stays for its lower CPU time.
+
+## Small blocks
+
+More workers mean more partitions, and so smaller blocks. With the partition count forced on the same 8 workers and data:
+
+| Partitions | 32 | 64 | 128 (default) | 512, as on 32 workers | 3,200, as on 200 | 3,200, uncompressed |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| q14, median ms | 413 | 407 | 456 | 432 | 526 | 593 |
+| q15 | 902 | 951 | 990 | 997 | 1,326 | 1,546 |
+| q16 | 357 | 341 | 337 | 328 | 356 | 364 |
+
+Blocks cost little up to 512 partitions, and compression still pays at 3,200. Fewer partitions help q14 and q15 and hurt q16, so the
+count is unchanged. Pages of 1.9 MB with 16 MiB of prefetch, instead of 448 KiB and 4 MiB, gained nothing (q14 357 against 341 ms, q15 861 against
+876 ms). None of this measures the additional requests of more workers.

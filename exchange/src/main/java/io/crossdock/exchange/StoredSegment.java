@@ -1,10 +1,10 @@
 package io.crossdock.exchange;
 
-import io.crossdock.storage.Defence;
 import io.crossdock.exchange.SegmentMemory.Chunk;
 import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobReader;
+import io.crossdock.storage.Defence;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.QueryException;
@@ -353,12 +353,14 @@ final class StoredSegment extends SegmentContents {
   }
 
   /**
-   * Adjacent small blocks belong to adjacent partitions, whose tasks run at about the same time. One
-   * disk operation for their chunk lets the page cache serve all of them.
+   * Adjacent small blocks belong to adjacent partitions, whose tasks run at about the same time.
+   * One disk operation for their chunk lets the page cache serve all of them.
    */
   @Override
   void readAhead(BlobReader reader, long position, int length) throws IOException {
-    if (length > MAX_SMALL_READ_BYTES || options.blobLocation() != null || !Defence.SHUFFLE_READ_AHEAD.isEnabled()) {
+    if (length > MAX_SMALL_READ_BYTES
+        || options.blobLocation() != null
+        || !Defence.SHUFFLE_READ_AHEAD.isEnabled()) {
       return;
     }
     Map.Entry<Long, Chunk> entry;
