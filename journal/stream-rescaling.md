@@ -1,5 +1,7 @@
 # Changing a view's parallelism
 
+A rescale now [rewrites only the files that several key groups share](stream-state-trees.md).
+
 ## Problem
 
 A view's key-group count was fixed at creation, so workers that joined later could take only whole key groups, and SIGTERM

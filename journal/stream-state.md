@@ -1,5 +1,7 @@
 # Stream state and view files
 
+The ranges, row positions and memory shares below were replaced by [log-structured merge trees](stream-state-trees.md).
+
 ## Problem
 
 At 400,000 events/s, one of the three freight views has six open windows of up to 100,000 groups, and another has up to a million
