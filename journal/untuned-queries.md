@@ -1,0 +1,81 @@
+# Queries on other schemas
+
+The engine took 0.3 to 0.4 times DuckDB's time on its own benchmarks, but 0.88 times on other schemas. Range joins, inequality
+`ANY` and `ALL`, and `power` of `NUMERIC` timed out at 15 s on 2 million rows. The workloads `clickstream` and `claims` were written
+to find such cases, and 28 further single queries probed other functions.
+
+All figures are from two workers of 4 cores on a shared machine with 32 vCPUs and a load average of 40 to 130. Wall times varied
+twofold, so the tables give **worker CPU milliseconds**, the least of 2 to 5 runs. A figure marked * includes JIT compilation,
+which took 10 to 45% in profiles of the first runs, so a gain below 1.8 times from such a figure is uncertain.
+
+## Joins
+
+| Change | Query | Before | After | DuckDB |
+| --- | --- | ---: | ---: | ---: |
+| Range index | 2 million rows against 20,000 intervals | Timeout | 323 | 1,332 |
+| | The same as `EXISTS` with a computed bound | Timeout | 230 | |
+| | `claims` 06, 54 intervals per key | 2,471* | 1,701* | 1,751 |
+| `ANY` and `ALL` by extremes | `id < ANY`; `amount > ALL` | Timeout | 39; 140 | 21; 722 |
+| Build operands computed per build row, and comparison by estimates without a cast | `claims` 03; 13 | 2,517; 839 | 1,182; 545 | 1,370; 628 |
+
+The range index is part of the hash join, instead of a sort-merge inequality join, so all join types, equality keys, spilling and
+shared builds apply unchanged. Its keys are 64-bit prefixes, and the join still evaluates its filter. A running maximum of the
+interval ends alone becomes quadratic with one long interval, so there is also a tree of maxima. A probe of 65,536 intervals
+needs 16 dependent loads, an estimated 100 cycles when the searches are interleaved; the search is a third of that query's time.
+
+## Windows and percentiles
+
+| Change | Query | Before | After | DuckDB |
+| --- | --- | ---: | ---: | ---: |
+| Partitions grouped by hashing and a counting sort | `clickstream` 07; 13 | 6,331*; 4,301* | 4,014; 1,954 | 6,230; 3,513 |
+| That, and rows beyond a rank bound dropped before the sort | `clickstream` 14; `LATERAL ... LIMIT 1` | 11,161*; 2,851* | 4,761; 855 | 8,260; 959 |
+| Percentiles by quickselect on mergeable arrays | `clickstream` 03; 04 | 9,301*; 2,591* | 647; 823 | 905; 1,157 |
+| Whole-partition aggregates as a join | `avg(x) OVER (PARTITION BY device)`; `sum(x) OVER ()` | 1,734; 508 | 449; 359 | 864; 376 |
+| No shuffle for the constant row of grouping sets | `CUBE` with `count(DISTINCT)` | 12,959 | 5,831 | 2,685 |
+
+A sort compared text keys in each run and again in the merge, about 600 ns per row. Percentiles through windows took 930 ns per
+row, and an estimated 280 with the new windows, against DuckDB's 90. Arrays take 65, but one group's array cannot spill, so the
+optimizer keeps the windows for large inputs. Two other plans were not built: counting distinct values helps only few values, and
+a histogram pass evaluates the input twice.
+
+## NUMERIC and statistics
+
+Each function runs in 128-bit or double-double arithmetic with an error bound, and uses `BigDecimal` only if the bound leaves the
+digits or the scale open. No result changes. `DoubleDouble` is mutable, so a row allocates nothing.
+
+| Query on 2 million rows, unless stated | Before | After | DuckDB, in floating point |
+| --- | ---: | ---: | ---: |
+| `power(amount, 0.5)`; `exp`; `ln` | Timeout; 10.6 s and 8.7 s of wall time on 4 cores | 433; 376; 335 | 88; 63; 60 |
+| `sqrt`; `power(1.05, n)`; `round(x::numeric, 2)` | 3,421*; 851*; 1,121* | 200; 410; 211 | 47; 52; 72 |
+| `corr` over frames of 31 rows | 14,661* | 3,603 | 1,492 |
+| `stddev` of 590,000 groups | 9,301 | 1,115 | 1,079 |
+| `floor(amount / 100)`, 12 million rows | 2,394 | 1,632 | 719 |
+
+Correct rounding to 16 or more digits takes an estimated 100 to 200 floating-point operations per row, where DuckDB makes one
+library call. These functions therefore remain 3 to 8 times slower; evaluating several rows with SIMD is untried.
+
+## Text
+
+| Change | Query | Before | After | DuckDB |
+| --- | --- | ---: | ---: | ---: |
+| Bit-state backtracking instead of RE2/J on short ASCII text | `clickstream` 15 | 11,841* | 2,418 | 3,970 |
+| Literal prefix search, and one pattern lookup per batch | `~` on 10 million URLs | 4,778 | 2,622 | 1,506 |
+| `LIKE` searches for the text before `_` | 10 million URLs | 1,256 | 402 | 2,800 |
+| `LIKE` skips NULL rows | `clickstream` 06 | 1,067 | 873 | 688 |
+
+RE2/J only simulates an NFA, and the JDK's engine is neither linear nor leftmost-longest, so neither could be configured for this.
+
+## Without gain
+
+- Dividing 128 bits by a floating-point estimate instead of two schoolbook digits: `claims` 02 took 2,337 and then 2,287 (DuckDB 859). It is
+  kept because it is shorter, and rounding shares it. The query costs about 95 ns per quotient.
+- A final aggregation table of 48 MB instead of 8 MB: 3 to 4% less on 7 queries. Not adopted.
+- Not interning keys again after a partition had many distinct ones, together with faster string comparisons: `claims` 16 took 1,772 and
+  then 1,804, although `clickstream` 01 and 02 fell from 2,802 and 3,506 to 2,444 and 2,824. Aggregation by many text keys is bound by
+  cache misses and by copying each key in the partial step, the shuffle and the final partitions. It remains near DuckDB's time.
+
+## Result
+
+The geometric mean of wall times against DuckDB fell from 1.29 to 0.73 on `clickstream`, and from 1.28 to 0.63 on `claims`. The
+earlier means omit three statements that took over 10 s or would have tested 10^11 pairs. The later build also has the partition cache and
+other changes to shuffles. The target, 0.5 with no statement above 1.5, is not met.
