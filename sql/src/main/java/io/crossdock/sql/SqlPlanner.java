@@ -51,6 +51,13 @@ public final class SqlPlanner {
         parameters, (converter, analyzer) -> converter.convertQuery(analyzer.analyzeQuery(query)));
   }
 
+  /** Like {@link #planQuery}, for rows that are returned to a client and not stored. */
+  public LogicalPlan planClientQuery(ParsedQuery query, List<Literal> parameters) {
+    return createPlan(
+        parameters,
+        (converter, analyzer) -> converter.convertClientQuery(analyzer.analyzeQuery(query)));
+  }
+
   /**
    * Returns a plan that outputs the rows to insert, with one column per table column.
    *

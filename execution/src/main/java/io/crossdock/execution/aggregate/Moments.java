@@ -29,6 +29,14 @@ record Moments(
     @Nullable BigDecimal computeValue(Moments moments);
   }
 
+  /** The average, or else the sum of squared deviations, of one of the arguments (y, x). */
+  record MarginalStatistic(int argumentIndex, boolean isAverage) implements Statistic {
+    @Override
+    public @Nullable BigDecimal computeValue(Moments moments) {
+      return divide(isAverage ? moments.sumX : moments.spreadX, moments.count);
+    }
+  }
+
   static Map<String, Statistic> getUnaryStatistics() {
     Statistic sampleVariance = moments -> moments.divideBySamplePairs(moments.spreadX);
     Statistic sampleDeviation =
@@ -58,10 +66,10 @@ record Moments(
             moments ->
                 divide(
                     moments.coSpread, moments.spreadX.multiply(moments.spreadY).sqrt(PRECISION))),
-        Map.entry("regr_avgx", moments -> divide(moments.sumX, moments.count)),
-        Map.entry("regr_avgy", moments -> divide(moments.sumY, moments.count)),
-        Map.entry("regr_sxx", moments -> divide(moments.spreadX, moments.count)),
-        Map.entry("regr_syy", moments -> divide(moments.spreadY, moments.count)),
+        Map.entry("regr_avgx", new MarginalStatistic(1, true)),
+        Map.entry("regr_avgy", new MarginalStatistic(0, true)),
+        Map.entry("regr_sxx", new MarginalStatistic(1, false)),
+        Map.entry("regr_syy", new MarginalStatistic(0, false)),
         Map.entry("regr_sxy", moments -> divide(moments.coSpread, moments.count)),
         Map.entry("regr_slope", moments -> divide(moments.coSpread, moments.spreadX)),
         Map.entry(

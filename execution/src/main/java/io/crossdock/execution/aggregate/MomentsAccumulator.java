@@ -21,6 +21,9 @@ final class MomentsAccumulator extends CompositeAccumulator {
 
   private final Moments.Statistic statistic;
   private final int scale;
+
+  private final int xIndex;
+  private final int yIndex;
   private final MomentEstimator estimator;
   private final CountAccumulator counts = addPart(new CountAccumulator(new StateWords()), 1);
 
@@ -33,6 +36,14 @@ final class MomentsAccumulator extends CompositeAccumulator {
   MomentsAccumulator(String name, List<DataType> argumentTypes, Moments.Statistic statistic) {
     this.statistic = statistic;
     scale = argumentTypes.getFirst().scale();
+    if (statistic instanceof Moments.MarginalStatistic marginal) {
+      // Reading one argument as both x and y keeps a NaN in the other from affecting the result.
+      xIndex = marginal.argumentIndex();
+      yIndex = xIndex;
+    } else {
+      xIndex = argumentTypes.size() - 1;
+      yIndex = 0;
+    }
     sums = new BinnedSumAccumulator[getSumCount(argumentTypes.size())];
     for (int i = 0; i < sums.length; i++) {
       sums[i] = addPart(new BinnedSumAccumulator(BIN_COUNT), BIN_COUNT + 1);
@@ -57,10 +68,10 @@ final class MomentsAccumulator extends CompositeAccumulator {
     int count = rows.load(groupIds, arguments, rowCount).getRowCount();
     int[] groups = rows.getGroupIds();
     counts.addRows(groups, List.of(), count);
-    FlatVector xs = rows.getColumn(arguments.size() - 1);
+    FlatVector xs = rows.getColumn(xIndex);
     for (int row = 0; row < count; row++) {
       if (arguments.size() == 2) {
-        double y = rows.getColumn(0).getDouble(row);
+        double y = rows.getColumn(yIndex).getDouble(row);
         sums[2].addValue(groups[row], y);
         addProduct(sums[3], groups[row], y, y);
         addProduct(sums[4], groups[row], xs.getDouble(row), y);
@@ -112,7 +123,7 @@ final class MomentsAccumulator extends CompositeAccumulator {
     for (int i = 0; i < count; i++) {
       int groupId = groupIds[i];
       if (!sums[0].isFinite(groupId) || (sums.length > 2 && !sums[2].isFinite(groupId))) {
-        appendNonFinite(counts.getCount(groupId), (DoubleVector) results);
+        appendNonFinite(groupId, (DoubleVector) results);
         continue;
       }
       if (results instanceof DoubleVector doubles) {
@@ -137,11 +148,15 @@ final class MomentsAccumulator extends CompositeAccumulator {
   }
 
   /**
-   * A statistic of an infinite or NaN value is NaN, unless the row count alone makes it undefined.
+   * A statistic of an infinite or NaN value is NaN, unless it is an average or the row count alone
+   * makes it undefined.
    */
-  private void appendNonFinite(long rowCount, DoubleVector results) {
+  private void appendNonFinite(int groupId, DoubleVector results) {
+    long rowCount = counts.getCount(groupId);
     BigDecimal one = BigDecimal.ONE;
-    if (statistic.computeValue(
+    if (statistic instanceof Moments.MarginalStatistic marginal && marginal.isAverage()) {
+      sums[0].appendAverage(groupId, rowCount, results);
+    } else if (statistic.computeValue(
             new Moments(BigDecimal.valueOf(rowCount), one, one, one, one, one, false))
         == null) {
       results.appendNull();

@@ -1,5 +1,6 @@
 package io.crossdock.execution.function;
 
+import io.crossdock.execution.function.RegexNode.Preference;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.function.BooleanSupplier;
@@ -66,25 +67,29 @@ final class BacktrackingMatcher implements RegexMatcher {
   private final MeteredText input;
   private final Matcher matcher;
   private final @Nullable Pattern exhaustivePattern;
-  private boolean isLongest;
+  private final Preference preference;
+  private boolean isResolved;
 
-  private BacktrackingMatcher(Pattern pattern, @Nullable Pattern exhaustivePattern, String text) {
+  private BacktrackingMatcher(
+      Pattern pattern, @Nullable Pattern exhaustivePattern, Preference preference, String text) {
+    this.preference = preference;
     input = new MeteredText(text);
     matcher = createMatcher(pattern);
     this.exhaustivePattern = exhaustivePattern;
   }
 
+  /** A {@code preference} of NONE selects the engine's first match. */
   static Function<String, RegexMatcher> compilePattern(
-      String regex, int flags, boolean findsLongest) {
+      String regex, int flags, Preference preference) {
     Pattern pattern = Pattern.compile(regex, flags);
     Pattern exhaustivePattern =
-        findsLongest ? Pattern.compile("(?:" + regex + ")(?!)", flags) : null;
-    return text -> new BacktrackingMatcher(pattern, exhaustivePattern, text);
+        preference == Preference.LONGEST ? Pattern.compile("(?:" + regex + ")(?!)", flags) : null;
+    return text -> new BacktrackingMatcher(pattern, exhaustivePattern, preference, text);
   }
 
   @Override
   public boolean find(int startIndex) {
-    isLongest = false;
+    isResolved = false;
     return runEngine(() -> matcher.find(startIndex));
   }
 
@@ -95,28 +100,47 @@ final class BacktrackingMatcher implements RegexMatcher {
 
   @Override
   public int getStart(int group) {
-    extendMatch();
+    resolveMatch();
     return matcher.start(group);
   }
 
   @Override
   public int getEnd(int group) {
-    extendMatch();
+    resolveMatch();
     return matcher.end(group);
+  }
+
+  private void resolveMatch() {
+    if (isResolved) {
+      return;
+    }
+    isResolved = true;
+    if (preference == Preference.SHORTEST) {
+      shortenMatch();
+    } else if (exhaustivePattern != null) {
+      extendMatch(createMatcher(exhaustivePattern));
+    }
+  }
+
+  /** Searches before the end of the current match until no shorter match has the same start. */
+  private void shortenMatch() {
+    int start = matcher.start();
+    int end = matcher.end();
+    while (end > start
+        && runEngine(matcher.region(start, input.text.offsetByCodePoints(end, -1))::lookingAt)) {
+      end = matcher.end();
+    }
+    runEngine(matcher.region(start, end)::matches);
   }
 
   /**
    * The engine returns its first match, and PostgreSQL the longest. No match is longer than what a
    * pattern that fails at its end reads, so the ends are tried downward from there.
    */
-  private void extendMatch() {
-    if (isLongest || exhaustivePattern == null) {
-      return;
-    }
-    isLongest = true;
+  private void extendMatch(Matcher exhaustiveMatcher) {
     int start = matcher.start();
     input.readEnd = matcher.end();
-    runEngine(createMatcher(exhaustivePattern).region(start, input.length())::lookingAt);
+    runEngine(exhaustiveMatcher.region(start, input.length())::lookingAt);
     int end = input.readEnd;
     while (!runEngine(matcher.region(start, end)::matches)) {
       end--;

@@ -143,7 +143,11 @@ final class DecimalMath {
       if (power.precision() - power.scale() > DataType.MAX_PRECISION) {
         throw Decimals.createOverflow(WIDEST_TYPE);
       }
-      return roundResult(power, 0, base);
+      // As from PostgreSQL 16, a small result keeps its significant digits.
+      double digitsPerFactor =
+          base.signum() == 0 ? 0 : StrictMath.log10(Math.abs(base.doubleValue()));
+      return roundResult(
+          power, Math.min(0, (int) (exponent.intValue() * digitsPerFactor)), base, exponent);
     }
     if (base.signum() == 0) {
       return roundResult(base, 0);

@@ -143,8 +143,8 @@ final class FixedPrecisionMath {
     boolean hasNegativeBase = isInteger && first.getHigh() < 0;
     Exponentials.applyLn(hasNegativeBase ? first.multiply(-1, 0) : first).multiply(second);
     int scale =
-        isInteger
-            ? DecimalMath.selectScale(0, getScale(arguments[0], row))
+        isInteger && first.getHigh() >= 0
+            ? DecimalMath.selectScale(0, getMaxScale(arguments, row))
             : selectExpScale(getMaxScale(arguments, row));
     boolean isCertain = tryRoundExp(scale, Math.abs(exponent) * Exponentials.MAX_ERROR);
     if (hasNegativeBase && Math.round(exponent) % 2 != 0) {

@@ -9,6 +9,7 @@ import com.google.common.base.CharMatcher;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import io.crossdock.execution.function.RegexNode.Preference;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayDeque;
@@ -140,38 +141,42 @@ final class RegexTranslator {
 
   private Function<String, RegexMatcher> compileGeneralMatcher(
       int flags, boolean needsPreferences) {
-    if (!needsPreferences || hasBackReference) {
-      return compileSearch(flags, !hasLazyQuantifier);
-    }
     // Compilation validates the syntax, so it precedes the tree's parser.
-    Function<String, RegexMatcher> longestSearch = compileSearch(flags, true);
+    Function<String, RegexMatcher> longestSearch = compileSearch(flags, Preference.LONGEST);
+    if (!needsPreferences) {
+      return longestSearch;
+    }
     RegexNode root =
         RegexTreeParser.parsePattern(translateForJdk(source, flags), convertFlags(flags));
+    boolean prefersShortest = root.getPreference() == Preference.SHORTEST;
+    if (hasBackReference) {
+      return prefersShortest ? compileForJdk(flags, Preference.SHORTEST) : longestSearch;
+    }
     Function<String, RegexMatcher> search =
-        root.getPreference() == RegexNode.Preference.SHORTEST
-            ? compileSearch(flags, false)
-            : longestSearch;
+        prefersShortest ? compileSearch(flags, Preference.NONE) : longestSearch;
     return text -> new PreferenceMatcher(search.apply(text), root, text);
   }
 
-  private Function<String, RegexMatcher> compileSearch(int flags, boolean findsLongest) {
+  private Function<String, RegexMatcher> compileSearch(int flags, Preference preference) {
     if (needsBacktracking) {
-      return compileForJdk(flags, findsLongest);
+      return compileForJdk(flags, preference);
     }
     Pattern compiled =
-        Pattern.compile(output.toString(), findsLongest ? flags | Pattern.LONGEST_MATCH : flags);
+        Pattern.compile(
+            output.toString(),
+            preference == Preference.LONGEST ? flags | Pattern.LONGEST_MATCH : flags);
     // The word boundaries of RE2/J know only ASCII letters.
     Function<String, RegexMatcher> unicodeMatcher =
-        hasWordBoundary ? compileForJdk(flags, findsLongest) : null;
+        hasWordBoundary ? compileForJdk(flags, preference) : null;
     return text ->
         unicodeMatcher == null || CharMatcher.ascii().matchesAllOf(text)
             ? new RegexMatcher.Linear(compiled.matcher(text))
             : unicodeMatcher.apply(text);
   }
 
-  private Function<String, RegexMatcher> compileForJdk(int flags, boolean findsLongest) {
+  private Function<String, RegexMatcher> compileForJdk(int flags, Preference preference) {
     return BacktrackingMatcher.compilePattern(
-        translateForJdk(source, flags), convertFlags(flags), findsLongest);
+        translateForJdk(source, flags), convertFlags(flags), preference);
   }
 
   private static String translateForJdk(String pattern, int flags) {

@@ -7,7 +7,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Parses a valid pattern that {@link RegexTranslator} wrote for the JDK, without back references.
+ * Parses a valid pattern that {@link RegexTranslator} wrote for the JDK. A back reference becomes
+ * an atom that never matches.
  */
 final class RegexTreeParser {
   private static final Pattern TOKEN =

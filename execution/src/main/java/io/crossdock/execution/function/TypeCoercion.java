@@ -167,17 +167,24 @@ public final class TypeCoercion {
    * unconstrained.
    */
   public static DataType deriveScalePreservingType(List<Expression> expressions) {
-    DataType common = deriveCommonType(expressions);
     boolean areAllLiterals = expressions.stream().allMatch(Expression.Literal.class::isInstance);
-    return common.kind() == TypeKind.NUMERIC
-            && expressions.stream()
-                .filter(operand ->
-                    !(operand instanceof Expression.Literal literal)
-                        || (areAllLiterals && !literal.value().isNull()))
-                .anyMatch(
-                    operand -> requireNonNull(findNumericType(operand)).scale() != common.scale())
-        ? DataType.NUMERIC
-        : common;
+    DataType common = deriveCommonType(expressions);
+    return hasMixedScales(expressions, common, areAllLiterals) ? DataType.NUMERIC : common;
+  }
+
+  /**
+   * Returns true if {@code commonType} is NUMERIC and would change the scale of one of {@code
+   * expressions}.
+   */
+  public static boolean hasMixedScales(
+      List<Expression> expressions, DataType commonType, boolean includesLiterals) {
+    return commonType.kind() == TypeKind.NUMERIC
+        && expressions.stream()
+            .filter(operand ->
+                !(operand instanceof Expression.Literal literal)
+                    || (includesLiterals && !literal.value().isNull()))
+            .anyMatch(
+                operand -> requireNonNull(findNumericType(operand)).scale() != commonType.scale());
   }
 
   /** Converts {@code expression} to {@code type}, or fails with 42846 if there is no such cast. */

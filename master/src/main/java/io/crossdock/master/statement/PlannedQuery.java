@@ -31,7 +31,7 @@ record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
   static Optional<PlannedQuery> planStatement(
       Statement statement, List<Expression.Literal> parameters, StatementScope scope) {
     return switch (statement) {
-      case Statement.Query query -> Optional.of(planQuery(query.query(), parameters, scope));
+      case Statement.Query query -> Optional.of(planClientQuery(query, parameters, scope));
       case Statement.CreateTableAs create ->
           Optional.of(planQuery(create.query(), parameters, scope));
       case Statement.Explain explain -> planStatement(explain.statement(), parameters, scope);
@@ -57,6 +57,11 @@ record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
   static PlannedQuery planQuery(
       ParsedQuery query, List<Expression.Literal> parameters, StatementScope scope) {
     return runPlanner(scope, planner -> planner.planQuery(query, parameters));
+  }
+
+  static PlannedQuery planClientQuery(
+      Statement.Query statement, List<Expression.Literal> parameters, StatementScope scope) {
+    return runPlanner(scope, planner -> planner.planClientQuery(statement.query(), parameters));
   }
 
   private static PlannedQuery runPlanner(

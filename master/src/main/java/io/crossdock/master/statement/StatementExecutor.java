@@ -176,8 +176,8 @@ public final class StatementExecutor {
                 && last.relationsVersion() == getRelationsVersion(scope)
                 && !transaction.hasChanges()
             ? last.query()
-            : PlannedQuery.planQuery(
-                statement.query(),
+            : PlannedQuery.planClientQuery(
+                statement,
                 parameters,
                 scope.withPlanEvaluator(
                     new PlanEvaluator(sql, WorkloadClass.INTERACTIVE, cancellation)));

@@ -31,6 +31,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * the types of its untyped parameters are inferred.
  */
 final class Coercions {
+  static final Set<String> EXTREME_FUNCTIONS = Set.of("greatest", "least");
 
   /** PostgreSQL rounds a tie away from 2000-01-01. */
   private static final long ROUNDING_ORIGIN_DAYS = 10_957;
@@ -215,7 +217,7 @@ final class Coercions {
                       : argument)
               .toList();
     }
-    if (name.equals("greatest") || name.equals("least")) {
+    if (EXTREME_FUNCTIONS.contains(name)) {
       arguments = convertPreservingScales(arguments);
     }
     ResolvedFunction function = FunctionRegistry.resolveFunction(name, arguments);

@@ -40,12 +40,25 @@ final class ExpressionConverter {
   private final @Nullable RowMultiplier multiplier;
   private final Predicates predicates;
 
+  /** True if CASE, COALESCE, GREATEST and LEAST return each NUMERIC operand with its own scale. */
+  private final boolean preservesScales;
+
   /** {@code multiplier} is null where set-returning functions are not allowed. */
   ExpressionConverter(
       QueryContext context,
       PlanBuilder builder,
       List<Column> fields,
       @Nullable RowMultiplier multiplier) {
+    this(context, builder, fields, multiplier, false);
+  }
+
+  ExpressionConverter(
+      QueryContext context,
+      PlanBuilder builder,
+      List<Column> fields,
+      @Nullable RowMultiplier multiplier,
+      boolean preservesScales) {
+    this.preservesScales = preservesScales;
     this.context = context;
     this.builder = builder;
     this.fields = fields;
@@ -57,6 +70,19 @@ final class ExpressionConverter {
   /** Returns a converter for operands that are evaluated before set-returning functions. */
   ExpressionConverter withoutMultiplier() {
     return new ExpressionConverter(context, builder, fields, null);
+  }
+
+  /** Returns a converter for the operands of CASE and COALESCE. */
+  private ExpressionConverter createBranchConverter() {
+    return new ExpressionConverter(context, builder, fields, null, preservesScales);
+  }
+
+  /** Applies {@code preservesScales} to the possible results of a conditional expression. */
+  private List<Expression> preserveScales(List<Expression> results) {
+    return preservesScales
+            && TypeCoercion.hasMixedScales(results, TypeCoercion.deriveCommonType(results), true)
+        ? results.stream().map(result -> coercions.convertType(result, DataType.NUMERIC)).toList()
+        : results;
   }
 
   List<Expression> convertExpressions(List<RexNode> nodes) {
@@ -174,16 +200,17 @@ final class ExpressionConverter {
           convertBetween(
               operands.stream().map(this::convertTuple).toList(), form == Form.BETWEEN_SYMMETRIC);
       case IN -> convertInList(convertTuple(operands.getFirst()), (RexCall) operands.getLast());
-      case CASE -> withoutMultiplier().convertCase(null, operands);
+      case CASE -> createBranchConverter().convertCase(null, operands);
       case SIMPLE_CASE ->
-          withoutMultiplier()
+          createBranchConverter()
               .convertCase(
                   coercions.resolveUntyped(
                       withoutMultiplier().convertExpression(operands.getFirst())),
                   operands.subList(1, operands.size()));
       case COALESCE ->
           new Expression.Coalesce(
-              coercions.convertPreservingScales(withoutMultiplier().convertExpressions(operands)));
+              coercions.convertPreservingScales(
+                  preserveScales(createBranchConverter().convertExpressions(operands))));
       case NULLIF ->
           convertNullIf(
               convertExpression(operands.getFirst()), convertExpression(operands.getLast()));
@@ -269,7 +296,11 @@ final class ExpressionConverter {
       throw new QueryException(
           SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
     }
-    return SessionFunctions.createCall(context, name, convertExpressions(operands));
+    List<Expression> arguments = convertExpressions(operands);
+    return SessionFunctions.createCall(
+        context,
+        name,
+        Coercions.EXTREME_FUNCTIONS.contains(name) ? preserveScales(arguments) : arguments);
   }
 
   /** The cast of an array constructor applies to its elements, which need no common type. */
@@ -357,7 +388,7 @@ final class ExpressionConverter {
       results.add(convertExpression(operands.get(i + 1)));
     }
     results.add(convertExpression(operands.getLast()));
-    List<Expression> typedResults = coercions.convertToCommonType(results);
+    List<Expression> typedResults = coercions.convertToCommonType(preserveScales(results));
     return new Expression.Case(
         IntStream.range(0, conditions.size())
             .mapToObj(i -> new Expression.When(conditions.get(i), typedResults.get(i)))

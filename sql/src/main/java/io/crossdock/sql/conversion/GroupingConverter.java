@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.util.ImmutableBitSet;
 
@@ -43,6 +44,13 @@ final class GroupingConverter {
   private final PlanBuilder builder;
   private final ExpressionConverter converter;
   private final List<Column> keys = new ArrayList<>();
+
+  /**
+   * For each of {@code keys}, the indexes of the input values that are that key, as g and g::int
+   * are.
+   */
+  private final List<ImmutableBitSet> keyInputs = new ArrayList<>();
+
   private final List<AggregateCall> calls = new ArrayList<>();
 
   /** The result columns of GROUPING(), with the indexes of their arguments. */
@@ -51,9 +59,13 @@ final class GroupingConverter {
   GroupingConverter(QueryContext context, AlgebraNodes.Grouping grouping) {
     this.context = context;
     this.grouping = grouping;
-    // The projection of the arguments is converted here, where their parameter types are known.
+    // The projection is converted here, where the parameter types of arguments are known, and where
+    // keys are compared with each other.
     RelNode input = grouping.getInput();
-    if (!grouping.getCalls().isEmpty() && input instanceof LogicalProject project) {
+    if (input instanceof LogicalProject project
+        && (!grouping.getCalls().isEmpty()
+            || grouping.getGroupingSets().size() > 1
+            || project.getProjects().stream().anyMatch(GroupingConverter::isMergedColumn))) {
       inputValues = project.getProjects();
       input = project.getInput();
     } else {
@@ -73,7 +85,11 @@ final class GroupingConverter {
             .convertExpressions(
                 grouping.getKeys().asList().stream().map(inputValues::get).toList());
     multiplier.addUnnest();
-    keyValues.forEach(value -> keys.add(builder.computeColumn(value)));
+    List<Integer> keyIndexes =
+        IntStream.range(0, keyValues.size())
+            .mapToObj(
+                i -> addKey(grouping.getKeys().nth(i), builder.computeColumn(keyValues.get(i))))
+            .toList();
     List<Column> results =
         grouping.getCalls().stream()
             .map(call ->
@@ -101,8 +117,54 @@ final class GroupingConverter {
         && calls.isEmpty()) {
       node = LogicalNodes.SINGLE_ROW;
     }
-    fields.addAll(results);
-    return new ConvertedPlan(node, fields);
+    registerMergedKeys(fields);
+    return new ConvertedPlan(
+        node, Stream.concat(keyIndexes.stream().map(fields::get), results.stream()).toList());
+  }
+
+  /**
+   * Returns the index in {@code keys} of the input value {@code inputIndex}, which is {@code
+   * column}.
+   */
+  private int addKey(int inputIndex, Column column) {
+    DataType writtenType = getWrittenType(inputIndex, column);
+    int keyIndex =
+        IntStream.range(0, keys.size())
+            .filter(i ->
+                keys.get(i).equals(column)
+                    && getWrittenType(keyInputs.get(i).nth(0), column).equals(writtenType))
+            .findFirst()
+            .orElse(keys.size());
+    if (keyIndex == keys.size()) {
+      keys.add(column);
+      keyInputs.add(ImmutableBitSet.of());
+    }
+    keyInputs.set(keyIndex, keyInputs.get(keyIndex).set(inputIndex));
+    return keyIndex;
+  }
+
+  /** A cast that only removes the precision of a NUMERIC keeps its column, but is another key. */
+  private DataType getWrittenType(int inputIndex, Column column) {
+    return AlgebraNodes.findConstruct(inputValues.get(inputIndex)) instanceof Construct.Cast cast
+        ? cast.type().type()
+        : column.type();
+  }
+
+  private static boolean isMergedColumn(RexNode value) {
+    return AlgebraNodes.findConstruct(value) instanceof Construct.MergedColumn;
+  }
+
+  /** A subquery above the aggregation reads a USING column through its unconverted operand. */
+  private void registerMergedKeys(List<Column> outputKeys) {
+    for (int i = 0; i < keys.size(); i++) {
+      if (inputValues.get(keyInputs.get(i).nth(0)) instanceof RexCall call
+          && isMergedColumn(call)
+          && converter.convertExpression(call.getOperands().getFirst()) instanceof Column source
+          && inputFields.contains(source)
+          && !keys.contains(source)) {
+        context.registerGroupedColumn(source, outputKeys.get(i));
+      }
+    }
   }
 
   private Column convertCall(Construct construct, List<Integer> operandIndexes) {
@@ -251,11 +313,13 @@ final class GroupingConverter {
   }
 
   /** Returns the keys of one grouping set, its number, and the results of GROUPING(). */
-  private List<Expression> createKeyValues(ImmutableBitSet set, int setNumber) {
+  private List<Expression> createKeyValues(ImmutableBitSet writtenSet, int setNumber) {
     List<Expression> values = new ArrayList<>();
-    for (int index : grouping.getKeys()) {
-      Column key = keys.get(values.size());
-      values.add(set.get(index) ? key : Literal.ofNull(key.type()));
+    ImmutableBitSet set =
+        ImmutableBitSet.union(keyInputs.stream().filter(writtenSet::intersects).toList());
+    for (int i = 0; i < keys.size(); i++) {
+      Column key = keys.get(i);
+      values.add(set.contains(keyInputs.get(i)) ? key : Literal.ofNull(key.type()));
     }
     values.add(Literal.ofLong(DataType.INTEGER, setNumber));
     for (List<Integer> indexes : groupingCalls.values()) {

@@ -37,6 +37,11 @@ public final class QueryConverter {
     return createPlan(plan.node(), query.columnNames(), plan.fields());
   }
 
+  public LogicalPlan convertClientQuery(AnalyzedQuery query) {
+    ConvertedPlan plan = new RelationConverter(context).convertClientResult(query.root());
+    return createPlan(plan.node(), query.columnNames(), plan.fields());
+  }
+
   /** Returns the type of the only column of a query. */
   public DataType deriveType(RelNode query) {
     return new RelationConverter(context.startTypeDerivation())

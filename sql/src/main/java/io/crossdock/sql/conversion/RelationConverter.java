@@ -51,6 +51,20 @@ final class RelationConverter {
     this.context = context;
   }
 
+  /**
+   * Like {@link #convertNode}, but the conditional expressions of the outermost select list keep
+   * the scale of each NUMERIC operand. Elsewhere they have one scale, which is faster to sum and
+   * store.
+   */
+  ConvertedPlan convertClientResult(RelNode node) {
+    return switch (node) {
+      case LogicalProject project when !ValuesConverter.isValues(project) ->
+          convertProject(project, convertClientResult(project.getInput()), true);
+      case LogicalSort sort -> convertSort(sort, convertClientResult(sort.getInput()));
+      default -> convertNode(node);
+    };
+  }
+
   ConvertedPlan convertNode(RelNode node) {
     return switch (node) {
       case AlgebraNodes.RelationScan scan -> convertScan(scan);
@@ -72,14 +86,14 @@ final class RelationConverter {
       case LogicalProject project ->
           ValuesConverter.isValues(project)
               ? new ValuesConverter(context).convertValues(project, null)
-              : convertProject(project);
+              : convertProject(project, convertNode(project.getInput()), false);
       case LogicalFilter filter -> {
         ConvertedPlan input = convertNode(filter.getInput());
         yield input.withNode(
             applyCondition(input.node(), input.fields(), filter.getCondition(), "WHERE"));
       }
       case LogicalJoin join -> convertJoin(join);
-      case LogicalSort sort -> convertSort(sort);
+      case LogicalSort sort -> convertSort(sort, convertNode(sort.getInput()));
       case SetOp operation -> new SetOperationConverter(context).convertOperation(operation);
       default ->
           throw new IllegalStateException(
@@ -131,12 +145,12 @@ final class RelationConverter {
     return new ConvertedPlan(node, node.getOutputColumns());
   }
 
-  private ConvertedPlan convertProject(LogicalProject project) {
-    ConvertedPlan input = convertNode(project.getInput());
+  private ConvertedPlan convertProject(
+      LogicalProject project, ConvertedPlan input, boolean preservesScales) {
     PlanBuilder builder = new PlanBuilder(context, input.node());
     RowMultiplier multiplier = new RowMultiplier(context, builder);
     ExpressionConverter converter =
-        new ExpressionConverter(context, builder, input.fields(), multiplier);
+        new ExpressionConverter(context, builder, input.fields(), multiplier, preservesScales);
     List<Expression> expressions = converter.convertExpressions(project.getProjects());
     multiplier.addUnnest();
 
@@ -300,8 +314,7 @@ final class RelationConverter {
     return new ConvertedPlan(union, union.getOutputColumns());
   }
 
-  private ConvertedPlan convertSort(LogicalSort sort) {
-    ConvertedPlan input = convertNode(sort.getInput());
+  private ConvertedPlan convertSort(LogicalSort sort, ConvertedPlan input) {
     Map<Column, SortKey> keys = new LinkedHashMap<>();
     for (RelFieldCollation key : sort.getCollation().getFieldCollations()) {
       keys.computeIfAbsent(

@@ -49,8 +49,9 @@ final class KeyMatcher {
    * recognizes only equal trees.
    */
   static SqlNode substituteKeys(SqlNode expression, List<SqlNode> groupKeys) {
-    if (!(expression instanceof ConstructCall call)
-        || call.getConstruct() instanceof Construct.MergedColumn
+    if (!(expression instanceof ConstructCall call)) {
+      return findMatch(expression, groupKeys).orElse(expression);
+    } else if (call.getConstruct() instanceof Construct.MergedColumn
         || call.getConstruct() == Construct.Form.QUERY) {
       return expression;
     } else if (call.getConstruct() instanceof Construct.Aggregate aggregate) {

@@ -229,10 +229,9 @@ final class SelectResolver {
             && name.isSimple()
             && nameResolver.isLocalColumn(name.getSimple());
     SqlNode key =
-        KeyMatcher.removeConversion(
-            isInputColumn
-                ? nameResolver.resolveExpression(element)
-                : resolveOutputOrExpression(element, "GROUP BY"));
+        isInputColumn
+            ? nameResolver.resolveExpression(element)
+            : resolveOutputOrExpression(element, "GROUP BY");
     groupKeys.add(key);
     return refuseAggregates(key, "GROUP BY");
   }
