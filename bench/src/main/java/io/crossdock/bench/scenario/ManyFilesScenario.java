@@ -84,7 +84,11 @@ final class ManyFilesScenario extends BenchmarkCommand {
       int dayCount = fileCount / FILES_PER_DAY;
       // With equally many days, the workers' caches hold the queried data of both tables.
       int[] largeDays = new SplittableRandom(seed).ints(smallDays.length, 0, dayCount).toArray();
+      // Shows whether the whole cluster or machine has become slower since the first measurement.
+      Future<Distribution> control =
+          Tasks.startTask("control", () -> measureQueries(cluster, "few_files", smallDays));
       double largeSeconds = measureTable(cluster, scans, "many_files", largeDays);
+      report.addDistribution("few_files, at the same time", Tasks.awaitTask(control));
       measureTable(cluster, scans, "many_files", IntStream.range(0, dayCount).toArray());
       report.checkAtMost(
           "Median latency, many files / few files", largeSeconds / smallSeconds, MAX_LATENCY_RATIO);
