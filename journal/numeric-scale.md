@@ -17,7 +17,8 @@ and generated only rounded quotients. They now compare values exactly, and the `
 
 We had guessed that every kernel would need a second form. Most already had a `BigDecimal` path; only comparison, hashing, sums and
 variances needed new code. `NUMERIC(p, s)` keeps its kernels. For that reason `coalesce(amount, 0)` and `CASE ... ELSE 0` also keep
-the column's type and print `0.00`: such expressions are usually summed.
+the column's type and print `0.00`: such expressions are usually summed. The exception is the outermost select list of a
+client's `SELECT`, whose values are neither summed nor stored; there each operand keeps its scale.
 
 Seconds for 10 million rows of two `NUMERIC(12, 2)` columns on 2 workers of 2 cores, as the range of three warm runs. The machine
 was loaded, and the versions ran one after another.

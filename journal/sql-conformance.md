@@ -123,8 +123,43 @@ two from the choice between equal rows of a set operation, and one from `power`,
 would turn `coalesce(amount, 0)` into a `NUMERIC` without a precision, also in tables created from it; that was not tried. The others are the padding of
 `CHAR`, `65::"char"`, and `\s` for a no-break space, which depends on the locale.
 
+## A second pass, aimed at the fast paths
+
+A model that had written none of the fixes wrote 1,034 new distinct statements before reading the source, and compared them in the
+same way on three workers. About 620 use tables of 300,000 to 600,000 rows with NULLs, duplicates, NaN and a hot key: range joins, `ANY`
+and `ALL`, buckets, pruning in three zones besides UTC, `NUMERIC` functions, percentiles and altered columns. Twenty of them, joins and an
+aggregation, ran three times in each of eight states: initially, and after two inserts, a zone change, an update, a delete, column
+changes and a truncation. They count once. In one run, each worker had 204 partition cache hits and at least 134 hash table cache hits.
+
+| Outcome | Before (`96ca1a6`) | After (`24c06c0`) |
+| --- | --- | --- |
+| Same result | 972 | 979 |
+| Same SQLSTATE | 20 | 20 |
+| `regr_avgx(y, x)` is NaN because of a NaN in `y` | 1 | 0 |
+| `power` has fewer digits; `power(0.1, 20)` was 0 | 5 | 0 |
+| `power` has only more trailing zeros | 3 | 5 |
+| `COALESCE` or `CASE` has more trailing zeros | 3 | 0 |
+| A later write is rounded to the scale that `CREATE TABLE AS` gave a computed column | 5 | 5 |
+| PostgreSQL's floating-point `stddev` is inexact, and varies between runs | 1 | 1 |
+| Other value because one `UPDATE` was refused | 7 | 7 |
+| Other type, command tag or SQLSTATE | 3 | 3 |
+| Refused with 0A000, 4 of them for the date `infinity` | 12 | 12 |
+| Refused with another SQLSTATE | 1 | 1 |
+| Only PostgreSQL fails | 1 | 1 |
+
+None gave XX000, and no difference came from a join, a cache or pruning.
+
+`power` with an integer exponent now has the larger of the scales of PostgreSQL 15 and 18. The scale of 18 alone was tried first.
+It rounds the square of 9999999999.99 to two fraction digits, where the result had been exact.
+
+Three known faults were fixed too: a `USING` column as a group key, an identity cast in grouping sets, and back references with
+non-greedy quantifiers. Afterwards, 600 random patterns of that kind all agreed. Of 40 statements aimed at the other changes, two
+have other values: `'x'` and `'x'::text` are one key in a `ROLLUP`, and `coalesce(n, 0)` as a group key is padded.
+
 ## Open
 
+- A computed `NUMERIC` column of `CREATE TABLE AS` has a fixed scale and rounds later writes; in PostgreSQL it has none. Without a
+  precision, every such column would be stored twice and lose the fixed-scale kernels.
 - Nested correlated subqueries that need a domain copy their outer plan at each level, so the plan can reach its size limit.
   Both timeouts above have such subqueries over 5,000 outer rows.
 - One group of `string_agg` or `array_agg` must fit in memory, as its result must.
