@@ -64,11 +64,19 @@ Compressing snapshots in their 4 KB blocks would save 13 to 46% of them. It was 
 | Released, 400,000 events/s | 36 s | | 80 s | 72 s | 70, 114 s |
 | Windows and prefetching, 400,000 events/s | 1.8 s | 2 to 9 s | 15.4 s | 13.6 s | 69, 99 s |
 | Final windows, compressed views, 100,000 events/s | 0.95 s | About 3 s | 6.9 s | 5.1 s | 60, 72 s |
-| All changes, 100,000 events/s, 2 key groups instead of 8 | | Median 2.0 s, at most 6.7 s | | | |
+| All changes, 100,000 events/s, 2 key groups instead of 8 | 0.71 s | About 2 s; once 6.7 s | 9.6 s | 4.8 s | 43, 45 s |
 
-The later rows also have the cluster cache. The targets of 5 s are missed. At 400,000 events/s the streams alone write 25 MB/s. At any rate, 8 key groups
+The later rows also have the cluster cache. The freshness target of 5 s is missed, and only the last row recovers within 5 s. At 400,000 events/s the streams alone write 25 MB/s. At any rate, 8 key groups
 write about 100 objects per checkpoint, and as many are deleted. That request count keeps a small PUT at about 1 s even after batch work has yielded to 8 MB/s.
 Not tried: one object per worker for all its snapshots and deletion vectors, and a second PUT to another server when the first is slow.
+
+## Overload
+
+Four concurrent copies of 13 million rows ran beside the nightly join, the analysts and 100,000 events/s in 8 key groups. Each of them alone can fill the store. All
+succeeded, after 114 to 115 s. None of 45 checkpoints was aborted, and the longest took 4.5 s. Freshness p99 was 6.8 s and the analysts' p95 0.73 s.
+
+In this run and the last one above, one read of the nightly output failed on a block that Garage had lost. The sorted output is the same in every run, so Garage shares its blocks with
+dropped tables. The likely cause is our benchmark script, which deleted unreferenced blocks early to save disk space. The same sharing may have spared Garage some disk writes.
 
 ## Preferring fast servers
 

@@ -35,3 +35,6 @@ We kept one wave, because four write files of 6 MB, and a larger job has many wa
 
 A partitioned write is shuffled by partition value, so one core sorted and wrote a whole partition. The coordinator now divides such a partition by producer task, as it does for
 a skewed join. Ranges of the sort key would prune better, but need a sampling pass. Pieces have about 32 MB or more, so a small insert still writes one file per partition.
+
+Writing 13 million events to one sorted partition took 23.3, 18.5 and 18.2 s in one task, and 14.4, 11.3 and 10.8 s divided. The first of each followed a restart.
+Two earlier divided runs, beside the end of another benchmark, took 36.1 and 10.0 s.
