@@ -29,12 +29,19 @@ record SpillingJoin(long rowCount) {
   private static final long FIRST_VALUE_MULTIPLIER = 3_037_000_493L;
   private static final long MULTIPLIER_STEP = 104_729_011;
 
+  /** Without it, the values of a block would be ascending multiples, which compress well. */
+  private static final long SCRAMBLE_MULTIPLIER = 1_327_217_885;
+
   static SpillingJoin ofBuildBytes(double buildBytes) {
     return new SpillingJoin((long) Math.ceil(buildBytes / ROW_BYTES));
   }
 
   private static long getMultiplier(int column) {
     return FIRST_VALUE_MULTIPLIER + column * MULTIPLIER_STEP;
+  }
+
+  private static long computeValue(long row, long multiplier) {
+    return row * SCRAMBLE_MULTIPLIER % Integer.MAX_VALUE * multiplier % VALUE_MODULUS;
   }
 
   private String formatInput(long keyMultiplier) {
@@ -44,7 +51,7 @@ record SpillingJoin(long rowCount) {
             rowCount,
             IntStream.range(0, COLUMN_COUNT)
                 .mapToObj(column ->
-                    "i * %d %% %d AS c%d".formatted(getMultiplier(column), VALUE_MODULUS, column))
+                    "i * %d %% %d * %d %% %d AS c%d".formatted(SCRAMBLE_MULTIPLIER, Integer.MAX_VALUE, getMultiplier(column), VALUE_MODULUS, column))
                 .collect(joining(", ")),
             rowCount - 1);
   }
@@ -82,8 +89,8 @@ record SpillingJoin(long rowCount) {
           LongStream.range(0, rowCount)
               .parallel()
               .filter(row ->
-                  row * KEY_MULTIPLIER % rowCount * multiplier % VALUE_MODULUS
-                      > row * multiplier % VALUE_MODULUS)
+                  computeValue(row * KEY_MULTIPLIER % rowCount, multiplier)
+                      > computeValue(row, multiplier))
               .count());
     }
     return Check.of(
