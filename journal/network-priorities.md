@@ -62,3 +62,15 @@ On that link, a short query still waits behind the window of a heavy one: its la
 
 Bulk transfers also yield while a query only computes, because their bytes take its cores. That rule is part of the last table, and its own
 gain was not measured. The growth of the window beyond its minimum has only a unit test, as no link here is fast enough.
+
+## The whole mix
+
+One run each, with every answer checked. The second and third also have the shared disk cache and the blob store's priorities.
+
+| p95, s | All queries | Short | Heavy | Replica bytes |
+| --- | ---: | ---: | ---: | ---: |
+| Analysts alone, before; 15 s of warm-up | 0.84 | 0.30 | 2.6 | 4.0 GB |
+| Analysts alone, with compression, the replica delay and the windows; 60 s of warm-up | 0.47 | 0.22 | 1.2 | 0 |
+| The same beside the nightly join and the streams, with warmer caches | 1.10 | 0.07 | 1.5 | 1.1 GB |
+
+The last p95 is that of the queries on live views, which waited for the blob store. So did the join, which took 2.9 times its time alone.

@@ -46,3 +46,23 @@ next thing to try.
 
 The views held 3.3 million groups at the end, about 0.9 GB at 280 bytes each, against 0.5 GB of pool before streams must evict. We did not
 record how many ranges were evicted and loaded again.
+
+## Reading ahead did not help
+
+The device counters confirmed the suspicion: late in the join a disk served 1,000 reads a second, its cap, at 6 MB/s. Commit `7e5e09d0` made the
+first small read of a chunk load all its 192 KiB into the page cache, for the tasks of the adjacent partitions. Single runs on 8 workers with the same caps and
+25,000 events/s, at the default parallelism:
+
+| Pool; sampled time | Read-ahead | Join, s | Share of the write bandwidth | Checkpoint p99 without; with the join, s |
+| --- | --- | ---: | ---: | --- |
+| 135 MB; 80 s | Off | 135 | 77% | 2.6; 5.6, while deletions overloaded the blob store |
+| | On | 128 | 77% | 5.2; 13.7, likewise |
+| | On | 133 | 81% | 1.7; 1.9 |
+| 90 MB; 60 s | Off | 123 | 95% | 2.0; 3.8 |
+| | On | 130 | 91% | 1.6; 2.5 |
+
+It gained nothing and was removed. These kernels already read up to 8 MiB ahead, and the reads for replicas load the page cache too.
+The shares cover only the sampled start of each join, so they do not replace the 45% of a whole one.
+
+One further run took 61 s because shuffle compression reduced the generated values, which ascended in equal steps, to about a third. They are now scrambled.
+The runs with 135 MB precede that change, but wrote their full size.

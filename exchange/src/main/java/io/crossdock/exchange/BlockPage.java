@@ -119,7 +119,7 @@ record BlockPage(PageHeader header, List<ByteBuffer> frames) {
       if (!uncachedFrames.isEmpty()) {
         uncachedFrames.sort(Comparator.comparingLong(frame -> index.positions()[frame]));
         try (BlobReader reader = segment.openReader()) {
-          readFrames(segment, reader, index, uncachedFrames, buffers, first);
+          readFrames(reader, index, uncachedFrames, buffers, first);
         }
       }
       Collections.addAll(frames, buffers);
@@ -129,7 +129,6 @@ record BlockPage(PageHeader header, List<ByteBuffer> frames) {
 
     /** Reads frames in file order, with one call for each run that only padding interrupts. */
     private static void readFrames(
-        SegmentContents segment,
         BlobReader reader,
         SegmentIndex index,
         List<Integer> frames,
@@ -147,7 +146,6 @@ record BlockPage(PageHeader header, List<ByteBuffer> frames) {
           end = index.positions()[frames.get(runEnd)] + index.lengths()[frames.get(runEnd)];
         }
         byte[] bytes = new byte[(int) (end - start)];
-        segment.readAhead(reader, start, bytes.length);
         reader.readFully(start, bytes, 0, bytes.length);
         for (int frame : frames.subList(runFirst, runEnd)) {
           buffers[frame - firstFrame] =

@@ -16,11 +16,6 @@ abstract class SegmentContents {
 
   abstract BlobReader openReader() throws IOException;
 
-  /**
-   * Prepares for a read of a range that is not in memory, and for those of its neighbors. Blocks.
-   */
-  void readAhead(BlobReader reader, long position, int length) throws IOException {}
-
   final @Nullable SegmentIndex getCachedIndex() {
     return index;
   }

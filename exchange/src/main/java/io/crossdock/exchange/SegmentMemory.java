@@ -23,9 +23,6 @@ final class SegmentMemory implements AutoCloseable {
     /** Null once the chunk has been evicted or deleted. */
     volatile byte @Nullable [] bytes;
 
-    /** Whether the whole chunk has been read from the file. Guarded by the chunk. */
-    boolean isReadAhead;
-
     private final long creationNanos = System.nanoTime();
     private boolean isDirty;
 

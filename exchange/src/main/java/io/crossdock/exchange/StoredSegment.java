@@ -4,7 +4,6 @@ import io.crossdock.exchange.SegmentMemory.Chunk;
 import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobReader;
-import io.crossdock.storage.Defence;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.QueryException;
@@ -40,7 +39,6 @@ final class StoredSegment extends SegmentContents {
       ScheduledExecutorService timer) {}
 
   private static final int MAX_WRITE_BYTES = 4 << 20;
-  private static final int MAX_SMALL_READ_BYTES = SegmentWriter.CHUNK_BYTES / 4;
 
   /** Moves tasks off a disk that has stalled while its worker still sends heartbeats. */
   private static final long WRITE_TIMEOUT_SECONDS = 60;
@@ -350,34 +348,6 @@ final class StoredSegment extends SegmentContents {
       return null;
     }
     return ByteBuffer.wrap(bytes, (int) (position - entry.getKey()), length);
-  }
-
-  /**
-   * Adjacent small blocks belong to adjacent partitions, whose tasks run at about the same time.
-   * One disk operation for their chunk lets the page cache serve all of them.
-   */
-  @Override
-  void readAhead(BlobReader reader, long position, int length) throws IOException {
-    if (length > MAX_SMALL_READ_BYTES
-        || options.blobLocation() != null
-        || !Defence.SHUFFLE_READ_AHEAD.isEnabled()) {
-      return;
-    }
-    Map.Entry<Long, Chunk> entry;
-    synchronized (this) {
-      entry = chunks.floorEntry(position);
-    }
-    if (entry == null) {
-      return; // The segment was discarded.
-    }
-    Chunk chunk = entry.getValue();
-    synchronized (chunk) {
-      if (!chunk.isReadAhead) {
-        chunk.isReadAhead = true;
-        byte[] bytes = new byte[Math.min(chunk.length, 2 * SegmentWriter.CHUNK_BYTES)];
-        reader.readFully(chunk.position, bytes, 0, bytes.length);
-      }
-    }
   }
 
   @Override

@@ -27,12 +27,8 @@ public enum Defence {
   /** Few bulk writes are in the device queue, and none starts during a checkpoint's write. */
   DISK_GATE,
 
-  /** A background replica pauses while the peer's disk is slow, or a query uses the cores. */
+  /** A background replica pauses while the peer's disk is slow. */
   REPLICA_PACING,
-
-  /** The first small read of a chunk of shuffle output loads all of it into the page cache. */
-  SHUFFLE_READ_AHEAD,
-
   /** A running statement delays the deletion of only the table versions that it reads. */
   NARROW_PINS,
 

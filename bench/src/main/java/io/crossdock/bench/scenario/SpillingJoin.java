@@ -51,7 +51,13 @@ record SpillingJoin(long rowCount) {
             rowCount,
             IntStream.range(0, COLUMN_COUNT)
                 .mapToObj(column ->
-                    "i * %d %% %d * %d %% %d AS c%d".formatted(SCRAMBLE_MULTIPLIER, Integer.MAX_VALUE, getMultiplier(column), VALUE_MODULUS, column))
+                    "i * %d %% %d * %d %% %d AS c%d"
+                        .formatted(
+                            SCRAMBLE_MULTIPLIER,
+                            Integer.MAX_VALUE,
+                            getMultiplier(column),
+                            VALUE_MODULUS,
+                            column))
                 .collect(joining(", ")),
             rowCount - 1);
   }
