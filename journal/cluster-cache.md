@@ -45,6 +45,7 @@ each 30 s after it, including the replacement's arrival. That run's producer did
 | One wave of tasks of at least 250,000 rows | 4,521 tasks, p50 0.040 | Two waves of 100,000: 7,790 tasks, p50 0.059 |
 | Gaps of up to 128 KiB in one GET | 2,216 MB, p95 2.08 | None: 2,214 MB, 2.11. 512 KiB, on an earlier build: 2,282 MB |
 | Admission by demand; 6 queries/s on empty workers of 768 MB | p50 0.49, p95 11.8, slowest 16.7, short p95 2.1, 349 MB spilled | Without: 1.11, 12.8, 28.8, 4.2, 835 MB |
+| The same, second pair of runs | 0.43, 8.6, 13.2, 1.5, 47 MB | Without: 0.86, 11.8, 25.1, 2.4, 766 MB |
 | 3 s of synthetic tasks at a worker's start; first minute | p95 2.00, short p95 0.52 | Without: 3.21 and 3.21 |
 | A replay of recent queries on the replacement | p95 1.21, slowest short query 0.12 | Without either warm-up: 2.53 and 3.71 |
 | Moving splits to their second owner | p95 0.32 and 1.12 on two builds | Without: 0.27 and 1.34 |
