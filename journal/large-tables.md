@@ -53,9 +53,11 @@ Median latency in ms, with phases of 30 s, on the same shared machine.
 | --- | --- | --- | --- | --- | --- |
 | 72 | 19 | 20 | 1.03 | 34 | 51 |
 | 73 | 14 | 39 | 2.84 | 55 | 359 |
+| 74, phases of 20 s | 16 | 18 | 1.16 | 29 | 174 |
 
 The run with seed 73 misses the target of 2. Its load average was 66 shortly before it started, so the scenario now also queries
-the small table during the large table's phase, to separate such a change from the cost of the metadata.
+the small table during the large table's phase, to separate such a change from the cost of the metadata. With seed 74, those
+queries took 13 ms.
 
 ## What still grows with the table
 
