@@ -1,7 +1,7 @@
 # The baseline commit
 
 The tag `baseline` is commit `107f9bc9bb461a90f25c8c6fc2e817df975a52c5`. It is the first commit of main on which
-the main job runs from start to finish at both sizes, and later versions are measured against it with the same `bench`
+the mixed workload runs from start to finish at both sizes, and later versions are measured against it with the same `bench`
 command lines.
 
 ## What stood between the first passing demo and it

@@ -35,7 +35,7 @@ which is the same loss as before. The master counts a replica only after the wri
 - Snapshots go to the blob store and not to a peer. Each checkpoint writes view files there anyway, and this removes
   re-replication and inventories from the checkpoint path.
 - A restarted worker therefore has nothing to verify. Its shuffle files were never synced, so it deletes them all.
-- A replica whose writer was lost is not copied again. A second loss during the same job reruns those tasks.
+- At first, a replica whose writer was lost was not copied again, so a second loss reran those tasks. Since `6e366c4`, its holder copies it.
 - A pushed shuffle, in which the consumer's copy is the replica, was compared later; see [pushed-shuffle.md](pushed-shuffle.md).
 
 ## Credits

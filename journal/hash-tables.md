@@ -54,7 +54,7 @@ range of the three means of 5 runs, in worker CPU seconds:
 | Before | 0.66-0.83 | 1.79-1.99 | 2.17-2.35 | 1.80-2.41 | 4.9-5.7 | 6.1-6.8 |
 | After | 0.70-0.79 | 1.19-1.99 | 1.21-1.48 | 1.59-2.17 | 4.2-5.3 | 4.0-4.8 |
 
-Only q13 and q16 are outside the noise. In the same sitting, the 16 freight queries took 13.3 CPU seconds against 40.3 for
+Only q13 and q16 are outside the noise. In the same series, the 16 freight queries took 13.3 CPU seconds against 40.3 for
 DuckDB on Parquet with 8 threads, and TPC-H at scale factor 1 took 3.5 against 10.2. The column cache was warm.
 
 ## What did not help
@@ -68,7 +68,7 @@ DuckDB on Parquet with 8 threads, and TPC-H at scale factor 1 took 3.5 against 1
 
 ## Spilling
 
-The design planned to turn spilled partitions into tasks for any worker. Operators process their own partitions instead: the
+We first planned to turn spilled partitions into tasks for any worker. Operators process their own partitions instead: the
 coordinator sizes tasks from the reported partition bytes, so spills are rare, and a commit needs no record of them. The cost
 is that one worker handles a hot key alone.
 

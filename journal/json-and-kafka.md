@@ -13,7 +13,7 @@ value and this one, such as `,"hub_id":`, and skips them with two word compariso
 bytes, so any consistent layout is fast, and a different one costs only the members that differ. Numbers and plain ASCII strings are
 parsed eight bytes at a time. Every other spelling, and every error, goes to one general converter.
 
-On one core of a 32-core AMD EPYC with JDK 25, it decoded a 303-byte event, storing 8 of 14 columns, in 277 ns in one sitting (275 to
+On one core of a 32-core AMD EPYC with JDK 25, it decoded a 303-byte event, storing 8 of 14 columns, in 277 ns in one series (275 to
 316 ns in 7 runs) and in 584 ns in another (377 to 656 ns). The load average was about 75 both times. That excludes the Kafka consumer.
 
 `JsonDecoderTest` mutates records and requires the fast paths to agree with the general converter, and Jackson to accept every record

@@ -30,6 +30,6 @@ to parse, validate, convert and decorrelate, before any pushdown or join orderin
 
 ## Tasks are single-threaded, and stages do not overlap
 
-The design had consumers start at the first committed producer. Here a stage starts when its inputs are complete, because
+We first planned to start consumers at the first committed producer. Here a stage starts when its inputs are complete, because
 the coordinator then knows the partition sizes and can size tasks to memory, and a waiting consumer holds no memory. The
 cost is idle cores at the tail of each stage when the cluster runs one job.

@@ -37,7 +37,47 @@ counters, which arrive every 500 ms, rose by at most 0.41 s in total over the ne
 
 ## Scenarios
 
-The figures are in `docs/performance.md`. Each is a single run.
+These runs used code from before `6420d16`.
+
+```sh
+bin/crossdock bench scenario NAME --seed 2 [--disable-defences LIST]
+```
+
+[Benchmarks](../docs/benchmarks.md#query-and-batch-scenarios) describes the scenarios. Each column is **one run**, on a 32-vCPU
+AMD EPYC machine on which up to three scenarios ran at once on separate CPUs. Every answer and batch output was right.
+
+| `worker-loss`: 1 of 20 workers, 40 queries | Target | Default | No `shuffle_replication` | Also no `partial_recovery` |
+| --- | --- | ---: | ---: | ---: |
+| Outputs lost without a replica | | 6 | 104 | 74 |
+| Finished tasks rerun | At most those | 6 | 102 | **2,453** |
+| Latency of queries that lost no work, against before | At most 1.2 | 0.78 | 0.46 | **2.16** |
+| Lowest throughput over 10 s, against before | At least 0.7 | 0.89 | 0.80 | **0.45** |
+| Batch time, against what the lost core explains | At most 1.15 | 1.03 | **1.34** | **1.97** |
+| Before the kill: queries/s; batch time, s | | 21; 18.4 | 33; 11.9 | 37; 9.0 |
+
+The defaults meet every target. When all of the worker's 5% of a shuffle is on its disk only, the batch target is
+missed. The default run also had a third less throughput before the kill, which may be the cost of replication.
+
+| `overload`: 2 cores, 120 s | Default | No `lag_throttling` |
+| --- | ---: | ---: |
+| Queries/s: capacity alone; offered; completed | 20.7; 104; 3.2 | 19.7; 98; 4.2 |
+| Refused with 53000: flooding user; light user | 12,178; 0 | 11,414; 0 |
+| Median latency, s: flooding user; light user | 13.4; 1.8 | 16.2; 1.6 |
+| p95 of the light user, s | 8.9 | 16.5 |
+| Events offered, against those made visible | 3.2 | 3.1 |
+| Batch runs that ended in the second minute | 2 | 1 |
+| Seconds after the overload until the queue is empty; until every event is visible | 10; 127 | 11; 124 |
+
+Both runs meet every target, and count each of 12 million events once. **The throttle does not speed up the streams
+here.** Without `fair_queues` and the throttle, on a shared machine, all 35 queries of the light user were refused.
+
+| Other scenarios | Target | Default | Without the defence |
+| --- | --- | ---: | ---: |
+| `skewed-join`: half on one key against uniform, medians of 3 | At most 1.5 | 0.85 | **1.67** |
+| `runaway-query --phase-seconds 12`: p95 beside a cross join, against alone | At most 1.5 | 1.23 | 1.33 |
+| The same on 4 cores of a shared machine, at 4 queries/s | At most 1.5 | 1.28 | **1.83** |
+| p95 beside a client that stops reading | At most 1.5 | 1.20 | |
+| Seconds to cancel: the cross join; that client's query | At most 1 | 0.43; 0.02 | |
 
 **Fair queues** decide the result of `overload`. With one queue, all 35 queries of the light user were refused, as were
 the benchmark's own checks. With a queue per user, none was.

@@ -3,7 +3,7 @@
 **Problem.** Most queries take tens of milliseconds, and the masters share saturated cores with the workers. Each
 hand-over between threads can then cost a scheduling delay, and each planning pass costs milliseconds.
 
-**Threads.** The design names Netty for networking. Sessions block, so Netty would add two hand-overs per statement, and
+**Threads.** The nodes' transport uses Netty. Sessions block, so Netty would add two hand-overs per statement, and
 its scale is not needed for 1,000 connections. Each connection has one platform thread instead, which reads, plans,
 waits and writes; a blocked write is the backpressure. A virtual thread would not be preempted during planning. Neither
 alternative was built or measured.

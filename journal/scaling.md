@@ -1,7 +1,7 @@
 # From 20 to 200 workers
 
 [The first runs](separate-machines.md) had a p95 of 16 s on 20 workers, and three untested explanations. The hardware and
-the final figures are in [scaling](../docs/scaling.md). Every figure here is from one run.
+the final figures are in [scaling-runs.md](scaling-runs.md). Every figure here is from one run.
 
 ## An oracle that does not grow
 

@@ -1,7 +1,30 @@
 # A join of ten times the memory beside the views
 
-`bench scenario spilling-join` on 22 virtual machines; the setup is in `docs/performance.md`. Each row is a single run,
-and a p99 is the slowest of 3 to 45 checkpoints.
+`bench scenario spilling-join` on separate virtual machines. Each row is a single run, and a p99 is the slowest of 3 to 45
+checkpoints. Only the last section used code newer than `6420d16`.
+
+## The run on 16 workers
+
+```sh
+bin/crossdock bench scenario spilling-join --url ... --bootstrap-servers ... --seed 2 --disk-mib-per-second 40 \
+  --partitions 16 --source-parallelism 16 --view-option parallelism=42 \
+  --warmup-seconds 15 --baseline-seconds 25 --measured-seconds 130
+```
+
+One run on 22 virtual machines: 16 workers of 2 cores with a 384 MB heap, a 64 MB pool and a disk capped at 40 MiB/s and
+1,000 IOPS; one master, one broker, three Garage nodes and the driver. The three views have 2,016 channels and take 50,000
+events/s. Each side of the join is 10 GiB, ten times the sum of the pools. The join took 141, and it and the views were right.
+
+| Measure | Target | Measured |
+| --- | --- | --- |
+| Checkpoints that time out | None | None |
+| Checkpoint p99: without the join; with it | At most 2 times | 3.4; 4.4 |
+| Growth of the lag during the join | None | 0.0 |
+| The join's share of the remaining write bandwidth, with replicas | At least 70% | **Missed**: 45% over the whole join. In a shorter run, 93% while it wrote its shuffle |
+| Largest use of a pool | At most 110%, its overdraft | 101%; no worker failed |
+
+With the four disk defences disabled, a checkpoint timed out after 20 s and the stream job restarted. With only
+`direct_io` disabled, events took up to 39.5 to become visible; with only `disk_gate`, checkpoint p99 was 2.3 times that without the join.
 
 ## The defences
 

@@ -31,7 +31,7 @@ renames repeated column names.
 
 ## Decorrelation
 
-The design named Calcite's `TopDownGeneralDecorrelator`. With `s(x) = 1, 2, 3` and `t(a, b) = (1, 2), (5, 5)`, its plans
+We first planned to use Calcite's `TopDownGeneralDecorrelator`. With `s(x) = 1, 2, 3` and `t(a, b) = (1, 2), (5, 5)`, its plans
 for these queries were wrong or incomplete:
 
 | Query | Plan |

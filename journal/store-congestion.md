@@ -55,7 +55,7 @@ A checkpoint has two serial rounds of PUTs, one on the workers and one on the ma
 | A restore fetches its newest state files and deletion vectors concurrently | Two rounds of about 0.5 s together, instead of up to three requests for each file in turn |
 | A row delta merges small manifests | About 15 metadata files per checkpoint instead of 27; the later run also had fewer key groups |
 | View files on S3 are always compressed | zstd saves 20 to 60% of sample files |
-| Deletions in batches of 10, 16 at a time | Garage deletes a batch's keys one after another. Batches of up to 1,000 timed out for 50 s, and batches of 25 took 5 to 9 s |
+| Deletions in batches of 10, 16 at a time | Garage deletes a batch's keys one after another. Batches of up to 1,000 timed out for 50 s, and batches of 25 took 5 to 9 s. Since `3ff6eb1`, a batch has 100 |
 
 Compressing snapshots in their 4 KB blocks would save 13 to 46% of them. It was not done, because every lookup would decompress.
 

@@ -36,6 +36,6 @@ did, so it lost every round.
 | Tickets after the first conflict (chosen) | One more log entry under contention |
 
 A ticket is an entry in the metadata log, ordered by its index. A commit that sees tickets for its tables queues behind
-them. Tickets are advisory, so one of a lost master is simply removed. Stream checkpoints do not queue: a statement that
-takes longer to prepare than the checkpoint interval can still starve on a table that a sink appends to. To shorten that
-time, a statement now prepares its commit and the expiry together, with one round of writes instead of two and a listing.
+them. Tickets are advisory, so one of a lost master is simply removed. Stream checkpoints did not queue at first, so a statement that
+took longer to prepare than the checkpoint interval starved on a sink's table; [they now do](row-changes.md). To shorten its
+preparation, a statement now prepares its commit and the expiry together, with one round of writes instead of two and a listing.

@@ -1,0 +1,97 @@
+# Journal
+
+Each entry records one design decision or series of runs: the problem, the options with their figures, and what failed. An entry
+describes the code of its time. [The manual](../README.md#documentation) describes the current product.
+
+## Measurements
+
+- [The baseline commit](baseline.md)
+- [Measurements of earlier versions](earlier-measurements.md)
+- [How the benchmarks know that a result is right](benchmark-oracles.md)
+- [First runs on separate machines](separate-machines.md)
+- [From 20 to 200 workers](scaling.md)
+- [The runs on 20 and 208 workers](scaling-runs.md)
+- [Measuring the main job on separate machines](cluster-run.md)
+- [Workers with a 512 MB heap](small-workers.md)
+- [What grows in an always-on cluster](always-on.md)
+- [The local cluster launcher](local-cluster.md)
+
+## Masters and transactions
+
+- [The metadata log and the guard against lost disks](metadata-log.md)
+- [Linearizable reads without a lease](linearizable-reads.md)
+- [Binding staged changes to objects](transaction-bindings.md)
+- [One cluster per warehouse](warehouse-ownership.md)
+- [The PostgreSQL frontend](postgres-frontend.md)
+- [Views that hide rows](view-barriers.md)
+
+## Scheduling and overload
+
+- [The query coordinator](query-coordinator.md)
+- [CPU scheduler](cpu-scheduler.md)
+- [The fixed cost of a query is mostly cold code](query-fixed-cost.md)
+- [The latency of queries under load](query-tail.md)
+- [Overload](overload.md)
+- [Memory limits of a statement](memory-limits.md)
+- [Stalled tasks](stalled-tasks.md)
+- [Workers that lack CPU](slow-workers.md)
+- [Skewed joins](skewed-joins.md)
+
+## Network, disks and caches
+
+- [The exchange store](exchange-store.md)
+- [Shuffle encoding and partitioning](shuffle-encoding.md)
+- [Pushed against pulled shuffle](pushed-shuffle.md)
+- [Priorities on the network between workers](network-priorities.md)
+- [Sharing the blob store](store-congestion.md)
+- [A join of ten times the memory beside the views](spilling-join.md)
+- [The workers' disks as one cache](cluster-cache.md)
+- [Joins and aggregations without a shuffle in each execution](partition-cache.md)
+
+## Planning
+
+- [SQL front end: how much of Calcite to use](sql-front-end.md)
+- [The optimizer works on plan records](optimizer.md)
+- [Rewrites that remove a shuffle or repeated work](plan-rewrites.md)
+- [Top-N over millions of groups](top-n-aggregation.md)
+- [Recursive queries, and other queries that run during planning](planning-time-queries.md)
+- [Rows with several consumers](shared-rows.md)
+- [Queries on other schemas](untuned-queries.md)
+
+## Execution
+
+- [Vector representation and batch ownership](vectors.md)
+- [Expression evaluation](expression-evaluation.md)
+- [The scale of computed NUMERIC values](numeric-scale.md)
+- [Hash tables, aggregation and joins](hash-tables.md)
+- [Dense integer keys](dense-keys.md)
+- [Aggregates that do not depend on order](reproducible-aggregates.md)
+- [Sort, top-N and window functions](sort-and-window.md)
+
+## Tables and files
+
+- [Parquet encodings and the column cache](parquet-encodings.md)
+- [Preparing and ordering table commits](table-commits.md)
+- [Fewer bytes in large writes](table-write-bytes.md)
+- [UPDATE, DELETE and MERGE](row-changes.md)
+- [Retained snapshots, column changes and conflicts of rewrites](table-history.md)
+- [Metadata of tables with 250,000 files](large-tables.md)
+- [Readers outside the cluster](external-readers.md)
+- [Files and tables of other systems](foreign-files.md)
+- [COPY and CSV files](text-files.md)
+
+## Streams
+
+- [Reading JSON from Kafka](json-and-kafka.md)
+- [Stream checkpoints](stream-checkpoints.md)
+- [Alignment, hot keys and slow workers](stream-alignment.md)
+- [Stream state and view files](stream-state.md)
+- [View state beyond memory](stream-state-trees.md)
+- [Changing a view's parallelism](stream-rescaling.md)
+- [Error tables, privileges and the history of streams](stream-safeguards.md)
+
+## Testing
+
+- [The black-box fault suite](fault-suite.md)
+- [Checking SQL results](sql-conformance.md)
+- [Random scripts against PostgreSQL](random-scripts.md)
