@@ -226,7 +226,7 @@ final class TableImporter {
     ParquetField field = findByName(file.fields(), column);
     if (field == null && ParquetFileSet.getPartitionValues(file, List.of(column)).isEmpty()) {
       throw createMismatch(file, column, "is missing");
-    } else if (column.modifier() != null) {
+    } else if (column.modifier() != null && !column.modifier().hasInferredScale()) {
       throw createMismatch(file, column, "cannot be checked against " + column.modifier());
     } else if (field != null && !hasSameFieldIds(field, column)) {
       throw createMismatch(file, column, "has the field ids of another table");

@@ -40,6 +40,22 @@ final class MathFunctions {
         .define("scale", "Number of fraction digits.")
         .add("numeric -> integer", mapToInteger(row -> row.getDecimal(0).scale()), INFALLIBLE);
     table
+        .define(
+            "check_scale",
+            "The number; 22003 if it has more than n fraction digits before its trailing zeros.")
+        .add(
+            "numeric, bigint -> numeric",
+            (_, _) -> DataType.NUMERIC,
+            mapRows(row -> {
+              if (row.getDecimal(0).stripTrailingZeros().scale() > row.getLong(1)) {
+                throw new QueryException(
+                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "%s has more than the %d fraction digits that CREATE TABLE AS inferred for its column; round the value, or declare the column as numeric"
+                        .formatted(row.getDecimal(0).toPlainString(), row.getLong(1)));
+              }
+              return row.getDecimal(0);
+            }));
+    table
         .define("trim_scale", "Removes the trailing zeros of the fraction.")
         .add(
             "numeric -> numeric",

@@ -148,10 +148,7 @@ public record WritePlan(
       return Optional.empty();
     }
     PlannedQuery query = PlannedQuery.planQuery(create.query(), parameters, queryScope);
-    List<TableColumn> columns =
-        query.logical().fields().stream()
-            .map(field -> TableColumn.of(field.name(), field.type()))
-            .toList();
+    List<TableColumn> columns = DerivedColumns.deriveColumns(query.logical());
     Relation table = TableReplacement.createEmptyTable(create, columns, scope);
     Mode mode =
         create.orReplace()

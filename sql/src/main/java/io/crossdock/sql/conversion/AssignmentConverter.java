@@ -4,6 +4,7 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -34,7 +35,7 @@ final class AssignmentConverter {
         query instanceof LogicalProject project && ValuesConverter.isValues(project)
             ? new ValuesConverter(context)
                 .convertValues(
-                    project, targets.stream().map(AssignmentConverter::createField).toList())
+                    project, targets.stream().map(AssignmentConverter::createValuesField).toList())
             : new RelationConverter(context).convertNode(query);
     return context.projectValues(
         plan.node(),
@@ -57,10 +58,7 @@ final class AssignmentConverter {
     for (TableColumn column : tableColumns) {
       int index = targets.indexOf(column);
       if (index >= 0) {
-        row.add(
-            context.coercions.applyModifier(
-                context.coercions.convertForAssignment(values.get(index), createField(column)),
-                column.modifier()));
+        row.add(convertValue(values.get(index), column));
       } else {
         row.add(
             oldValues == null
@@ -69,6 +67,33 @@ final class AssignmentConverter {
       }
     }
     return row;
+  }
+
+  /** Leaves the digits of a VALUES item to the check of an inferred scale. */
+  private static DataType.Field createValuesField(TableColumn column) {
+    DataType.Field field = createField(column);
+    return column.modifier() != null && column.modifier().hasInferredScale()
+        ? new DataType.Field(field.name(), DataType.NUMERIC)
+        : field;
+  }
+
+  private Expression convertValue(Expression value, TableColumn column) {
+    Coercions coercions = context.coercions;
+    Expression converted = coercions.convertForAssignment(value, createField(column));
+    TypeModifier modifier = column.modifier();
+    if (modifier == null || !modifier.hasInferredScale()) {
+      return coercions.applyModifier(converted, modifier);
+    }
+    if (value.type().equals(column.type())) {
+      return converted;
+    }
+    return coercions.convertType(
+        coercions.createCall(
+            "check_scale",
+            List.of(
+                coercions.convertType(value, DataType.NUMERIC),
+                Expression.Literal.ofLong(DataType.BIGINT, modifier.value()))),
+        column.type());
   }
 
   private List<TableColumn> resolveTargets(List<String> columnNames, int valueCount) {
