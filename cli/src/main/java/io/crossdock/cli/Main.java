@@ -1,10 +1,12 @@
 package io.crossdock.cli;
 
+import com.google.common.io.Resources;
 import io.crossdock.cli.cluster.ClusterCommand;
 import io.crossdock.cli.node.MasterCommand;
 import io.crossdock.cli.node.WorkerCommand;
 import io.crossdock.cli.shell.SqlCommand;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -15,6 +17,7 @@ import picocli.CommandLine.ScopeType;
  */
 @Command(
     name = "crossdock",
+    versionProvider = Main.VersionProvider.class,
     description = "One cluster for interactive SQL, batch jobs and streams.",
     subcommands = {
       ClusterCommand.class,
@@ -33,6 +36,19 @@ public final class Main {
       scope = ScopeType.INHERIT,
       description = "Show this help.")
   boolean isHelpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean isVersionRequested;
+
+  /** Reads the version that the build wrote. */
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() throws IOException {
+      return Resources.readLines(
+              Resources.getResource(Main.class, "version.txt"), StandardCharsets.UTF_8)
+          .toArray(String[]::new);
+    }
+  }
 
   private Main() {}
 

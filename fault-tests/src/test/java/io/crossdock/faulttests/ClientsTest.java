@@ -153,6 +153,39 @@ class ClientsTest {
   }
 
   @Test
+  void bufferedInsertsFollowRollbacksAndConcurrentChanges() throws SQLException {
+    cluster.executeSql(
+        "CREATE TABLE buffered (id int NOT NULL)", "CREATE TABLE buffered_other (id int)");
+    try (Connection connection = cluster.openConnection();
+        PreparedStatement insert =
+            connection.prepareStatement("INSERT INTO buffered VALUES (12 / ?)");
+        PreparedStatement other =
+            connection.prepareStatement("INSERT INTO buffered_other VALUES (?)")) {
+      connection.setAutoCommit(false);
+      insertValue(insert, 1);
+      assertSqlState(() -> insertValue(insert, 0), "22012");
+      connection.rollback();
+      insertValue(insert, 2);
+      insertValue(other, 7);
+      insertValue(insert, 3);
+      connection.commit();
+      assertThat(cluster.queryRows("SELECT id FROM buffered ORDER BY id"))
+          .containsExactly("4", "6");
+      assertThat(cluster.queryRows("SELECT id FROM buffered_other")).containsExactly("7");
+
+      insertValue(insert, 4);
+      cluster.executeSql("DROP TABLE buffered", "CREATE TABLE buffered (id int NOT NULL)");
+      assertSqlState(connection::commit, "40001");
+      assertThat(cluster.queryRows("SELECT id FROM buffered")).isEmpty();
+    }
+  }
+
+  private static void insertValue(PreparedStatement insert, int value) throws SQLException {
+    insert.setInt(1, value);
+    assertThat(insert.executeUpdate()).isOne();
+  }
+
+  @Test
   void fetchesFromTwoPortalsAlternately() throws SQLException {
     try (Connection connection = cluster.openConnection();
         Statement first = connection.createStatement();
@@ -289,6 +322,81 @@ class ClientsTest {
     assertThat(result.exitCode()).as(result.errorOutput()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sqlalchemy2_client.py", "asyncpg_client.py"})
+  void servesCurrentPythonClients(String scriptName) {
+    CommandResult result =
+        cluster.runClient(
+            SqlResources.readText("clients/" + scriptName), requireCurrentClient("python"), "-");
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+  }
+
+  @Test
+  void servesPsqlOdbc() {
+    Prerequisites.requireProgram(
+        "/usr/bin/python3 -c 'import pyodbc; assert \"PostgreSQL Unicode\" in pyodbc.drivers()'",
+        "python3-pyodbc and odbc-postgresql");
+    CommandResult result =
+        cluster.runClient(SqlResources.readText("clients/odbc_client.py"), "/usr/bin/python3", "-");
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+  }
+
+  @Test
+  void psql18DescribesTablesAndListsGrants() {
+    String script =
+        """
+        CREATE TABLE described (id int NOT NULL);
+        \\d described
+        CREATE ROLE readers;
+        CREATE ROLE reader IN ROLE readers;
+        GRANT SELECT ON described TO readers;
+        \\drg reader
+        SELECT table_name, privilege_type FROM information_schema.table_privileges WHERE grantee = 'readers';
+        """;
+    CommandResult result =
+        cluster.runClient(
+            script, requireCurrentClient("psql"), "--no-psqlrc", "--no-align", "--quiet");
+    assertThat(result.errorOutput()).isEmpty();
+    assertThat(result.output().lines())
+        .containsSubsequence(
+            "id|integer||not null|", "reader|readers|INHERIT|", "described|SELECT");
+  }
+
+  @Test
+  void appliesTheLimitsOfARole() throws Exception {
+    cluster.executeSql(
+        "CREATE USER limited PASSWORD 'secret' CONNECTION LIMIT 1",
+        "ALTER ROLE limited SET statement_timeout = '200ms'");
+    // The limit applies to each master, so the URL lists only the first.
+    String url =
+        cluster.getJdbcUrl().replaceFirst(",[^/]*/", "/") + "&user=limited&password=secret";
+    try (Connection connection = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement()) {
+      statement.execute("RESET ALL");
+      assertSqlState(() -> statement.execute(ENDLESS_QUERY), "57014");
+      statement.execute("SET statement_timeout = 0");
+      assertSqlState(() -> statement.execute("ALTER ROLE limited RESET ALL"), "42501");
+      assertSqlState(() -> statement.execute("ALTER ROLE limited CONNECTION LIMIT 2"), "42501");
+      assertSqlState(() -> DriverManager.getConnection(url).close(), "53300");
+    }
+    TestCluster.waitUntil(
+        "the closed connection no longer counts",
+        () -> {
+          try (Connection _ = DriverManager.getConnection(url)) {
+            return true;
+          } catch (SQLException error) {
+            assertThat(error.getSQLState()).isEqualTo("53300");
+            return false;
+          }
+        });
+  }
+
+  @Test
+  void printsTheVersion() {
+    assertThat(cluster.runClient("", LocalCluster.getLauncher(), "--version").output())
+        .containsPattern("^crossdock [0-9]+\\.[0-9]+");
+  }
+
   @Test
   void runsAScriptUpToItsFirstError() {
     String script =
@@ -298,6 +406,13 @@ class ClientsTest {
     assertThat(result.output().lines()).containsExactly("text,missing,blank", "a;b,,\"\"");
     assertThat(result.errorOutput()).contains("ERROR 22012");
     assertThat(result.exitCode()).isOne();
+  }
+
+  private static String requireCurrentClient(String programName) {
+    Prerequisites.requireProgram(
+        "test -x \"${CROSSDOCK_CLIENTS_PREFIX:?}/bin/%s\"".formatted(programName),
+        "the current clients as .ci/run does");
+    return System.getenv("CROSSDOCK_CLIENTS_PREFIX") + "/bin/" + programName;
   }
 
   private static void waitForJobState(String sql, String state) throws Exception {

@@ -198,6 +198,23 @@ public sealed interface Statement {
 
   record Rollback() implements Statement {}
 
+  record Savepoint(String name) implements Statement {}
+
+  record ReleaseSavepoint(String name) implements Statement {}
+
+  record RollbackToSavepoint(String name) implements Statement {}
+
+  record DeclareCursor(String name, Query query) implements Statement {}
+
+  /** FETCH or MOVE of at most {@code rowCount} rows. */
+  record Fetch(String cursorName, long rowCount, boolean isMove) implements Statement {}
+
+  /** CLOSE of one cursor, or of all if {@code name} is null. */
+  record CloseCursor(@Nullable String name) implements Statement {}
+
+  /** UNLISTEN *, which connection pools send. No session listens, because LISTEN is refused. */
+  record UnlistenAll() implements Statement {}
+
   /** DEALLOCATE of one prepared statement, or of all if {@code name} is null. */
   record Deallocate(@Nullable String name) implements Statement {}
 
@@ -221,8 +238,12 @@ public sealed interface Statement {
       @Nullable Boolean isSuperuser,
       @Nullable Boolean canLogin,
       @Nullable Credential password,
-      List<String> groupNames)
+      List<String> groupNames,
+      @Nullable Integer connectionLimit)
       implements Statement {}
+
+  /** ALTER ROLE ... SET or RESET. */
+  record SetRoleVariable(String roleName, SetVariable variable) implements Statement {}
 
   record CreateSecret(String name, boolean ifNotExists, Credential value) implements Statement {}
 

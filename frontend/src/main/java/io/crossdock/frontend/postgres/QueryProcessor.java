@@ -227,6 +227,11 @@ final class QueryProcessor {
       RowEncoder.writeDescription(columns, FormatCodes.ALL_TEXT, writer);
       return;
     }
+    if (!portals.containsKey(name)) {
+      // In PostgreSQL, DECLARE creates a portal.
+      RowEncoder.writeDescription(session.getCursorColumns(name), FormatCodes.ALL_TEXT, writer);
+      return;
+    }
     Portal portal = getPortal(name);
     boolean startsExecution =
         name.equals(UNNAMED)

@@ -1,5 +1,6 @@
 package io.crossdock.master.session;
 
+import com.google.common.collect.Sets;
 import io.crossdock.master.catalog.Role;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.job.Cancellation;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,16 +40,30 @@ final class MasterSession implements Session {
   private static final List<ResultColumn> SHOW_ALL_COLUMNS =
       List.of(new ResultColumn("name", DataType.TEXT), new ResultColumn("setting", DataType.TEXT));
 
+  private static final int MAX_SAVEPOINT_COUNT = 10_000;
+
+  /** The state that ROLLBACK TO SAVEPOINT restores. */
+  private record Savepoint(
+      String name,
+      SqlTransaction.Mark mark,
+      SessionSettings settings,
+      SessionSettings settingsAfterCommit,
+      Set<OpenResult> openResults,
+      long cursorCount) {}
+
   /** The open implicit or explicit transaction. */
   private final class OpenTransaction {
     final SqlTransaction changes = new SqlTransaction(services.context(), Instant.now(), user);
     final StatementExecutor executor = new StatementExecutor(services, changes, copyChannel);
+    final List<Savepoint> savepoints = new ArrayList<>();
+    final Cursors cursors = new Cursors();
     final SessionSettings settingsAfterRollback = settings;
     SessionSettings settingsAfterCommit = settings;
   }
 
   private final StatementServices services;
   private final Role user;
+  private final Consumer<Session> closeListener;
   private final SessionSettings initialSettings;
   private final List<String> notices = new ArrayList<>();
   private final Set<OpenResult> openResults = ConcurrentHashMap.newKeySet();
@@ -62,7 +78,12 @@ final class MasterSession implements Session {
   private @Nullable CopyChannel copyChannel;
   private volatile @Nullable Cancellation currentCancellation;
 
-  MasterSession(StatementServices services, Role user, SessionSettings settings) {
+  MasterSession(
+      StatementServices services,
+      Role user,
+      SessionSettings settings,
+      Consumer<Session> closeListener) {
+    this.closeListener = closeListener;
     this.services = services;
     this.user = user;
     this.settings = settings;
@@ -90,12 +111,29 @@ final class MasterSession implements Session {
         case Statement.ShowVariable show ->
             new PreparedStatement(parsed, types, getShowColumns(show));
         case Statement.Query _, Statement.Explain _ -> describeStatement(parsed, types);
+        case Statement.DeclareCursor declare ->
+            new PreparedStatement(
+                parsed,
+                describeStatement(getCursorQuery(parsed, declare), types).parameterTypes(),
+                null);
+        case Statement.Fetch fetch when !fetch.isMove() ->
+            new PreparedStatement(parsed, types, getCursorColumns(fetch.cursorName()));
         case Statement.Insert _, Statement.CreateTableAs _, Statement.ChangeRows _
             when !types.isEmpty() ->
             describeStatement(parsed, types);
         default -> new PreparedStatement(parsed, types, null);
       };
     });
+  }
+
+  private static ParsedStatement getCursorQuery(
+      ParsedStatement parsed, Statement.DeclareCursor declare) {
+    return new ParsedStatement(parsed.sql(), declare.query(), parsed.parameterCount());
+  }
+
+  @Override
+  public List<ResultColumn> getCursorColumns(String name) {
+    return getTransaction().cursors.getColumns(name);
   }
 
   private PreparedStatement describeStatement(ParsedStatement parsed, List<DataType> types) {
@@ -124,6 +162,15 @@ final class MasterSession implements Session {
       throw new QueryException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parsed.parameterCount());
     }
+    if (StatementExecutor.isParameterizedInsert(parsed)) {
+      StatementResult result = tryBufferInsert(parsed, parameters);
+      if (result != null) {
+        return result;
+      }
+    }
+    if (!isRollback(parsed.statement()) && !(parsed.statement() instanceof Statement.Commit)) {
+      flushInserts();
+    }
     return switch (parsed.statement()) {
       case Statement.Begin begin -> {
         if (getTransaction().changes.isExplicit()) {
@@ -135,6 +182,41 @@ final class MasterSession implements Session {
       }
       case Statement.Commit _ -> endTransactionBlock(!isFailed);
       case Statement.Rollback _ -> endTransactionBlock(false);
+      case Statement.Savepoint savepoint -> {
+        createSavepoint(savepoint.name());
+        yield MaterializedResult.ofCommand("SAVEPOINT");
+      }
+      case Statement.ReleaseSavepoint release -> {
+        releaseSavepointsAfter(release.name(), "RELEASE SAVEPOINT");
+        getTransaction().savepoints.removeLast();
+        yield MaterializedResult.ofCommand("RELEASE");
+      }
+      case Statement.RollbackToSavepoint rollback -> {
+        releaseSavepointsAfter(rollback.name(), "ROLLBACK TO SAVEPOINT");
+        rollBackToLastSavepoint(
+            new QueryException(
+                SqlState.QUERY_CANCELED, "the transaction was rolled back to a savepoint"));
+        isFailed = false;
+        yield MaterializedResult.ofCommand("ROLLBACK");
+      }
+      case Statement.DeclareCursor declare -> {
+        checkInTransactionBlock("DECLARE CURSOR");
+        getTransaction()
+            .cursors
+            .declareCursor(
+                declare.name(), () -> startStatement(getCursorQuery(parsed, declare), parameters));
+        yield MaterializedResult.ofCommand("DECLARE CURSOR");
+      }
+      case Statement.Fetch fetch -> getTransaction().cursors.fetchRows(fetch);
+      case Statement.CloseCursor close -> {
+        if (close.name() == null) {
+          getTransaction().cursors.closeCursorsFrom(0);
+          yield MaterializedResult.ofCommand("CLOSE CURSOR ALL");
+        }
+        getTransaction().cursors.closeCursor(close.name());
+        yield MaterializedResult.ofCommand("CLOSE CURSOR");
+      }
+      case Statement.UnlistenAll _ -> MaterializedResult.ofCommand("UNLISTEN");
       case Statement.SetVariable set -> {
         setVariable(set);
         yield MaterializedResult.ofCommand(set.value() == null ? "RESET" : "SET");
@@ -153,6 +235,88 @@ final class MasterSession implements Session {
           MaterializedResult.ofCommand(deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE");
       default -> startStatement(parsed, parameters);
     };
+  }
+
+  private void checkInTransactionBlock(String command) {
+    if (getTransactionStatus() == TransactionStatus.IDLE) {
+      throw new QueryException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
+    }
+  }
+
+  private void createSavepoint(String name) {
+    checkInTransactionBlock("SAVEPOINT");
+    OpenTransaction open = getTransaction();
+    if (open.savepoints.size() == MAX_SAVEPOINT_COUNT) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction can have at most %d savepoints".formatted(MAX_SAVEPOINT_COUNT));
+    }
+    open.savepoints.add(
+        new Savepoint(
+            name,
+            open.changes.createMark(),
+            settings,
+            open.settingsAfterCommit,
+            Set.copyOf(openResults),
+            open.cursors.getDeclaredCount()));
+  }
+
+  /** Makes the newest savepoint called {@code name} the last one. */
+  private void releaseSavepointsAfter(String name, String command) {
+    checkInTransactionBlock(command);
+    List<Savepoint> savepoints = getTransaction().savepoints;
+    for (int index = savepoints.size() - 1; index >= 0; index--) {
+      if (savepoints.get(index).name().equals(name)) {
+        savepoints.subList(index + 1, savepoints.size()).clear();
+        return;
+      }
+    }
+    throw new QueryException(
+        SqlState.INVALID_SAVEPOINT_SPECIFICATION,
+        "savepoint \"%s\" does not exist".formatted(name));
+  }
+
+  private void rollBackToLastSavepoint(QueryException reason) {
+    OpenTransaction open = getTransaction();
+    Savepoint savepoint = open.savepoints.getLast();
+    Sets.difference(openResults, savepoint.openResults()).forEach(result -> result.abort(reason));
+    open.cursors.closeCursorsFrom(savepoint.cursorCount());
+    open.executor.discardInserts();
+    open.changes.rollBackTo(savepoint.mark(), reason);
+    settings = savepoint.settings();
+    open.settingsAfterCommit = savepoint.settingsAfterCommit();
+  }
+
+  private @Nullable StatementResult tryBufferInsert(
+      ParsedStatement parsed, List<Expression.Literal> parameters) {
+    StatementExecutor executor = getTransaction().executor;
+    if (settings.isReadOnly()) {
+      return null;
+    } else if (executor.isInsertBufferFull()) {
+      flushInserts();
+    }
+    ParsedStatement first = executor.getBufferedInsert();
+    try (OpenResult result = new OpenResult()) {
+      // A repetition needs no quorum read: the flush checks the table and the privilege after one.
+      StatementScope scope =
+          first != null && first.sql().equals(parsed.sql())
+              ? createLocalScope(parsed.statement(), true)
+              : createScope(parsed.statement(), true);
+      return executor.tryBufferInsert(parsed, parameters, scope, result.cancellation);
+    }
+  }
+
+  private void flushInserts() {
+    ParsedStatement first = transaction == null ? null : transaction.executor.getBufferedInsert();
+    if (first != null) {
+      // After a failure, the rollback aborts the result, which cancels its job.
+      OpenResult result = new OpenResult();
+      getTransaction()
+          .executor
+          .flushInserts(createScope(first.statement(), true), result.cancellation);
+      result.close();
+    }
   }
 
   private StatementResult startStatement(
@@ -189,6 +353,10 @@ final class MasterSession implements Session {
     if (!(isExecution && isPipelined && hasUnusedQuorumRead)) {
       services.context().log().readSnapshot();
     }
+    return createLocalScope(statement, isExecution);
+  }
+
+  private StatementScope createLocalScope(Statement statement, boolean isExecution) {
     hasUnusedQuorumRead = !isExecution;
     SqlTransaction changes = getTransaction().changes;
     if (!changes.hasSnapshot()) {
@@ -206,8 +374,8 @@ final class MasterSession implements Session {
 
   private void setVariable(Statement.SetVariable set) {
     OpenTransaction open = getTransaction();
-    SessionSettings next = applySet(set, settings);
-    if (open.changes.hasSnapshot()
+    SessionSettings next = settings.withVariable(set, initialSettings);
+    if ((open.changes.hasSnapshot() || !open.savepoints.isEmpty())
         && (next.isRepeatableRead() != settings.isRepeatableRead()
             || (settings.isReadOnly() && !next.isReadOnly()))) {
       throw new QueryException(
@@ -217,21 +385,12 @@ final class MasterSession implements Session {
     settings = next;
     if (!set.isLocal()
         && !Set.of(SessionSettings.ISOLATION, SessionSettings.READ_ONLY).contains(set.name())) {
-      open.settingsAfterCommit = applySet(set, open.settingsAfterCommit);
+      open.settingsAfterCommit = open.settingsAfterCommit.withVariable(set, initialSettings);
     } else if (!open.changes.isExplicit()) {
       notices.add(
           "%s is set only until the end of this implicit transaction; use BEGIN first"
               .formatted(set.name()));
     }
-  }
-
-  private SessionSettings applySet(Statement.SetVariable set, SessionSettings base) {
-    if (set.value() != null) {
-      return base.withValue(set.name(), set.value());
-    }
-    return set.name().equals("all")
-        ? initialSettings.withModesOf(base, "")
-        : base.withValueOf(initialSettings, set.name());
   }
 
   private static List<ResultColumn> getShowColumns(Statement.ShowVariable show) {
@@ -296,6 +455,8 @@ final class MasterSession implements Session {
   private void commitTransaction() {
     OpenTransaction open = getTransaction();
     try {
+      open.cursors.closeCursorsFrom(0);
+      flushInserts();
       open.changes.commit();
     } catch (RuntimeException e) {
       QueryException error = QueryException.from(e);
@@ -307,10 +468,7 @@ final class MasterSession implements Session {
   }
 
   private void rollBackTransaction(QueryException reason) {
-    for (OpenResult result : openResults) {
-      result.cancellation.cancel(reason);
-      result.close();
-    }
+    openResults.forEach(result -> result.abort(reason));
     if (transaction != null) {
       transaction.changes.rollBack(reason);
       settings = transaction.settingsAfterRollback;
@@ -325,7 +483,11 @@ final class MasterSession implements Session {
 
   private void failTransaction(QueryException error) {
     isFailed |= transaction != null && transaction.changes.isExplicit();
-    rollBackTransaction(error);
+    if (transaction == null || transaction.savepoints.isEmpty()) {
+      rollBackTransaction(error);
+    } else {
+      rollBackToLastSavepoint(error);
+    }
   }
 
   private <T extends @Nullable Object> T runOrFail(Supplier<T> action) {
@@ -345,9 +507,13 @@ final class MasterSession implements Session {
     }
   }
 
+  private static boolean isRollback(Statement statement) {
+    return statement instanceof Statement.Rollback
+        || statement instanceof Statement.RollbackToSavepoint;
+  }
+
   private void checkNotFailed(Statement statement) {
-    if (isFailed
-        && !(statement instanceof Statement.Commit || statement instanceof Statement.Rollback)) {
+    if (isFailed && !(statement instanceof Statement.Commit || isRollback(statement))) {
       throw new QueryException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
@@ -401,6 +567,7 @@ final class MasterSession implements Session {
 
   @Override
   public void close() {
+    closeListener.accept(this);
     rollBackTransaction(new QueryException(SqlState.QUERY_CANCELED, "the session was closed"));
   }
 
@@ -409,6 +576,9 @@ final class MasterSession implements Session {
     final SnapshotPins.Pin pin = getTransaction().changes.acquireStatementPin();
     final Cancellation cancellation = new Cancellation();
     StatementResult delegate = MaterializedResult.ofCommand("");
+
+    /** The client can continue after a savepoint, and must not read a truncated result. */
+    private @Nullable QueryException failure;
 
     OpenResult() {
       openResults.add(this);
@@ -426,11 +596,26 @@ final class MasterSession implements Session {
     @Override
     public @Nullable RowBatch readBatch() {
       currentCancellation = cancellation;
-      RowBatch batch = MasterSession.this.<@Nullable RowBatch>runOrFail(delegate::readBatch);
-      if (batch == null) {
-        close();
+      if (failure != null) {
+        failTransaction(failure);
+        throw failure;
       }
-      return batch;
+      try {
+        RowBatch batch = MasterSession.this.<@Nullable RowBatch>runOrFail(delegate::readBatch);
+        if (batch == null) {
+          close();
+        }
+        return batch;
+      } catch (QueryException e) {
+        abort(e);
+        throw e;
+      }
+    }
+
+    void abort(QueryException reason) {
+      failure = reason;
+      cancellation.cancel(reason);
+      close();
     }
 
     @Override

@@ -1,7 +1,11 @@
 package io.crossdock.master.session;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import io.crossdock.master.catalog.ExternalCatalog;
 import io.crossdock.master.catalog.Role;
+import io.crossdock.master.catalog.RoleOptions;
 import io.crossdock.master.statement.StatementServices;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -15,6 +19,8 @@ import java.util.function.BooleanSupplier;
 public final class MasterSessionFactory implements SessionFactory {
   private final StatementServices services;
   private final BooleanSupplier isReady;
+  private final SetMultimap<String, Session> sessionsByUserName =
+      Multimaps.synchronizedSetMultimap(HashMultimap.create());
 
   public MasterSessionFactory(StatementServices services, BooleanSupplier isReady) {
     this.services = services;
@@ -62,8 +68,26 @@ public final class MasterSessionFactory implements SessionFactory {
                 new QueryException(
                     SqlState.INVALID_PASSWORD,
                     "role \"%s\" was changed during the login".formatted(userName)));
-    return new MasterSession(
-        services, user, SessionSettings.fromStartupParameters(startupParameters));
+    RoleOptions options =
+        RoleOptions.getOptions(services.context().log().getLocalSnapshot(), userName);
+    Session session =
+        new MasterSession(
+            services,
+            user,
+            new SessionSettings(options.settings()).withStartupParameters(startupParameters),
+            closed -> sessionsByUserName.remove(userName, closed));
+    synchronized (sessionsByUserName) {
+      if (!user.isSuperuser()
+          && options.connectionLimit() >= 0
+          && sessionsByUserName.get(userName).size() >= options.connectionLimit()) {
+        throw new QueryException(
+            SqlState.TOO_MANY_CONNECTIONS,
+            "too many connections for role \"%s\": its CONNECTION LIMIT is %d"
+                .formatted(userName, options.connectionLimit()));
+      }
+      sessionsByUserName.put(userName, session);
+    }
+    return session;
   }
 
   @Override

@@ -54,6 +54,9 @@ public interface Session extends AutoCloseable {
    */
   Duration getIdleTimeout();
 
+  /** Returns the columns of the cursor {@code name}, or throws 34000. */
+  List<ResultColumn> getCursorColumns(String name);
+
   /** Commits the implicit transaction, if there is one. */
   void sync();
 

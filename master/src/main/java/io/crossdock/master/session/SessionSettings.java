@@ -3,6 +3,7 @@ package io.crossdock.master.session;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import io.crossdock.sql.Statement;
 import io.crossdock.sql.optimizer.Rewrite;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -62,7 +63,10 @@ public record SessionSettings(Map<String, String> values) {
               false,
               allowAny("(" + REWRITE_NAME + "(, *" + REWRITE_NAME + ")*)?")),
           new Definition(
-              "client_encoding", "UTF8", true, allowOnly("UTF8", "utf-?8|unicode|sql_ascii")),
+              "client_encoding",
+              "UTF8",
+              true,
+              allowOnly("UTF8", "utf-?8|'utf-8'|unicode|sql_ascii")),
           new Definition(
               "client_min_messages",
               "notice",
@@ -77,6 +81,7 @@ public record SessionSettings(Map<String, String> values) {
               SessionSettings::normalizeIsolation),
           new Definition(
               "default_transaction_read_only", "off", true, SessionSettings::normalizeBoolean),
+          new Definition("default_table_access_method", "iceberg", false, null),
           new Definition("extra_float_digits", "1", false, allowAny("[1-3]")),
           new Definition(IDLE_TIMEOUT, "10min", false, SessionSettings::normalizeDuration),
           new Definition("in_hot_standby", "off", true, null),
@@ -100,8 +105,8 @@ public record SessionSettings(Map<String, String> values) {
   public static final SessionSettings DEFAULTS = new SessionSettings(Map.of());
 
   /** Applies a startup message, including the {@code -c name=value} words of its options. */
-  static SessionSettings fromStartupParameters(Map<String, String> parameters) {
-    SessionSettings settings = DEFAULTS;
+  SessionSettings withStartupParameters(Map<String, String> parameters) {
+    SessionSettings settings = this;
     for (Map.Entry<String, String> parameter : parameters.entrySet()) {
       switch (parameter.getKey()) {
         case "user", "database" -> {}
@@ -142,9 +147,20 @@ public record SessionSettings(Map<String, String> values) {
     return new SessionSettings(Map.copyOf(next));
   }
 
+  /** Applies SET, or RESET to the value in {@code initial}. */
+  public SessionSettings withVariable(Statement.SetVariable set, SessionSettings initial) {
+    if (set.value() != null) {
+      return withValue(set.name(), set.value());
+    }
+    return set.name().equals("all")
+        ? initial.withModesOf(this, "")
+        : withValueOf(initial, set.name());
+  }
+
   /** Returns these settings with {@code name} as it is in {@code source}: set or not set. */
   SessionSettings withValueOf(SessionSettings source, String name) {
-    Map<String, String> next = new HashMap<>(withValue(name, source.getValue(name)).values);
+    Map<String, String> next =
+        new HashMap<>(withValue(name, source.findValue(name).orElse("")).values);
     next.compute(getCanonicalName(name), (key, _) -> source.values.get(key));
     return new SessionSettings(Map.copyOf(next));
   }
@@ -183,12 +199,16 @@ public record SessionSettings(Map<String, String> values) {
 
   public String getValue(String name) {
     Definition definition = getDefinition(name);
+    if (isCustomName(name) && !values.containsKey(definition.name())) {
+      throw createUnrecognized(name);
+    }
     return values.getOrDefault(definition.name(), definition.defaultValue());
   }
 
   public Optional<String> findValue(String name) {
     return Optional.of(name)
-        .filter(key -> DEFINITIONS.containsKey(key.toLowerCase(Locale.ROOT)))
+        .map(key -> key.toLowerCase(Locale.ROOT))
+        .filter(key -> DEFINITIONS.containsKey(key) || values.containsKey(key))
         .map(this::getValue);
   }
 
@@ -245,12 +265,23 @@ public record SessionSettings(Map<String, String> values) {
   }
 
   private static Definition getDefinition(String name) {
-    Definition definition = DEFINITIONS.get(name.toLowerCase(Locale.ROOT));
+    String key = name.toLowerCase(Locale.ROOT);
+    Definition definition =
+        isCustomName(name) ? new Definition(key, "", false, value -> value) : DEFINITIONS.get(key);
     if (definition == null) {
-      throw new QueryException(
-          SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"".formatted(name));
+      throw createUnrecognized(name);
     }
     return definition;
+  }
+
+  /** As in PostgreSQL, SET defines a parameter whose name has a prefix. */
+  private static boolean isCustomName(String name) {
+    return name.contains(".");
+  }
+
+  private static QueryException createUnrecognized(String name) {
+    return new QueryException(
+        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"".formatted(name));
   }
 
   private static Map<String, Definition> indexByName(Definition... definitions) {

@@ -48,8 +48,13 @@ final class LocalEvaluator {
             .assignments().stream()
                 .map(assignment -> compiler.compile(assignment.expression()).evaluate(batch))
                 .toList();
+    return readRows(new RowBatch(columns, batch.rowCount()));
+  }
+
+  static List<List<ScalarValue>> readRows(RowBatch batch) {
     return IntStream.range(0, batch.rowCount())
-        .mapToObj(row -> columns.stream().map(column -> ScalarValue.readRow(column, row)).toList())
+        .mapToObj(row ->
+            batch.columns().stream().map(column -> ScalarValue.readRow(column, row)).toList())
         .toList();
   }
 }

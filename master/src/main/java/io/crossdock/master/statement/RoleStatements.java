@@ -5,10 +5,12 @@ import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.Role;
+import io.crossdock.master.catalog.RoleOptions;
 import io.crossdock.master.job.DurableJob;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.master.session.ScramVerifier;
+import io.crossdock.master.session.SessionSettings;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.GrantTarget;
@@ -53,7 +55,29 @@ final class RoleStatements {
             Objects.requireNonNullElse(definition.canLogin(), base.canLogin()),
             verifier,
             base.groupNames()));
+    if (definition.connectionLimit() != null) {
+      transaction.put(
+          RoleOptions.KEYSPACE,
+          name,
+          new RoleOptions(
+              definition.connectionLimit(), RoleOptions.getOptions(transaction, name).settings()));
+    }
     checkSuperuserRemains(transaction);
+  }
+
+  static void setVariable(Statement.SetRoleVariable set, StatementScope scope) {
+    MetadataTransaction transaction = scope.transaction();
+    String name = Role.getRole(transaction, set.roleName()).name();
+    if (set.variable().name().startsWith("transaction_")) {
+      throw QueryException.createUnsupported(
+          "%1$s for a role; set default_%1$s".formatted(set.variable().name()));
+    }
+    RoleOptions options = RoleOptions.getOptions(transaction, name);
+    SessionSettings settings =
+        new SessionSettings(options.settings())
+            .withVariable(set.variable(), SessionSettings.DEFAULTS);
+    transaction.put(
+        RoleOptions.KEYSPACE, name, new RoleOptions(options.connectionLimit(), settings.values()));
   }
 
   private static void checkSuperuserRemains(MetadataView view) {
@@ -80,6 +104,7 @@ final class RoleStatements {
       }
       checkOwnsNothing(transaction, name);
       transaction.remove(Role.KEYSPACE, name);
+      transaction.remove(RoleOptions.KEYSPACE, name);
       // A later role of the same name must inherit neither members nor privileges.
       transaction
           .list(Role.KEYSPACE)

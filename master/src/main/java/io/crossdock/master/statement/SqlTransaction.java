@@ -3,7 +3,10 @@ package io.crossdock.master.statement;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.master.MasterContext;
@@ -23,6 +26,7 @@ import io.crossdock.vector.SqlState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -68,6 +72,9 @@ public final class SqlTransaction {
     }
   }
 
+  /** The position to which {@link #rollBackTo} returns. */
+  public record Mark(int changeCount, int writeCount, int listenerCount) {}
+
   private final MetadataLog log;
   private final SnapshotPins pins;
   private final BlobStore blobStore;
@@ -77,7 +84,10 @@ public final class SqlTransaction {
   private final @Nullable Role user;
   private final TransactionReads reads = new TransactionReads();
   private final List<StagedChange> changes = new ArrayList<>();
-  private final List<String> preparedFiles = new ArrayList<>();
+
+  /** By the index of their change, which can prepare more files whenever it is applied again. */
+  private final ListMultimap<Integer, String> preparedFiles = ArrayListMultimap.create();
+
   private final List<String> writeIds = new ArrayList<>();
   private final List<Consumer<Optional<QueryException>>> endListeners = new ArrayList<>();
   private @Nullable MetadataTransaction view;
@@ -95,6 +105,12 @@ public final class SqlTransaction {
 
   /** How many of the changes belong to finished statements. */
   private int boundChangeCount;
+
+  /** The index of the change that is being applied again, if any. */
+  private @Nullable Integer reappliedChangeIndex;
+
+  /** Whether {@code view} contains changes that were rolled back. */
+  private boolean isViewStale;
 
   /** {@code user} is the role that logged in; null for a job, whose role cannot be dropped. */
   public SqlTransaction(MasterContext context, Instant startTime, @Nullable Role user) {
@@ -198,6 +214,7 @@ public final class SqlTransaction {
     try {
       for (int i = 0; i < changes.size(); i++) {
         StagedChange change = changes.get(i);
+        reappliedChangeIndex = i;
         Set<Binding> bindings = next.applyChange(change.action());
         if (i < boundChangeCount) {
           change.checkBindings(bindings);
@@ -214,8 +231,11 @@ public final class SqlTransaction {
             e);
       }
       throw e;
+    } finally {
+      reappliedChangeIndex = null;
     }
     view = next;
+    isViewStale = false;
     return next;
   }
 
@@ -241,7 +261,8 @@ public final class SqlTransaction {
 
   /** Registers metadata files that a rollback deletes. */
   void addPreparedFiles(List<String> files) {
-    preparedFiles.addAll(files);
+    preparedFiles.putAll(
+        reappliedChangeIndex == null ? changes.size() : reappliedChangeIndex, files);
   }
 
   /** Returns {@code garbage} of {@code table} as entries of bounded size, for a change to add. */
@@ -291,7 +312,8 @@ public final class SqlTransaction {
           boundChangeCount = changes.size();
         }
         MetadataTransaction attempt = requireNonNull(view);
-        if (reads.hasFixedSnapshot()
+        if (isViewStale
+            || reads.hasFixedSnapshot()
             || log.getLocalSnapshot().getIndex() - attempt.getSnapshot().getIndex()
                 > MAX_VIEW_AGE) {
           attempt = buildCommitAttempt();
@@ -322,21 +344,49 @@ public final class SqlTransaction {
 
   /** Discards the changes. Safe after a commit of unknown outcome: an abort needs the intent. */
   public void rollBack(QueryException reason) {
-    endListeners.forEach(listener -> listener.accept(Optional.of(reason)));
+    rollBackTo(new Mark(0, 0, 0), reason);
     reads.close();
-    if (writeIds.isEmpty() && preparedFiles.isEmpty()) {
+  }
+
+  /** Requires that no statement is staging changes. */
+  public Mark createMark() {
+    return new Mark(changes.size(), writeIds.size(), endListeners.size());
+  }
+
+  private static <T> List<T> removeTail(List<T> elements, int startIndex) {
+    return drainElements(elements.subList(startIndex, elements.size()));
+  }
+
+  private static <T> List<T> drainElements(Collection<T> elements) {
+    List<T> removed = List.copyOf(elements);
+    elements.clear();
+    return removed;
+  }
+
+  /** Discards the changes after {@code mark}. What their statements read still causes conflicts. */
+  public void rollBackTo(Mark mark, QueryException reason) {
+    removeTail(endListeners, mark.listenerCount())
+        .forEach(listener -> listener.accept(Optional.of(reason)));
+    changes.subList(mark.changeCount(), changes.size()).clear();
+    boundChangeCount = changes.size();
+    isViewStale = true;
+    List<String> abortedIds = removeTail(writeIds, mark.writeCount());
+    List<String> unusedFiles =
+        drainElements(
+            Multimaps.filterKeys(preparedFiles, index -> index >= mark.changeCount()).values());
+    if (abortedIds.isEmpty() && unusedFiles.isEmpty()) {
       return;
     }
     // If this fails for lack of a quorum, the leader aborts the writes when this incarnation ends.
     Thread.startVirtualThread(() -> {
       try {
         log.update(transaction ->
-            writeIds.forEach(writeId -> WriteIntent.abortWrite(transaction, writeId)));
-        for (List<String> files : Lists.partition(preparedFiles, MAX_FILES_PER_LOG_ENTRY)) {
+            abortedIds.forEach(writeId -> WriteIntent.abortWrite(transaction, writeId)));
+        for (List<String> files : Lists.partition(unusedFiles, MAX_FILES_PER_LOG_ENTRY)) {
           log.update(transaction -> Garbage.addFiles(transaction, files));
         }
       } catch (QueryException e) {
-        LOGGER.warn("Could not abort writes {}: {}", writeIds, e.getMessage());
+        LOGGER.warn("Could not abort writes {}: {}", abortedIds, e.getMessage());
       }
     });
   }

@@ -75,10 +75,12 @@ final class StatementAuthorizer {
                   table -> checkOwner(ObjectKind.TABLE, table),
                   () -> access.checkSuperuser("call " + call.name()));
       case Statement.GrantRoles _ -> access.checkSuperuser("change the members of a role");
+      case Statement.SetRoleVariable _ -> access.checkSuperuser("change the settings of a role");
       case Statement.DefineRole role -> {
         if (role.isCreate()
             || !role.name().equals(scope.userName())
             || role.isSuperuser() != null
+            || role.connectionLimit() != null
             || role.canLogin() != null) {
           access.checkSuperuser("create or alter a role, except for the user's own password");
         }
@@ -124,6 +126,13 @@ final class StatementAuthorizer {
           Statement.DiscardAll _,
           Statement.Commit _,
           Statement.Rollback _,
+          Statement.Savepoint _,
+          Statement.ReleaseSavepoint _,
+          Statement.RollbackToSavepoint _,
+          Statement.DeclareCursor _,
+          Statement.Fetch _,
+          Statement.CloseCursor _,
+          Statement.UnlistenAll _,
           Statement.Deallocate _ -> {}
     }
   }

@@ -51,6 +51,7 @@ public final class StatementExecutor {
   private final SqlTransaction transaction;
   private final @Nullable CopyChannel copyChannel;
   private @Nullable DescribedQuery described;
+  private @Nullable InsertBuffer insertBuffer;
 
   /** {@code copyChannel} is null without a client that speaks the COPY protocol. */
   public StatementExecutor(
@@ -152,6 +153,67 @@ public final class StatementExecutor {
         yield MaterializedResult.ofCommand(stageCommand(parsed, scope));
       }
     };
+  }
+
+  /** Returns whether {@code parsed} has the form of a statement in a driver's batch of rows. */
+  public static boolean isParameterizedInsert(ParsedStatement parsed) {
+    return parsed.parameterCount() > 0
+        && parsed.statement() instanceof Statement.Insert insert
+        && !insert.isOverwrite()
+        && insert.query().sql().regionMatches(true, 0, "values", 0, "values".length());
+  }
+
+  /**
+   * Evaluates and buffers the rows of a statement for which {@link #isParameterizedInsert} holds.
+   * Returns null if they cannot be buffered. The caller calls {@link #flushInserts} before any
+   * other statement and before the commit.
+   */
+  public @Nullable StatementResult tryBufferInsert(
+      ParsedStatement parsed,
+      List<Expression.Literal> parameters,
+      StatementScope scope,
+      Cancellation cancellation) {
+    StatementAuthorizer.authorizeStatement(parsed.statement(), scope);
+    PlanEvaluator evaluator = new PlanEvaluator(parsed.sql(), WorkloadClass.BATCH, cancellation);
+    PlannedQuery query =
+        PlannedQuery.planStatement(
+                parsed.statement(), parameters, scope.withPlanEvaluator(evaluator))
+            .orElseThrow();
+    DistributedPlan plan = query.distribute(query.logical().root(), scope, false);
+    if (!LocalEvaluator.canEvaluate(plan.getRootStage().root())) {
+      return null;
+    }
+    List<List<ScalarValue>> rows =
+        LocalEvaluator.evaluateRows(plan.getRootStage().root(), plan.context());
+    InsertBuffer buffer =
+        insertBuffer == null ? new InsertBuffer(parsed, query, scope) : insertBuffer;
+    if (!buffer.tryAddRows(parsed, query, rows, scope)) {
+      return null;
+    }
+    insertBuffer = buffer;
+    cancellation.throwIfCancelled();
+    return MaterializedResult.ofCommand("INSERT 0 " + rows.size());
+  }
+
+  /** Returns the first statement whose rows are buffered, if there is one. */
+  public @Nullable ParsedStatement getBufferedInsert() {
+    return insertBuffer == null ? null : insertBuffer.getFirstStatement();
+  }
+
+  public boolean isInsertBufferFull() {
+    return insertBuffer != null && insertBuffer.isFull();
+  }
+
+  /** Writes the buffered rows and stages their commit. Requires a {@link #getBufferedInsert}. */
+  public void flushInserts(StatementScope scope, Cancellation cancellation) {
+    InsertBuffer buffer = requireNonNull(insertBuffer);
+    insertBuffer = null;
+    WritePlan plan = buffer.planWrite(services.context().ownership().generateJobId(), scope);
+    runWrite(buffer.getFirstStatement().sql(), plan, plan.job(), scope, cancellation);
+  }
+
+  public void discardInserts() {
+    insertBuffer = null;
   }
 
   private CopyChannel getCopyChannel() {
@@ -386,6 +448,8 @@ public final class StatementExecutor {
       }
       case Statement.AddColumn add when add.kind() != ObjectKind.SOURCE ->
           throw QueryException.createUnsupported("ALTER " + add.kind() + " ... ADD COLUMN");
+      case Statement.SetRoleVariable set ->
+          stageChange("ALTER ROLE", scope, view -> RoleStatements.setVariable(set, view));
       case Statement.DefineRole role ->
           stageChange(
               role.isCreate() ? "CREATE ROLE" : "ALTER ROLE",

@@ -167,7 +167,7 @@ public record WritePlan(
     }
   }
 
-  private static WritePlan buildPlan(
+  static WritePlan buildPlan(
       String writeId,
       Mode mode,
       Relation table,

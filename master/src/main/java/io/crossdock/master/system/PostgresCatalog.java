@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
+import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.Role;
+import io.crossdock.master.catalog.RoleOptions;
 import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.ParsedStatement;
@@ -78,7 +80,18 @@ public final class PostgresCatalog {
       int typeLength,
       boolean isNullable) {}
 
-  private record RoleRow(long roleOid, String roleName, boolean isSuperuser, boolean canLogin) {}
+  private record RoleRow(
+      long roleOid, String roleName, boolean isSuperuser, boolean canLogin, int connectionLimit) {}
+
+  private record MembershipRow(long groupOid, long memberOid) {}
+
+  /** {@code relationName} is null for a privilege on the schema. */
+  private record GrantRow(
+      String schemaName,
+      @Nullable String relationName,
+      String ownerName,
+      String grantee,
+      String privilegeType) {}
 
   private record SettingRow(String name, String setting) {}
 
@@ -130,7 +143,19 @@ public final class PostgresCatalog {
               metadata.list(Role.KEYSPACE).values().stream()
                   .map(role ->
                       new RoleRow(
-                          getOid(role.name()), role.name(), role.isSuperuser(), role.canLogin())));
+                          getOid(role.name()),
+                          role.name(),
+                          role.isSuperuser(),
+                          role.canLogin(),
+                          RoleOptions.getOptions(metadata, role.name()).connectionLimit())));
+      case "pg_catalog.crossdock_memberships" ->
+          createRows(
+              MembershipRow.class,
+              metadata.list(Role.KEYSPACE).values().stream()
+                  .flatMap(role ->
+                      role.groupNames().stream()
+                          .map(group -> new MembershipRow(getOid(group), getOid(role.name())))));
+      case "pg_catalog.crossdock_grants" -> createRows(GrantRow.class, listGrants());
       case "pg_catalog.crossdock_settings" ->
           createRows(
               SettingRow.class,
@@ -138,6 +163,26 @@ public final class PostgresCatalog {
                   .map(setting -> new SettingRow(setting.getKey(), setting.getValue())));
       default -> null;
     };
+  }
+
+  private Stream<GrantRow> listGrants() {
+    return Stream.concat(
+        metadata.list(Relations.SCHEMAS).values().stream()
+            .flatMap(schema ->
+                listObjectGrants(
+                    Grants.buildSchemaKey(schema.name()), schema.name(), null, schema.ownerName())),
+        metadata.list(Relations.KEYSPACE).values().stream()
+            .flatMap(relation ->
+                listObjectGrants(
+                    relation.id(), relation.schemaName(), relation.name(), relation.ownerName())));
+  }
+
+  private Stream<GrantRow> listObjectGrants(
+      String key, String schemaName, @Nullable String relationName, String ownerName) {
+    return Grants.getGrants(metadata, key).entries().stream()
+        .map(grant ->
+            new GrantRow(
+                schemaName, relationName, ownerName, grant.roleName(), grant.privilege().name()));
   }
 
   private Stream<SchemaRow> listSchemas() {

@@ -32,9 +32,28 @@ FROM pg_catalog.crossdock_types;
 
 CREATE VIEW pg_catalog.pg_roles AS
 SELECT role_oid AS oid, role_name AS rolname, is_superuser AS rolsuper, true AS rolinherit, false AS rolcreaterole,
-       false AS rolcreatedb, can_login AS rolcanlogin, false AS rolreplication, false AS rolbypassrls, -1 AS rolconnlimit,
-       NULL::timestamptz AS rolvaliduntil
+       false AS rolcreatedb, can_login AS rolcanlogin, false AS rolreplication, false AS rolbypassrls,
+       connection_limit AS rolconnlimit, NULL::timestamptz AS rolvaliduntil
 FROM pg_catalog.crossdock_roles;
+
+CREATE VIEW pg_catalog.pg_user AS
+SELECT role_name AS usename, role_oid AS usesysid, false AS usecreatedb, is_superuser AS usesuper
+FROM pg_catalog.crossdock_roles WHERE can_login;
+
+CREATE VIEW pg_catalog.pg_auth_members AS
+SELECT NULL::oid AS oid, group_oid AS roleid, member_oid AS member, NULL::oid AS grantor, false AS admin_option,
+       true AS inherit_option, false AS set_option
+FROM pg_catalog.crossdock_memberships;
+
+CREATE VIEW information_schema.table_privileges AS
+SELECT owner_name AS grantor, CASE grantee WHEN 'public' THEN 'PUBLIC' ELSE grantee END AS grantee,
+       current_database() AS table_catalog, schema_name AS table_schema, relation_name AS table_name, privilege_type,
+       'NO' AS is_grantable
+FROM pg_catalog.crossdock_grants WHERE relation_name IS NOT NULL AND grantee <> owner_name
+UNION ALL
+SELECT role_name, role_name, current_database(), schema_name, relation_name, privilege_type, 'YES'
+FROM pg_catalog.crossdock_relations JOIN pg_catalog.crossdock_roles ON role_oid = owner_oid,
+     (VALUES ('SELECT'), ('INSERT'), ('UPDATE'), ('DELETE'), ('TRUNCATE')) AS privileges(privilege_type);
 
 CREATE VIEW pg_catalog.pg_database AS
 SELECT 1::oid AS oid, current_database() AS datname, min(role_oid) AS datdba, 6 AS encoding, 'c' AS datlocprovider,
@@ -95,29 +114,33 @@ JOIN pg_catalog.crossdock_types USING (type_oid);
 
 CREATE TABLE pg_catalog.pg_am (oid oid, amname text, amtype text);
 CREATE TABLE pg_catalog.pg_attrdef (oid oid, adrelid oid, adnum smallint, adbin text);
-CREATE TABLE pg_catalog.pg_auth_members (oid oid, roleid oid, member oid, grantor oid, admin_option boolean);
 CREATE TABLE pg_catalog.pg_collation (oid oid, collname text, collnamespace oid);
 CREATE TABLE pg_catalog.pg_constraint (oid oid, conname text, connamespace oid, contype text, conrelid oid, conindid oid,
     contypid oid, conparentid oid, confrelid oid, confupdtype text, confdeltype text, condeferrable boolean,
-    condeferred boolean, conkey smallint[], confkey smallint[]);
+    condeferred boolean, conkey smallint[], confkey smallint[], connoinherit boolean, conislocal boolean,
+    coninhcount smallint, convalidated boolean);
 CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid integer, description text);
 CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel text);
 CREATE TABLE pg_catalog.pg_extension (oid oid, extname text, extnamespace oid, extversion text);
 CREATE TABLE pg_catalog.pg_index (indexrelid oid, indrelid oid, indisunique boolean, indisprimary boolean,
     indisclustered boolean, indisvalid boolean, indkey smallint[], indoption smallint[], indpred text,
-    indexprs text, indnkeyatts smallint);
+    indexprs text, indnkeyatts smallint, indnatts smallint, indnullsnotdistinct boolean, indisreplident boolean,
+    indclass oid[], indcollation oid[]);
 CREATE TABLE pg_catalog.pg_inherits (inhrelid oid, inhparent oid, inhseqno integer, inhdetachpending boolean);
+CREATE TABLE pg_catalog.pg_opclass (oid oid, opcname text, opcdefault boolean);
 CREATE TABLE pg_catalog.pg_policy (oid oid, polname text, polrelid oid, polcmd text, polpermissive boolean, polroles oid[],
     polqual text, polwithcheck text);
 CREATE TABLE pg_catalog.pg_proc (oid oid, proname text, pronamespace oid, prokind text, prorettype oid);
 CREATE TABLE pg_catalog.pg_publication (oid oid, pubname text, puballtables boolean);
 CREATE TABLE pg_catalog.pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
 CREATE TABLE pg_catalog.pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs smallint[]);
+CREATE TABLE pg_catalog.pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid);
 CREATE TABLE pg_catalog.pg_rewrite (oid oid, rulename text, ev_class oid);
 CREATE TABLE pg_catalog.pg_sequence (seqrelid oid, seqstart bigint, seqincrement bigint, seqmax bigint, seqmin bigint,
     seqcache bigint, seqcycle boolean);
 CREATE TABLE pg_catalog.pg_statistic_ext (oid oid, stxrelid oid, stxname text, stxnamespace oid, stxstattarget integer,
     stxkind text[]);
+CREATE TABLE pg_catalog.pg_tablespace (oid oid, spcname text);
 CREATE TABLE information_schema.key_column_usage (constraint_catalog text, constraint_schema text, constraint_name text,
     table_catalog text, table_schema text, table_name text, column_name text, ordinal_position integer);
 CREATE TABLE information_schema.table_constraints (constraint_catalog text, constraint_schema text, constraint_name text,

@@ -125,6 +125,58 @@ class SessionTest {
   }
 
   @Test
+  void savepointKeepsEarlierChangesAndDiscardsLaterOnes() {
+    assertSqlState(session, "SAVEPOINT a", "25P01");
+    runSql(session, "CREATE TABLE saved (i int)");
+    runSql(session, "BEGIN; INSERT INTO saved VALUES (1); SAVEPOINT a; SET TIME ZONE 'Asia/Tokyo'");
+    // The first INSERT must prepare its metadata files again, after the savepoint.
+    runSql(other, "INSERT INTO saved VALUES (2)");
+    runSql(session, "UPDATE saved SET i = 9; SAVEPOINT b; CREATE TABLE unsaved AS SELECT 1 AS i");
+    assertSqlState(session, "INSERT INTO saved SELECT 1 / (i - 9) FROM saved", "22012");
+    assertSqlState(session, "RELEASE b", "25P02");
+    runSql(session, "ROLLBACK TO a");
+    assertSqlState(session, "ROLLBACK TO b", "3B001");
+    assertThat(runSql(session, "ROLLBACK TO a; SHOW timezone")).containsExactly("ROLLBACK", "UTC");
+    runSql(
+        session,
+        "INSERT INTO saved VALUES (3); RELEASE a; SAVEPOINT c; DELETE FROM saved; ROLLBACK TO c; COMMIT");
+    assertThat(runSql(other, "SELECT i FROM saved ORDER BY i")).containsExactly("1", "2", "3");
+    assertSqlState(other, "SELECT * FROM unsaved", "42P01");
+
+    assertSqlState(session, "BEGIN; TRUNCATE saved; SAVEPOINT a; SELECT 1 / 0", "22012");
+    assertThat(runSql(session, "COMMIT; SELECT count(*) FROM saved"))
+        .containsExactly("ROLLBACK", "3");
+  }
+
+  @Test
+  void cursorReadsItsSnapshotUntilTheTransactionEnds() {
+    assertSqlState(session, "DECLARE c CURSOR FOR SELECT 1", "25P01");
+    runSql(session, "CREATE TABLE fetched AS SELECT i FROM generate_series(1, 10000) t(i)");
+    runSql(
+        session, "BEGIN; DECLARE c CURSOR FOR SELECT i FROM fetched ORDER BY i; TRUNCATE fetched");
+    assertThat(runSql(session, "FETCH c; FETCH 2 FROM c; MOVE FORWARD 9996 IN c"))
+        .containsExactly("1", "2", "3", "MOVE 9996");
+    assertSqlState(
+        session, "SAVEPOINT a; DECLARE d CURSOR FOR SELECT 1; ROLLBACK TO a; FETCH d", "34000");
+    assertThat(runSql(session, "ROLLBACK TO a; FETCH ALL c; FETCH c; COMMIT"))
+        .containsExactly("ROLLBACK", "10000", "COMMIT");
+    assertSqlState(session, "CLOSE c", "34000");
+    assertSqlState(session, "FETCH BACKWARD 1 c", "0A000");
+    assertSqlState(session, "DECLARE c CURSOR WITH HOLD FOR SELECT 1", "0A000");
+  }
+
+  @Test
+  void setDefinesACustomParameter() {
+    assertSqlState(session, "SHOW report.day", "42704");
+    assertThat(
+            runSql(
+                session,
+                "SET report.day = '2024-01-01'; SELECT current_setting('report.day')::date + 1"))
+        .containsExactly("SET", "2024-01-02");
+    assertSqlState(other, "SELECT current_setting('report.day')", "42704");
+  }
+
+  @Test
   void concurrentAppendsMergeAndLostUpdatesConflict() {
     runSql(session, "CREATE TABLE contended (i int)");
     runSql(session, "BEGIN; INSERT INTO contended VALUES (1)");

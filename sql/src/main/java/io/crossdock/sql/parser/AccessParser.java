@@ -1,6 +1,7 @@
 package io.crossdock.sql.parser;
 
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Ints;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.Credential;
@@ -26,13 +27,10 @@ final class AccessParser {
           "createrole",
           "replication",
           "bypassrls",
-          "connection",
           "valid",
           "admin",
           "role",
-          "rename",
-          "set",
-          "reset");
+          "rename");
   private static final Set<Privilege> SCHEMA_PRIVILEGES = Set.of(Privilege.USAGE, Privilege.CREATE);
 
   private final QueryGrammar cursor;
@@ -44,6 +42,14 @@ final class AccessParser {
   /** Parses the attributes that follow a role's name. */
   Statement parseRole(String name, boolean isCreate, @Nullable Boolean loginDefault)
       throws ParseException {
+    if (!isCreate && (cursor.isAt("set") || cursor.isAt("reset"))) {
+      if (new StatementParser(cursor).parseStatement() instanceof Statement.SetVariable variable
+          && !variable.isLocal()) {
+        return new Statement.SetRoleVariable(name, variable);
+      }
+      throw TokenCursor.createSyntaxError("expected ALTER ROLE name SET parameter = value");
+    }
+    Integer connectionLimit = null;
     Boolean isSuperuser = null;
     Boolean canLogin = loginDefault;
     Credential password = null;
@@ -58,6 +64,7 @@ final class AccessParser {
       switch (keyword) {
         case "superuser", "nosuperuser" -> isSuperuser = keyword.equals("superuser");
         case "login", "nologin" -> canLogin = keyword.equals("login");
+        case "connection" -> connectionLimit = parseConnectionLimit();
         case "password" ->
             password =
                 cursor.acceptTokens("null") ? new Credential("") : parseCredential("PASSWORD");
@@ -71,7 +78,17 @@ final class AccessParser {
         }
       }
     }
-    return new Statement.DefineRole(name, isCreate, isSuperuser, canLogin, password, groupNames);
+    return new Statement.DefineRole(
+        name, isCreate, isSuperuser, canLogin, password, groupNames, connectionLimit);
+  }
+
+  private int parseConnectionLimit() throws ParseException {
+    cursor.expectTokens("limit");
+    Integer limit = Ints.tryParse(new StatementParser(cursor).parseValue());
+    if (limit == null || limit < -1) {
+      throw TokenCursor.createSyntaxError("CONNECTION LIMIT must be an integer of at least -1");
+    }
+    return limit;
   }
 
   Credential parseSecretValue() throws ParseException {

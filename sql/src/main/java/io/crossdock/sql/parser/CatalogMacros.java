@@ -45,8 +45,12 @@ final class CatalogMacros {
               "(SELECT schema_oid FROM pg_catalog.crossdock_schemas WHERE quote_ident(schema_name) = $1::text)";
           case "current_schemas" ->
               "CASE WHEN $1 THEN ARRAY['pg_catalog', current_schema] ELSE ARRAY[current_schema] END";
-          case "pg_type_is_visible", "pg_function_is_visible" -> "$1::oid = $1::oid";
+          case "pg_type_is_visible", "pg_function_is_visible", "pg_collation_is_visible" ->
+              "$1::oid = $1::oid";
           case "pg_relation_is_publishable" -> "false";
+          // No table is a partition of another, and no session can hold an advisory lock.
+          case "pg_partition_ancestors" -> "unnest(NULL::oid[])";
+          case "pg_advisory_unlock_all" -> "''::text";
           case "pg_encoding_to_char" -> "CASE $1 WHEN 6 THEN 'UTF8' END";
           case "generate_subscripts" ->
               "generate_series(1, CASE WHEN $2 = 1 THEN cardinality($1) ELSE 0 END)";

@@ -20,12 +20,6 @@ final class StatementParser {
   private static final Set<String> UNSUPPORTED_COMMANDS =
       Set.of(
           "prepare",
-          "declare",
-          "fetch",
-          "move",
-          "close",
-          "savepoint",
-          "release",
           "listen",
           "unlisten",
           "notify",
@@ -114,6 +108,9 @@ final class StatementParser {
     Statement statement = parseJobCommand();
     if (statement == null) {
       statement = parseSessionCommand();
+    }
+    if (statement == null) {
+      statement = new CursorParser(cursor, this).parseCommand();
     }
     if (statement != null) {
       return statement;
@@ -266,11 +263,19 @@ final class StatementParser {
       cursor.refuseTokens("and", "chain");
       return new Statement.Commit();
     } else if (acceptTransactionCommand("rollback") || acceptTransactionCommand("abort")) {
-      if (cursor.isAt("to")) {
-        throw QueryException.createUnsupported("savepoints");
+      if (cursor.acceptTokens("to")) {
+        cursor.acceptTokens("savepoint");
+        return new Statement.RollbackToSavepoint(cursor.parseIdentifier());
       }
       cursor.refuseTokens("and", "chain");
       return new Statement.Rollback();
+    } else if (cursor.acceptTokens("savepoint")) {
+      return new Statement.Savepoint(cursor.parseIdentifier());
+    } else if (cursor.acceptTokens("release")) {
+      cursor.acceptTokens("savepoint");
+      return new Statement.ReleaseSavepoint(cursor.parseIdentifier());
+    } else if (cursor.acceptTokens("unlisten", "*")) {
+      return new Statement.UnlistenAll();
     }
     return null;
   }
