@@ -88,6 +88,13 @@ class StreamSemanticsTest {
     fixture.createSource("forms", 1, "k INTEGER, x DOUBLE, duration INTERVAL");
     fixture.executeSql(
         "CREATE MATERIALIZED VIEW forms_view AS SELECT k, x::text, duration::text FROM forms GROUP BY k, forms.x, forms.duration");
+    String distinctQuery =
+        """
+        SELECT k, count(DISTINCT duration), min(DISTINCT duration)::text, max(DISTINCT duration)::text,
+          any_value(DISTINCT x)::text, sum(DISTINCT x)::text, avg(DISTINCT x)::text
+        FROM forms GROUP BY k
+        """;
+    fixture.executeSql("CREATE MATERIALIZED VIEW distinct_forms_view AS " + distinctQuery);
     String first = "{'ts': '2026-03-01 10:00:00', 'k': %d, 'x': 0.0, 'duration': '1 day'}";
     String second = "{'ts': '2026-03-01 10:00:00', 'k': %d, 'x': -0.0, 'duration': '24 hours'}";
     fixture.sendEvents(
@@ -101,6 +108,11 @@ class StreamSemanticsTest {
     fixture.sendEvents("forms", 0, second.formatted(2), first.formatted(3));
     fixture.waitUntilCommitted("forms_view");
     assertRows("SELECT * FROM forms_view", "1|-0|24:00:00", "2|-0|24:00:00", "3|-0|24:00:00");
+    fixture.waitUntilCommitted("distinct_forms_view");
+    String expectedValues = "|1|24:00:00|1 day|-0|0|0";
+    for (String query : List.of("SELECT * FROM distinct_forms_view", distinctQuery)) {
+      assertRows(query, "1" + expectedValues, "2" + expectedValues, "3" + expectedValues);
+    }
   }
 
   @Test
@@ -550,6 +562,9 @@ class StreamSemanticsTest {
             "SELECT n, count(*) AS m FROM (SELECT k, count(*) AS n FROM refused GROUP BY k) g GROUP BY n",
             "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY k) AS median FROM refused",
             "SELECT k, count(*) AS n FROM refused GROUP BY ROLLUP (k)",
+            "SELECT sum(DISTINCT k::text::numeric)::text FROM refused",
+            "SELECT stddev(DISTINCT k / 3.0)::text FROM refused",
+            "SELECT avg(DISTINCT k * INTERVAL '1 hour')::text FROM refused",
             "SELECT k FROM refused WHERE ts > now()",
             "SELECT k FROM refused WHERE ts > CURRENT_DATE",
             "SELECT k FROM refused WHERE random() < 0.5")) {

@@ -37,6 +37,9 @@ final class GroupingConverter {
   private static final Set<String> NULL_SKIPPING_AGGREGATES =
       Set.of("count", "sum", "avg", "min", "max");
 
+  /** The aggregates for which DISTINCT is dropped, because duplicates do not change the result. */
+  private static final Set<String> IDEMPOTENT_AGGREGATES = Set.of("min", "max", "any_value");
+
   private final QueryContext context;
   private final AlgebraNodes.Grouping grouping;
   private final List<RexNode> inputValues;
@@ -220,7 +223,7 @@ final class GroupingConverter {
             output,
             aggregate.name(),
             arguments,
-            aggregate.isDistinct(),
+            aggregate.isDistinct() && !IDEMPOTENT_AGGREGATES.contains(aggregate.name()),
             filter == null ? null : builder.computeColumn(filter),
             builder.computeSortKeys(sortValues, aggregate.sortOrders()),
             List.of());

@@ -67,6 +67,7 @@ public final class StreamPlanner {
       return new StreamPlan(planInput(root), null, context);
     }
     aggregate.calls().forEach(StreamPlanner::checkMergeable);
+    aggregate.calls().forEach(StreamPlanner::checkDistinctResult);
     WindowSlicer.Result sliced = WindowSlicer.sliceWindows(planInput(aggregate.input()), aggregate);
     PlanNode output =
         replaceNode(root, aggregate, new PlanNode.Values(aggregate.getOutputColumns(), List.of()));
@@ -154,6 +155,23 @@ public final class StreamPlanner {
       throw refuse(
           "the aggregate function %s%s"
               .formatted(call.name(), call.sortKeys().isEmpty() ? "" : " with ORDER BY"));
+    }
+  }
+
+  /**
+   * Refuses a {@code DISTINCT} call whose result depends on the form of equal values, such as 1.0
+   * and 1.00. A query aggregates the minimum form, but a view cannot retract the first one.
+   */
+  private static void checkDistinctResult(AggregateCall call) {
+    DataType type = call.output().type();
+    if (call.isDistinct()
+        && (type.isUnconstrainedNumeric() || type.equals(DataType.INTERVAL))
+        && call.arguments().getFirst().type().equals(type)) {
+      throw refuse(
+          "%s(DISTINCT ...) of %s"
+              .formatted(
+                  call.name(),
+                  type.isUnconstrainedNumeric() ? "NUMERIC without a precision" : "INTERVAL"));
     }
   }
 
