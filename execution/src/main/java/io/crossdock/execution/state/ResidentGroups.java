@@ -2,6 +2,8 @@ package io.crossdock.execution.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
+import io.crossdock.plan.stream.StateKey;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.IntVector;
 import java.util.ArrayList;
@@ -25,6 +27,30 @@ final class ResidentGroups {
 
   /** The groups of the file that is being written. */
   private final IntVector unassignedIds = new IntVector(DataType.INTEGER);
+
+  private final long lastNonResidentRunNumber;
+  private final StateKey nonResidentEndKey;
+
+  /**
+   * Starts with no groups. Every group that is written later is resident, and merges move rows only
+   * to older runs, so the other groups stay within the runs and keys of {@code storedFiles}.
+   */
+  ResidentGroups(List<StateFile> storedFiles) {
+    lastNonResidentRunNumber =
+        storedFiles.stream().mapToLong(StateFile::getRunNumber).max().orElse(-1);
+    nonResidentEndKey =
+        storedFiles.stream().map(StateFile::getEndKey).reduce(StateKey.MIN, Comparators::max);
+  }
+
+  /** Returns the newest run that can have a group that is not resident, or -1. */
+  long getLastNonResidentRunNumber() {
+    return lastNonResidentRunNumber;
+  }
+
+  /** Returns the key from which all stored groups are resident. */
+  StateKey getNonResidentEndKey() {
+    return nonResidentEndKey;
+  }
 
   int getCount() {
     return files.size();

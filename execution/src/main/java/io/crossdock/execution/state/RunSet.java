@@ -28,7 +28,12 @@ final class RunSet {
 
   /** Returns the runs, newest first. */
   List<StateRun> listRuns() {
-    return List.copyOf(runsByNumber.descendingMap().values());
+    return listRunsThrough(Long.MAX_VALUE);
+  }
+
+  /** Returns the runs whose number is at most {@code lastNumber}, newest first. */
+  List<StateRun> listRunsThrough(long lastNumber) {
+    return List.copyOf(runsByNumber.headMap(lastNumber, true).descendingMap().values());
   }
 
   List<StateFile> listFiles() {

@@ -52,10 +52,11 @@ final class StateLookup {
     selector = new RowSelector(layout.getStoredTypes());
   }
 
-  /** Looks up the groups from {@code firstId} on, which must be sorted when the steps run. */
-  void addLookupSteps(int firstId, RunSet runs, StepQueue steps) {
-    foundGroups.set(0, firstId);
-    for (StateRun run : runs.listRuns()) {
+  /** Looks up the groups that are not resident, which must be sorted when the steps run. */
+  void addLookupSteps(ResidentGroups residents, RunSet runs, StepQueue steps) {
+    foundGroups.set(0, residents.getCount());
+    steps.addAction(() -> skipGroupsFrom(residents.getNonResidentEndKey()));
+    for (StateRun run : runs.listRunsThrough(residents.getLastNonResidentRunNumber())) {
       steps.addAction(() -> {
         List<StateFile> files =
             run.getFilesFrom(keys.getKey(groups.getId(0))).stream()
@@ -65,6 +66,12 @@ final class StateLookup {
         steps.addAction(
             () -> files.stream().filter(StateFile::isFullySuperseded).forEach(runs::removeFile));
       });
+    }
+  }
+
+  private void skipGroupsFrom(StateKey start) {
+    for (int rank = groups.findRank(start); rank < groups.getSortedCount(); rank++) {
+      foundGroups.set(groups.getId(rank));
     }
   }
 

@@ -52,7 +52,7 @@ final class StateStore implements AutoCloseable {
   private final RunRewriter rewriter;
   private final MergeScheduler merges;
   private SortedGroups groups;
-  private ResidentGroups residents = new ResidentGroups();
+  private ResidentGroups residents;
   private @Nullable StateFileWriter writer;
   private long unmergedBytes;
   private long firstRetainedWindow = Long.MIN_VALUE;
@@ -101,6 +101,7 @@ final class StateStore implements AutoCloseable {
     reader = new StateFileReader(context, layout, shared.cache());
     rewriter = new RunRewriter(context, this, layout, runs, reader);
     merges = new MergeScheduler(context, runs, rewriter);
+    residents = new ResidentGroups(runs.listFiles());
     groups = new SortedGroups(layout, shared.getMaxTableBytes());
     estimateFlushBytes();
     for (StateFile file : runs.listFiles()) {
@@ -157,12 +158,13 @@ final class StateStore implements AutoCloseable {
       files.forEach(shared.checkpoint()::markChanged);
       files.stream().filter(StateFile::isFullySuperseded).forEach(runs::removeFile);
     });
-    if (newIds.length > 0) {
+    boolean needsLookup = newIds.length > 0 && residents.getLastNonResidentRunNumber() >= 0;
+    if (needsLookup) {
       groups.addSortSteps(newIds, steps);
       new StateLookup(groups, layout, reader, shared.checkpoint(), listener)
-          .addLookupSteps(residents.getCount(), runs, steps);
+          .addLookupSteps(residents, runs, steps);
     }
-    if (newIds.length < changedIds.length) {
+    if (!needsLookup || newIds.length < changedIds.length) {
       steps.addAction(() -> groups.addSortSteps(changedIds, steps));
     }
     StateFileWriter output = createWriter(0);
@@ -234,7 +236,7 @@ final class StateStore implements AutoCloseable {
 
   /** Replaces the table by an empty one. */
   void releaseTable() {
-    residents = new ResidentGroups();
+    residents = new ResidentGroups(runs.listFiles());
     groups = new SortedGroups(layout, shared.getMaxTableBytes());
   }
 
@@ -263,7 +265,7 @@ final class StateStore implements AutoCloseable {
       releaseTable();
     } else {
       groups.clear();
-      residents = new ResidentGroups();
+      residents = new ResidentGroups(runs.listFiles());
     }
   }
 
