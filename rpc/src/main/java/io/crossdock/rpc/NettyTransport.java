@@ -98,10 +98,15 @@ public final class NettyTransport implements Transport {
     localAddress =
         new NodeAddress(
             config.address().host(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
-    for (TransferWindow window : List.of(windows.send(), windows.receive())) {
-      eventLoops.scheduleWithFixedDelay(
-          window::admitTransfers, 0, TransferWindow.TICK_MILLIS, TimeUnit.MILLISECONDS);
-    }
+    // One task for both windows, because waking a thread costs more than their work.
+    eventLoops.scheduleWithFixedDelay(
+        () -> {
+          windows.send().admitTransfers();
+          windows.receive().admitTransfers();
+        },
+        0,
+        TransferWindow.TICK_MILLIS,
+        TimeUnit.MILLISECONDS);
   }
 
   /** Binds the port. Connections wait in the listen queue until {@link #startAccepting}. */

@@ -236,8 +236,7 @@ final class StreamSystemTables {
 
   private Map<Integer, Long> readEndOffsets(SourceDefinition source) {
     try {
-      return topics.inspectTopic(source, END_OFFSET_TIMEOUT).partitions().stream()
-          .collect(Collectors.toMap(Split.Kafka::partitionId, Split.Kafka::endOffset));
+      return topics.readEndOffsets(source, END_OFFSET_TIMEOUT);
     } catch (QueryException e) {
       LOGGER.debug("The end offsets of source {} are unknown", source.name(), e);
       return Map.of();

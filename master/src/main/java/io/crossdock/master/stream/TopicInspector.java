@@ -59,20 +59,8 @@ final class TopicInspector implements AutoCloseable {
   }
 
   TopicState inspectTopic(SourceDefinition source, Duration timeout) {
-    TopicDescription description =
-        callAdmin(
-            source,
-            (admin, topic) ->
-                requireNonNull(
-                    admin
-                        .describeTopics(
-                            List.of(topic),
-                            new DescribeTopicsOptions().timeoutMs((int) timeout.toMillis()))
-                        .allTopicNames()
-                        .get()
-                        .get(topic)));
-    List<Integer> partitionIds =
-        description.partitions().stream().map(TopicPartitionInfo::partition).toList();
+    TopicDescription description = describeTopic(source, timeout);
+    List<Integer> partitionIds = listPartitionIds(description);
     Map<Integer, Long> starts = listOffsets(source, partitionIds, OffsetSpec.earliest(), timeout);
     Map<Integer, Long> ends = listOffsets(source, partitionIds, OffsetSpec.latest(), timeout);
     return new TopicState(
@@ -81,6 +69,11 @@ final class TopicInspector implements AutoCloseable {
             .map(id ->
                 new Split.Kafka(id, requireNonNull(starts.get(id)), requireNonNull(ends.get(id))))
             .toList());
+  }
+
+  /** Returns the end of the committed records by partition id. */
+  Map<Integer, Long> readEndOffsets(SourceDefinition source, Duration timeout) {
+    return listOffsets(source, listPartitionIds(describeTopic(source, timeout)), OffsetSpec.latest(), timeout);
   }
 
   /**
@@ -199,6 +192,25 @@ final class TopicInspector implements AutoCloseable {
   @Override
   public void close() {
     clients.values().forEach(admin -> admin.close(Duration.ZERO));
+  }
+
+  private TopicDescription describeTopic(SourceDefinition source, Duration timeout) {
+    return
+        callAdmin(
+            source,
+            (admin, topic) ->
+                requireNonNull(
+                    admin
+                        .describeTopics(
+                            List.of(topic),
+                            new DescribeTopicsOptions().timeoutMs((int) timeout.toMillis()))
+                        .allTopicNames()
+                        .get()
+                        .get(topic)));
+  }
+
+  private static List<Integer> listPartitionIds(TopicDescription description) {
+    return description.partitions().stream().map(TopicPartitionInfo::partition).toList();
   }
 
   private Map<Integer, Long> listOffsets(

@@ -90,8 +90,8 @@ final class PlainEncoder implements ValueEncoder {
       LittleEndian.setLong(
           output, position + width - Long.BYTES, Long.reverseBytes(vector.getLows()[i]));
       hashes[i] = XxHash64.hashBytes(output, position, width);
-      minRow = ValueOrder.compareRows(vector, i, vector, minRow) < 0 ? i : minRow;
-      maxRow = ValueOrder.compareRows(vector, i, vector, maxRow) > 0 ? i : maxRow;
+      minRow = compareRows(vector, i, minRow) < 0 ? i : minRow;
+      maxRow = compareRows(vector, i, maxRow) > 0 ? i : maxRow;
     }
     sink.setSize(sink.getSize() + count * width);
     if (isFirstPage && leaf.type().kind() == TypeKind.UUID) {
@@ -103,6 +103,15 @@ final class PlainEncoder implements ValueEncoder {
         ScalarValue.readRow(vector, minRow),
         ScalarValue.readRow(vector, maxRow),
         0);
+  }
+
+  /** Decimals bypass the type dispatch of {@link ValueOrder#compareRows}. */
+  private static int compareRows(Int128Vector vector, int leftRow, int rightRow) {
+    long[] highs = vector.getHighs();
+    long[] lows = vector.getLows();
+    return vector.getType().kind() == TypeKind.NUMERIC
+        ? ValueOrder.compareInt128(highs[leftRow], lows[leftRow], highs[rightRow], lows[rightRow])
+        : ValueOrder.compareRows(vector, leftRow, vector, rightRow);
   }
 
   @Override
