@@ -23,6 +23,15 @@ final class MergeScheduler {
   /** Without input, a merge still writes one file in this many checkpoints. */
   private static final int IDLE_CHECKPOINTS_PER_FILE = 8;
 
+  /**
+   * A store whose run count is unchanged for this many checkpoints is idle. No new run would start
+   * a merge, so its runs merge whatever their proportions, and larger ones after a longer wait.
+   */
+  private static final int MIN_IDLE_CHECKPOINT_COUNT = 16;
+
+  private static final int MIN_IDLE_INPUT_COUNT = 3;
+  private static final int WAITED_CHECKPOINTS_PER_FILE = 64;
+
   private static final class Merge {
     /** Newest first. */
     final List<StateRun> inputs;
@@ -47,6 +56,9 @@ final class MergeScheduler {
 
   /** Those of newer runs first. */
   private final Deque<Merge> merges = new ArrayDeque<>();
+
+  private int previousCandidateCount;
+  private long unchangedCheckpointCount;
 
   MergeScheduler(StateContext context, RunSet runs, RunRewriter rewriter) {
     this.context = context;
@@ -74,14 +86,22 @@ final class MergeScheduler {
     // The newest run stays as it is, because the next flush supersedes its frequent keys.
     List<StateRun> candidates =
         idleRuns.stream().filter(run -> !run.getFiles().isEmpty()).skip(1).toList();
+    unchangedCheckpointCount =
+        candidates.size() == previousCandidateCount ? unchangedCheckpointCount + 1 : 0;
+    previousCandidateCount = candidates.size();
+    boolean isIdle = unchangedCheckpointCount >= MIN_IDLE_CHECKPOINT_COUNT;
+    long idleBytes =
+        isIdle
+            ? unchangedCheckpointCount * context.getTargetFileBytes() / WAITED_CHECKPOINTS_PER_FILE
+            : 0;
     int inputEnd = 0;
     long newerBytes = 0;
     for (int i = 0; i < candidates.size(); i++) {
       long runBytes = candidates.get(i).estimateLiveBytes();
-      inputEnd = runBytes <= newerBytes ? i + 1 : inputEnd;
+      inputEnd = runBytes <= newerBytes + idleBytes ? i + 1 : inputEnd;
       newerBytes += runBytes;
     }
-    if (inputEnd >= MIN_INPUT_COUNT) {
+    if (inputEnd >= (isIdle ? MIN_IDLE_INPUT_COUNT : MIN_INPUT_COUNT)) {
       merges.addFirst(new Merge(candidates.subList(0, Math.min(inputEnd, MAX_INPUT_COUNT))));
     }
   }

@@ -144,6 +144,26 @@ class KeyedAggregationTest {
     }
   }
 
+  /** Each run is larger than all newer ones together, so their proportions start no merge. */
+  @Test
+  void mergesTheRunsOfAnIdleView() throws IOException {
+    try (ViewFixture view = createCountingView("idle", 16 << 20)) {
+      int[] keyCounts = {4000, 1000, 250, 1};
+      for (int window = 0; window < keyCounts.length; window++) {
+        view.addEvents(
+            EVENT_COLUMNS,
+            createEvents(window, LongStream.range(0, keyCounts[window]), key -> key));
+        view.completeCheckpoint(0);
+      }
+      assertThat(view.getManifests()).hasSize(4);
+      for (int i = 0; i < 20; i++) {
+        view.completeCheckpoint(0);
+      }
+      assertThat(view.getManifests()).hasSize(2);
+      assertThat(view.getSink().readRows(Table.DATA)).hasSize(IntStream.of(keyCounts).sum());
+    }
+  }
+
   /** After a change of the hash function, lookups would miss the stored state. */
   @Test
   void keepsAssignmentOfKeysToKeyGroups() {

@@ -73,7 +73,8 @@ final class TopicInspector implements AutoCloseable {
 
   /** Returns the end of the committed records by partition id. */
   Map<Integer, Long> readEndOffsets(SourceDefinition source, Duration timeout) {
-    return listOffsets(source, listPartitionIds(describeTopic(source, timeout)), OffsetSpec.latest(), timeout);
+    return listOffsets(
+        source, listPartitionIds(describeTopic(source, timeout)), OffsetSpec.latest(), timeout);
   }
 
   /**
@@ -195,18 +196,17 @@ final class TopicInspector implements AutoCloseable {
   }
 
   private TopicDescription describeTopic(SourceDefinition source, Duration timeout) {
-    return
-        callAdmin(
-            source,
-            (admin, topic) ->
-                requireNonNull(
-                    admin
-                        .describeTopics(
-                            List.of(topic),
-                            new DescribeTopicsOptions().timeoutMs((int) timeout.toMillis()))
-                        .allTopicNames()
-                        .get()
-                        .get(topic)));
+    return callAdmin(
+        source,
+        (admin, topic) ->
+            requireNonNull(
+                admin
+                    .describeTopics(
+                        List.of(topic),
+                        new DescribeTopicsOptions().timeoutMs((int) timeout.toMillis()))
+                    .allTopicNames()
+                    .get()
+                    .get(topic)));
   }
 
   private static List<Integer> listPartitionIds(TopicDescription description) {
