@@ -5,25 +5,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.Tasks;
+import io.crossdock.bench.cluster.CommandResult;
+import io.crossdock.bench.cluster.LocalCluster;
+import io.crossdock.bench.data.SqlResources;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Health, metrics, the API and the web UI of a real master. */
+/** Health, metrics, the API and the web UI of a real master. The tests with faults run last. */
 @Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class HttpEndpointsTest {
   private static TestCluster cluster;
   private static String baseUrl;
@@ -31,7 +37,7 @@ class HttpEndpointsTest {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    cluster = TestCluster.start("http", "--masters=1", "--workers=1");
+    cluster = TestCluster.start("http", "--masters=3", "--workers=1", "--brokers=1");
     baseUrl = cluster.getEnvironment().get("CROSSDOCK_HTTP_URL");
     adminCredentials = "admin:" + cluster.getEnvironment().get("PGPASSWORD");
   }
@@ -91,32 +97,100 @@ class HttpEndpointsTest {
   }
 
   @Test
-  void rendersStatementsAsTextInABrowser(@TempDir Path profileDirectory) throws SQLException {
-    Prerequisites.requireProgram("chromium --version", "chromium");
-    cluster.queryRows("SELECT '<img src=x>', count(*) FROM generate_series(1, 3) g(x)");
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--no-proxy-server",
-                "--user-data-dir=" + profileDirectory,
-                "--virtual-time-budget=3000",
-                "--dump-dom",
-                baseUrl.replace("//", "//" + adminCredentials + "@")));
-    if (System.getProperty("user.name").equals("root")) {
-      command.add("--no-sandbox"); // Chromium does not start as root otherwise.
+  void refusesToCancelAJobThatIsNotDue() throws Exception {
+    cluster.executeSql("CREATE JOB leap_day SCHEDULE '0 0 29 2 *' AS SELECT 1");
+    HttpResponse<String> response =
+        sendRequest(
+            createRequest("/api/cancel", adminCredentials)
+                .header("X-Requested-With", "test")
+                .POST(HttpRequest.BodyPublishers.ofString("leap_day")));
+    assertThat(response.statusCode()).isEqualTo(409);
+    assertThat(response.body()).contains("no queued or running run");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-1", "x", "99999999999"})
+  void refusesAnInvalidPage(String page) throws Exception {
+    assertThat(
+            sendRequest(createRequest("/api/job_page?page=" + page, adminCredentials)).statusCode())
+        .isEqualTo(400);
+  }
+
+  @Test
+  void hidesTheStagesOfOtherRolesAndOfViewInputs() throws Exception {
+    cluster.executeSql(
+        "CREATE ROLE analyst LOGIN PASSWORD 'secret'",
+        "CREATE TABLE salaries AS SELECT x FROM generate_series(1, 9) g(x)",
+        "CREATE TABLE depots AS SELECT x AS x, 'private text' AS y FROM salaries",
+        "CREATE VIEW low_salaries AS SELECT x FROM salaries WHERE x < 3",
+        "GRANT SELECT ON depots, low_salaries TO analyst",
+        "SELECT sum(x) FROM depots");
+    CommandResult result =
+        cluster.runClient(
+            "SELECT sum(x) FROM depots; SELECT sum(x) FROM low_salaries; SELECT user_name, table_names FROM system.finished_stages WHERE table_names <> '';",
+            "env",
+            "PGUSER=analyst",
+            "PGPASSWORD=secret",
+            "psql",
+            "-AtX");
+    assertThat(result.output().lines())
+        .as(result.errorOutput())
+        .containsExactly("45", "3", "analyst|public.depots");
+    String searchPath = "/api/job_page?search=PRIVATE+text";
+    assertThat(sendRequest(createRequest(searchPath, adminCredentials)).body())
+        .contains("private text");
+    assertThat(sendRequest(createRequest(searchPath, "analyst:secret")).body())
+        .contains("\"jobs\":[]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"check_finished_jobs", "check_running_job", "check_other_role"})
+  void showsJobsInABrowser(String functionName) {
+    runBrowserCheck(functionName);
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 1)
+  void showsFaultsInABrowser() {
+    CommandResult result =
+        cluster.runClient(
+            "{\"hub_id\": 1}\n",
+            LocalCluster.getLauncher(),
+            "cluster",
+            "send-events",
+            "scans",
+            "--directory=" + cluster.getCommands().getDirectory());
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+    runBrowserCheck("check_faults", "master-1", "worker-1", "broker-1");
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 2)
+  void listsALostWorkerAfterAMasterRestart() throws Exception {
+    cluster.killNode("master-1");
+    cluster.killNode("worker-1");
+    cluster.startNodes("master-1");
+    TestCluster.waitUntil(
+        "master-1 lists worker-1 as lost",
+        () ->
+            sendRequest(createRequest("/api/nodes", adminCredentials))
+                .body()
+                .contains("\"name\":\"worker-1\",\"role\":\"worker\",\"state\":\"lost\""));
+  }
+
+  /** Calls a function of the browser client with the process ids of {@code nodeNames}. */
+  private static void runBrowserCheck(String functionName, String... nodeNames) {
+    Prerequisites.requireProgram("chromedriver --version", "chromium-driver");
+    Prerequisites.requireProgram(
+        "/usr/bin/python3 -c 'import selenium, psycopg'", "python3-selenium and python3-psycopg");
+    List<String> command = new ArrayList<>(List.of("/usr/bin/python3", "-", functionName));
+    for (String nodeName : nodeNames) {
+      command.add(String.valueOf(cluster.getCommands().getNode(nodeName).pid()));
     }
-    String page = cluster.runClient("", command.toArray(String[]::new)).output();
-    assertThat(page)
-        .contains("master-1 (leader)", "worker-1", "&lt;img src=x&gt;")
-        .doesNotContain("<img");
+    CommandResult result =
+        cluster.runClient(
+            SqlResources.readText("clients/browser_client.py"), command.toArray(String[]::new));
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
   }
 
   private static HttpRequest.Builder createRequest(String path, String credentials) {

@@ -76,6 +76,7 @@ public final class MasterServer implements AutoCloseable {
   private final SessionFactory sessionFactory;
   private final CompletableFuture<Boolean> initialization = new CompletableFuture<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private volatile int httpPort;
 
   /** Starts a master, which joins the others in the background. */
   public static MasterServer start(MasterConfig config) throws IOException {
@@ -106,7 +107,14 @@ public final class MasterServer implements AutoCloseable {
     AdmissionController admission =
         new AdmissionController(
             config.admissionLimits(), () -> !workers.getLiveWorkers().isEmpty());
-    MasterGroup masters = new MasterGroup(config, transport, log, pins, admission::getLoads);
+    MasterGroup masters =
+        new MasterGroup(
+            config,
+            transport,
+            log,
+            pins,
+            admission::getLoads,
+            () -> new MasterGroup.MonitoringStatus(httpPort, workers.getLostWorkers()));
     LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);
     MasterContext context =
         new MasterContext(
@@ -164,6 +172,9 @@ public final class MasterServer implements AutoCloseable {
             "job_runs", DurableJobManager.RunRow.class, false, durableJobs::listRuns));
     systemCatalog.addTable(
         new SystemTable<>("stages", StageSummary.class, true, scheduler::listStages));
+    systemCatalog.addTable(
+        new SystemTable<>(
+            "finished_stages", StageSummary.class, true, scheduler.getStageHistory()::listStages));
     streams.getSystemTables().forEach(systemCatalog::addTable);
 
     OverloadController overload = new OverloadController(masters, streams, admission, scheduler);
@@ -205,7 +216,13 @@ public final class MasterServer implements AutoCloseable {
             overload.start();
           }
         });
-    schedulerTimer.start("scheduler-timer", QueryScheduler.TICK_INTERVAL, scheduler::handleTick);
+    schedulerTimer.start(
+        "scheduler-timer",
+        QueryScheduler.TICK_INTERVAL,
+        () -> {
+          scheduler.handleTick();
+          scheduler.getStageHistory().summarizeEndedJobs();
+        });
     supervisor.start(
         "master-supervisor",
         Duration.ofMillis(500),
@@ -329,6 +346,11 @@ public final class MasterServer implements AutoCloseable {
   /** Returns the number of workers that this master can schedule on. */
   public int getLiveWorkerCount() {
     return workers.getLiveWorkers().size();
+  }
+
+  /** Publishes the web server's port in {@code system.nodes}. */
+  public void setHttpPort(int port) {
+    httpPort = port;
   }
 
   /** Completes with the cause if the master cannot continue, and the process should exit. */

@@ -157,6 +157,7 @@ public final class MasterCommand implements Callable<Integer> {
             master.getSessionFactory(),
             externalCatalog,
             healthSupplier);
+    master.setHttpPort(httpPort);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> {

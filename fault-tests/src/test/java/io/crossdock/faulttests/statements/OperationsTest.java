@@ -72,6 +72,23 @@ class OperationsTest {
   }
 
   @Test
+  void explainAnalyzeReportsReadAndSkippedFiles() throws Exception {
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(
+          connection, "CREATE TABLE pallets (hub_id int, id int) WITH (partitioning = 'hub_id')");
+      executeSql(
+          connection, "INSERT INTO pallets SELECT i % 4, i FROM generate_series(1, 100) t(i)");
+      String query = "EXPLAIN ANALYZE SELECT sum(id) FROM pallets";
+      String pattern =
+          "Files of public.pallets in stage 0: files_read=%d files_skipped=%d bytes_read=[1-9]\\d+ bytes_skipped=%s";
+      assertThat(queryRows(connection, query))
+          .anyMatch(line -> line.matches(pattern.formatted(4, 0, "0")));
+      assertThat(queryRows(connection, query + " WHERE hub_id = 2"))
+          .anyMatch(line -> line.matches(pattern.formatted(1, 3, "[1-9]\\d+")));
+    }
+  }
+
+  @Test
   void logNamesAFailedJob() throws Exception {
     String sql =
         "CREATE TABLE quotients AS SELECT 1 / (i - 5) AS q FROM generate_series(1, 9) t(i)";

@@ -31,7 +31,6 @@ final class IcebergRestCatalog {
           "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}");
 
   private static final Reply NO_CONTENT = new Reply(204, "application/json", new byte[0]);
-  private static final String PARENT_PARAMETER = "parent=";
 
   private final ExternalCatalog catalog;
 
@@ -78,12 +77,7 @@ final class IcebergRestCatalog {
 
   private Reply listNamespaces(URI uri) {
     Optional<String> parent =
-        Optional.ofNullable(uri.getRawQuery()).stream()
-            .flatMap(Splitter.on('&')::splitToStream)
-            .filter(parameter -> parameter.startsWith(PARENT_PARAMETER))
-            .map(parameter -> decodeName(parameter.substring(PARENT_PARAMETER.length())))
-            .filter(name -> !name.isEmpty())
-            .findFirst();
+        QueryParameters.findValue(uri, "parent").filter(name -> !name.isEmpty());
     parent.ifPresent(catalog::checkSchemaExists);
     List<String> names = parent.isPresent() ? List.of() : catalog.listSchemas();
     return Reply.ofJson(200, Map.of("namespaces", names.stream().map(List::of).toList()));

@@ -20,7 +20,7 @@ final class PrometheusMetrics {
   static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
   private static final List<String> NODE_LABELS = List.of("name", "role");
   private static final List<String> PARTITION_LABELS =
-      List.of("view_name", "topic", "partition_id");
+      List.of("view_name", "topic", "partition_id", "schema_name");
   private static final List<String> CLASS_LABELS = List.of("name", "class");
   private static final List<String> WORKLOAD_CLASSES = List.of("stream", "interactive", "batch");
   private static final List<String> IO_CLASSES = List.of("checkpoint", "query", "batch", "replica");

@@ -87,9 +87,18 @@ final class SessionClient implements AutoCloseable {
    * it needs no worker and does not appear in {@code system.jobs}.
    */
   List<Map<String, @Nullable Object>> readSystemTable(String tableName) {
+    return queryRows("SELECT * FROM system." + tableName);
+  }
+
+  Map<String, @Nullable Object> readUser() {
+    return queryRows(
+            "SELECT role_name AS name, is_superuser FROM pg_catalog.crossdock_roles WHERE role_name = current_user")
+        .getFirst();
+  }
+
+  private List<Map<String, @Nullable Object>> queryRows(String sql) {
     List<Map<String, @Nullable Object>> rows = new ArrayList<>();
-    try (StatementResult result =
-        session.execute(session.parse("SELECT * FROM system." + tableName).getFirst())) {
+    try (StatementResult result = session.execute(session.parse(sql).getFirst())) {
       List<ResultColumn> columns = requireNonNull(result.getColumns());
       for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
         for (int row = 0; row < batch.rowCount(); row++) {
@@ -118,12 +127,16 @@ final class SessionClient implements AutoCloseable {
     };
   }
 
-  /** Cancels the durable job with this name, or the session job with this id. */
-  void cancelJob(String nameOrId) {
+  /**
+   * Cancels the durable job with this name, or the session job with this id. Returns the reason if
+   * there was nothing to cancel.
+   */
+  Optional<String> cancelJob(String nameOrId) {
     session
         .execute(session.parse("CANCEL JOB \"" + nameOrId.replace("\"", "\"\"") + "\"").getFirst())
         .close();
     session.sync();
+    return session.drainNotices().stream().findFirst();
   }
 
   @Override

@@ -1,8 +1,8 @@
 package io.crossdock.frontend.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -14,14 +14,11 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -36,7 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class WebServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WebServer.class);
   private static final int MAX_BODY_BYTES = 1_024;
-  private static final int MAX_FINISHED_JOB_COUNT = 100;
   private static final String CANCEL_PATH = "/api/cancel";
 
   /** A browser sends this header only from the UI's own origin, which prevents request forgery. */
@@ -150,35 +146,65 @@ public final class WebServer implements AutoCloseable {
       throws IOException {
     return switch (path) {
       case "/" -> Reply.ofResource("index.html", "text/html");
-      case "/app.js" -> Reply.ofResource("app.js", "text/javascript");
+      case "/app.js",
+          "/dom.js",
+          "/format.js",
+          "/jobs.js",
+          "/nodes.js",
+          "/stages.js",
+          "/streams.js" ->
+          Reply.ofResource(path.substring(1), "text/javascript");
       case "/app.css" -> Reply.ofResource("app.css", "text/css");
       case "/metrics" ->
           new Reply(
               200,
               PrometheusMetrics.CONTENT_TYPE,
               PrometheusMetrics.renderMetrics(client::readSystemTable).getBytes(UTF_8));
-      case "/api/jobs" -> Reply.ofJson(200, selectRecentJobs(client.readSystemTable("jobs")));
-      case "/api/nodes", "/api/stages", "/api/tasks", "/api/checkpoints", "/api/source_offsets" ->
+      case "/api/jobs" -> Reply.ofJson(200, JobPage.selectJobs(client.readSystemTable("jobs"), 0));
+      case "/api/job_page" -> readJobPage(exchange, client);
+      case "/api/job_stages" -> readJobStages(getParameter(exchange, "job_id", ""), client);
+      case "/api/user" -> Reply.ofJson(200, client.readUser());
+      case "/api/nodes",
+          "/api/stages",
+          "/api/tasks",
+          "/api/checkpoints",
+          "/api/source_offsets",
+          "/api/streams" ->
           Reply.ofJson(200, client.readSystemTable(path.substring("/api/".length())));
       case CANCEL_PATH -> cancelJob(exchange, client);
       default -> Reply.ofError(404, "not found");
     };
   }
 
-  /** Returns the unfinished jobs and the latest finished ones, newest first within each. */
-  private static List<Map<String, @Nullable Object>> selectRecentJobs(
-      List<Map<String, @Nullable Object>> jobs) {
-    Predicate<Map<String, @Nullable Object>> isActive =
-        job -> "queued".equals(job.get("state")) || "running".equals(job.get("state"));
-    List<Map<String, @Nullable Object>> sortedJobs =
-        jobs.stream()
-            .sorted(Comparator.comparing(job -> (Instant) requireNonNull(job.get("submitted_at"))))
-            .toList()
-            .reversed();
-    return Stream.concat(
-            sortedJobs.stream().filter(isActive),
-            sortedJobs.stream().filter(isActive.negate()).limit(MAX_FINISHED_JOB_COUNT))
-        .toList();
+  private static String getParameter(HttpExchange exchange, String name, String defaultValue) {
+    return QueryParameters.findValue(exchange.getRequestURI(), name).orElse(defaultValue);
+  }
+
+  private static Reply readJobPage(HttpExchange exchange, SessionClient client) {
+    Integer pageIndex = Ints.tryParse(getParameter(exchange, "page", "0"));
+    if (pageIndex == null || pageIndex < 0) {
+      return Reply.ofError(400, "the parameter page must be a non-negative integer");
+    }
+    return Reply.ofJson(
+        200,
+        JobPage.buildPage(
+            client.readSystemTable("jobs"),
+            getParameter(exchange, "state", ""),
+            getParameter(exchange, "search", ""),
+            pageIndex));
+  }
+
+  /** Returns the finished stages and then the active ones, of all runs of the job. */
+  private static Reply readJobStages(String jobId, SessionClient client) {
+    // In this order, a job that ends between the two reads is in both results and not in neither.
+    List<Map<String, @Nullable Object>> activeStages = client.readSystemTable("stages");
+    return Reply.ofJson(
+        200,
+        Stream.concat(client.readSystemTable("finished_stages").stream(), activeStages.stream())
+            .filter(stage ->
+                stage.get("job_id") instanceof String id
+                    && (id.equals(jobId) || id.startsWith(jobId + ".r")))
+            .toList());
   }
 
   /** The body is a job's name or id. */
@@ -190,8 +216,10 @@ public final class WebServer implements AutoCloseable {
     if (body.length > MAX_BODY_BYTES) {
       return Reply.ofError(413, "the body exceeds " + MAX_BODY_BYTES + " bytes");
     }
-    client.cancelJob(new String(body, UTF_8));
-    return Reply.ofJson(200, Map.of("status", "cancelled"));
+    return client
+        .cancelJob(new String(body, UTF_8))
+        .map(reason -> Reply.ofError(409, reason))
+        .orElseGet(() -> Reply.ofJson(200, Map.of("status", "cancelled")));
   }
 
   @Override

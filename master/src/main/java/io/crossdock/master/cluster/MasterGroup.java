@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crossdock.master.MasterConfig;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.Lane;
@@ -45,7 +46,16 @@ public final class MasterGroup implements AutoCloseable {
       SnapshotPins.PinnedFiles pinnedFiles,
       long memoryUsedBytes,
       long memoryLimitBytes,
-      Map<WorkloadClass, JobLoad> jobLoads) {}
+      Map<WorkloadClass, JobLoad> jobLoads,
+      MonitoringStatus monitoring) {}
+
+  /**
+   * What other masters need for {@code system.nodes}.
+   *
+   * @param httpPort 0 until the web server listens
+   * @param lostWorkers lets a restarted master list the workers that never registered with it
+   */
+  public record MonitoringStatus(int httpPort, List<WorkerInfo> lostWorkers) {}
 
   private static final class Peer {
     final AtomicInteger silentRounds = new AtomicInteger();
@@ -68,6 +78,7 @@ public final class MasterGroup implements AutoCloseable {
   private final MetadataLog log;
   private final SnapshotPins pins;
   private final Supplier<Map<WorkloadClass, JobLoad>> localJobLoads;
+  private final Supplier<MonitoringStatus> localMonitoring;
   private final Map<String, Peer> peers = new TreeMap<>();
   private final PeriodicTask prober = new PeriodicTask();
   private final PeriodicTask registrar = new PeriodicTask();
@@ -79,7 +90,9 @@ public final class MasterGroup implements AutoCloseable {
       Transport transport,
       MetadataLog log,
       SnapshotPins pins,
-      Supplier<Map<WorkloadClass, JobLoad>> localJobLoads) {
+      Supplier<Map<WorkloadClass, JobLoad>> localJobLoads,
+      Supplier<MonitoringStatus> localMonitoring) {
+    this.localMonitoring = localMonitoring;
     this.localJobLoads = localJobLoads;
     this.config = config;
     this.transport = transport;
@@ -158,7 +171,8 @@ public final class MasterGroup implements AutoCloseable {
         pins.getPinnedFiles(),
         runtime.totalMemory() - runtime.freeMemory(),
         runtime.maxMemory(),
-        localJobLoads.get());
+        localJobLoads.get(),
+        localMonitoring.get());
   }
 
   private void probePeers() {

@@ -63,6 +63,7 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
   private final List<Listener> listeners = new ArrayList<>();
   private final PeriodicTask checker = new PeriodicTask();
   private volatile List<LiveWorker> liveWorkers = List.of();
+  private volatile List<WorkerInfo> lostWorkers = List.of();
   private final List<WorkerInfo> unsentJoins = new ArrayList<>();
 
   public void start() {
@@ -91,6 +92,11 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
         .map(registration ->
             new WorkerStatus(registration.info, isLive(registration), registration.heartbeat))
         .toList();
+  }
+
+  /** Returns the workers that were lost without draining. Takes no lock. */
+  public List<WorkerInfo> getLostWorkers() {
+    return lostWorkers;
   }
 
   /** Accepts a worker, or closes its connection. */
@@ -192,6 +198,11 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
 
   private void updateLiveWorkers() {
     liveWorkers = streamLiveRegistrations().map(registration -> registration.worker).toList();
+    lostWorkers =
+        latestByName.values().stream()
+            .filter(registration -> !isLive(registration) && !registration.isDraining)
+            .map(registration -> registration.info)
+            .toList();
   }
 
   private Set<String> listDrainingNames() {

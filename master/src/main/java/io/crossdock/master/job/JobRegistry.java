@@ -1,6 +1,7 @@
 package io.crossdock.master.job;
 
 import io.crossdock.master.cluster.Membership;
+import io.crossdock.master.query.BoundedHistory;
 import io.crossdock.master.query.JobPlan;
 import io.crossdock.master.query.JobSpec;
 import io.crossdock.master.query.PartitionCacheRequests;
@@ -16,13 +17,11 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -84,7 +83,7 @@ public final class JobRegistry {
         waitForPermit(plan);
       }
       startedAt = Instant.now();
-      RunningJob job = scheduler.submitJob(new JobSpec(jobId, workloadClass, plan, null));
+      RunningJob job = scheduler.submitJob(new JobSpec(jobId, workloadClass, plan, null, userName));
       running = job;
       this.plan = plan;
       cancellation.addListener(job::cancel);
@@ -142,10 +141,7 @@ public final class JobRegistry {
       }
       synchronized (history) {
         activeJobs.remove(jobId);
-        history.add(summary);
-        if (history.size() > HISTORY_SIZE) {
-          history.remove();
-        }
+        history.addEntry(summary);
       }
     }
 
@@ -174,7 +170,8 @@ public final class JobRegistry {
   private final QueryScheduler scheduler;
   private final RecentQueries recentQueries;
   private final Map<String, TrackedJob> activeJobs = new ConcurrentHashMap<>();
-  private final Queue<JobSummary> history = new ArrayDeque<>();
+  private final BoundedHistory<JobSummary> history =
+      new BoundedHistory<>(HISTORY_SIZE, job -> job.state() != JobState.SUCCEEDED);
 
   public JobRegistry(
       AdmissionController admission,
@@ -227,7 +224,7 @@ public final class JobRegistry {
   /** Returns the recently finished jobs, oldest first, and then the active ones. */
   public List<JobSummary> listJobs() {
     synchronized (history) {
-      List<JobSummary> summaries = new ArrayList<>(history);
+      List<JobSummary> summaries = new ArrayList<>(history.listEntries());
       activeJobs
           .values()
           .forEach(job ->

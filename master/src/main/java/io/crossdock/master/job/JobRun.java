@@ -60,7 +60,15 @@ public record JobRun(
         isBackfill);
   }
 
+  JobRun withCounters(JobCounters newCounters) {
+    return copyRun(newCounters, isBackfill);
+  }
+
   JobRun withoutBackfill() {
+    return copyRun(counters, false);
+  }
+
+  private JobRun copyRun(JobCounters newCounters, boolean newIsBackfill) {
     return new JobRun(
         runNumber,
         state,
@@ -72,7 +80,7 @@ public record JobRun(
         planLocation,
         errorState,
         error,
-        counters,
-        false);
+        newCounters,
+        newIsBackfill);
   }
 }

@@ -165,6 +165,7 @@ final class RunExecution {
         current.abandon();
       } else if (current != null) {
         current.release();
+        recordCancelledCounters();
       }
     }
   }
@@ -279,7 +280,8 @@ final class RunExecution {
                     lease.epoch(),
                     this::saveLayout,
                     layouts,
-                    isAdopted ? collectInventories() : Map.of())));
+                    isAdopted ? collectInventories() : Map.of()),
+                job.userName()));
     running = started;
     transaction.getStatementPin().narrowTo(plan.listReadVersions());
     WriteResult result = cancellation.waitFor(started.getCompletion());
@@ -349,6 +351,28 @@ final class RunExecution {
     }
   }
 
+  /** CANCEL JOB ends a run on any master, but only the owner has its counters. */
+  private void recordCancelledCounters() {
+    if (findRun(log.getLocalSnapshot())
+        .filter(ended -> ended.state() == JobState.CANCELLED)
+        .isEmpty()) {
+      return;
+    }
+    try {
+      log.update(view ->
+          findRun(view)
+              .ifPresent(cancelled ->
+                  view.put(
+                      DurableJob.KEYSPACE,
+                      job.name(),
+                      view.get(DurableJob.KEYSPACE, job.name())
+                          .orElseThrow()
+                          .withRun(cancelled.withCounters(getCounters())))));
+    } catch (QueryException e) {
+      LOGGER.info("The counters of run {} were not recorded: {}", runId, e.getMessage());
+    }
+  }
+
   private void finishRun(
       MetadataTransaction view, @Nullable QueryException failure, JobCounters counters) {
     DurableJob current = verifyOwnership(view);
@@ -367,10 +391,12 @@ final class RunExecution {
   }
 
   private boolean isUnfinished(MetadataView view) {
+    return findRun(view).filter(current -> !current.state().isTerminal()).isPresent();
+  }
+
+  private Optional<JobRun> findRun(MetadataView view) {
     return view.get(DurableJob.KEYSPACE, job.name())
         .filter(current -> current.jobId().equals(job.jobId()))
-        .flatMap(current -> current.findRun(run.runNumber()))
-        .filter(current -> !current.state().isTerminal())
-        .isPresent();
+        .flatMap(current -> current.findRun(run.runNumber()));
   }
 }

@@ -77,6 +77,7 @@ final class JobCoordinator {
   private final CompletableFuture<WriteResult> completion = new CompletableFuture<>();
   private final CompletableFuture<Boolean> firstClientWait = new CompletableFuture<>();
   private final List<StageMetrics> stageMetrics = new ArrayList<>();
+  private final long[] stageElapsedNanos;
   private List<StageRun> runnableStages = List.of();
   private @Nullable CompletableFuture<Optional<SegmentRef>> outputRequest;
   private @Nullable QueryException failure;
@@ -91,6 +92,7 @@ final class JobCoordinator {
   private boolean isEnded;
 
   private long cpuNanos;
+  private long lastEventNanos;
 
   /**
    * Creates the state machine.
@@ -115,6 +117,7 @@ final class JobCoordinator {
       stages.add(run);
       stageMetrics.add(StageMetrics.ZERO);
     }
+    stageElapsedNanos = new long[stages.size()];
     root = stages.getLast();
     isWrite = !root.stage.root().findNodes(PlanNode.TableWrite.class).isEmpty();
     if (spec.durability() != null) {
@@ -186,6 +189,11 @@ final class JobCoordinator {
     return isEnded;
   }
 
+  /** Returns whether the job ended here to continue in another epoch. */
+  boolean isAbandoned() {
+    return failure != null && failure.getSqlState() == SqlState.ADMIN_SHUTDOWN;
+  }
+
   CompletableFuture<WriteResult> getCompletion() {
     return completion;
   }
@@ -212,38 +220,62 @@ final class JobCoordinator {
 
   private StageSummary summarizeStage(StageRun stage) {
     StageMetrics metrics = stageMetrics.get(stage.stage.id());
-    JobState state =
-        !stage.isNeeded
-            ? JobState.SUCCEEDED
-            : stage.hasCompleteInputs() ? JobState.RUNNING : JobState.QUEUED;
     return new StageSummary(
         spec.jobId(),
         stage.stage.id(),
         stage.inputs.stream()
             .map(input -> String.valueOf(input.stage.id()))
             .collect(Collectors.joining(",")),
-        state,
+        getStageState(stage),
         stage.tasks.size(),
-        stage.isNeeded ? stage.getCommittedCount() : stage.tasks.size(),
+        countFinishedTasks(stage),
         stage.retriedTaskCount,
         metrics.inputRowCount(),
         metrics.maxInputRowCount(),
         metrics.outputRowCount(),
         metrics.outputBytes(),
         metrics.spilledBytes(),
-        TimeUnit.NANOSECONDS.toMillis(metrics.cpuNanos()));
+        TimeUnit.NANOSECONDS.toMillis(metrics.cpuNanos()),
+        TimeUnit.NANOSECONDS.toMillis(stageElapsedNanos[stage.stage.id()]),
+        spec.userName(),
+        StageSummary.formatOperators(stage.stage),
+        StageSummary.formatTableNames(stage.stage));
+  }
+
+  private JobState getStageState(StageRun stage) {
+    if (!stage.isNeeded) {
+      return JobState.SUCCEEDED;
+    }
+    if (stage.hasCompleteInputs()) {
+      return isEnded ? JobState.ofOutcome(failure) : JobState.RUNNING;
+    }
+    return isEnded ? JobState.CANCELLED : JobState.QUEUED;
+  }
+
+  private static long countFinishedTasks(StageRun stage) {
+    return stage.isNeeded ? stage.getCommittedCount() : stage.tasks.size();
+  }
+
+  /** Adds the time since the previous call to the running stages. It affects only metrics. */
+  void recordElapsedTime(long nowNanos) {
+    long elapsedNanos = lastEventNanos == 0 ? 0 : nowNanos - lastEventNanos;
+    for (StageRun stage : stages) {
+      if (stage.isNeeded && stage.hasChosenLayout) {
+        stageElapsedNanos[stage.stage.id()] += elapsedNanos;
+      }
+    }
+    lastEventNanos = nowNanos;
   }
 
   JobCounters getCounters() {
-    List<StageSummary> summaries = summarizeStages();
     return new JobCounters(
-        summaries.stream().mapToLong(StageSummary::taskCount).sum(),
-        summaries.stream().mapToLong(StageSummary::finishedTaskCount).sum(),
-        summaries.stream().mapToLong(StageSummary::retriedTaskCount).sum(),
+        stages.stream().mapToLong(stage -> stage.tasks.size()).sum(),
+        stages.stream().mapToLong(JobCoordinator::countFinishedTasks).sum(),
+        stages.stream().mapToLong(stage -> stage.retriedTaskCount).sum(),
         stages.stream().mapToLong(stage -> stage.lostOutputCount).sum(),
         stages.stream().mapToLong(stage -> stage.recomputedTaskCount).sum(),
-        summaries.stream().limit(root.stage.id()).mapToLong(StageSummary::outputBytes).sum(),
-        summaries.stream().mapToLong(StageSummary::spilledBytes).sum(),
+        stageMetrics.stream().limit(root.stage.id()).mapToLong(StageMetrics::outputBytes).sum(),
+        stageMetrics.stream().mapToLong(StageMetrics::spilledBytes).sum(),
         TimeUnit.NANOSECONDS.toMillis(cpuNanos));
   }
 

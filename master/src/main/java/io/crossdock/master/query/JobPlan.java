@@ -64,7 +64,7 @@ public record JobPlan(
         new DistributedPlan(stages, plan.context()), splits, keyBoundsByScanId, sizeFactor);
   }
 
-  List<Split> getSplits(int scanId) {
+  public List<Split> getSplits(int scanId) {
     return requireNonNull(splitsByScanId.get(scanId));
   }
 

@@ -11,9 +11,20 @@ import org.jspecify.annotations.Nullable;
  * A job to run.
  *
  * @param durability null for a job that ends with its master
+ * @param userName null for an internal job
  */
 public record JobSpec(
-    String jobId, WorkloadClass workloadClass, JobPlan plan, @Nullable Durability durability) {
+    String jobId,
+    WorkloadClass workloadClass,
+    JobPlan plan,
+    @Nullable Durability durability,
+    @Nullable String userName) {
+  /** Creates an internal job. */
+  public JobSpec(
+      String jobId, WorkloadClass workloadClass, JobPlan plan, @Nullable Durability durability) {
+    this(jobId, workloadClass, plan, durability, null);
+  }
+
   /** Saves a layout, so that another master can reuse the tasks that ran with it. */
   public interface LayoutStore {
     /**

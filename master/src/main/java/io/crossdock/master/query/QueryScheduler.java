@@ -58,6 +58,7 @@ public final class QueryScheduler implements Membership.Listener {
 
   private final Map<NodeAddress, WorkerSlots> workers = new LinkedHashMap<>();
   private final Map<String, JobCoordinator> jobs = new LinkedHashMap<>();
+  private final StageHistory stageHistory = new StageHistory();
   private final Queue<Runnable> deferredEvents = new ArrayDeque<>();
 
   private boolean isHandlingEvent;
@@ -149,6 +150,10 @@ public final class QueryScheduler implements Membership.Listener {
     } else if (Defence.SLOW_WORKER_AVOIDANCE.isEnabled()) {
       CpuSlowdown.avoidSlowestWorker(active.stream().map(WorkerSlots::getCpuSlowdown).toList());
     }
+  }
+
+  public StageHistory getStageHistory() {
+    return stageHistory;
   }
 
   /** Returns the stages of the jobs that have not been released. */
@@ -278,6 +283,7 @@ public final class QueryScheduler implements Membership.Listener {
     if (job.isEnded()) {
       return;
     }
+    job.recordElapsedTime(System.nanoTime());
     try {
       event.run();
       if (job.updateStages()) {
@@ -290,6 +296,7 @@ public final class QueryScheduler implements Membership.Listener {
     }
     if (job.isEnded()) {
       jobs.remove(job.getSpec().jobId(), job);
+      stageHistory.addEndedJob(job);
     }
     if (job.takeCancelledSlots()) {
       workers.values().forEach(this::fillWorker);
@@ -365,6 +372,11 @@ public final class QueryScheduler implements Membership.Listener {
     @Override
     public void reportOutputLost(SegmentId segment) {
       raiseEvent(() -> job.handleOutputLost(segment));
+    }
+
+    @Override
+    public JobPlan getPlan() {
+      return job.getSpec().plan();
     }
 
     @Override

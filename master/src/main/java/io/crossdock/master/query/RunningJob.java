@@ -33,6 +33,8 @@ public interface RunningJob {
   /** Has a result segment recomputed. No row of it may have been passed on. */
   void reportOutputLost(SegmentId segment);
 
+  JobPlan getPlan();
+
   JobCounters getCounters();
 
   /** Returns the metrics by stage id. */

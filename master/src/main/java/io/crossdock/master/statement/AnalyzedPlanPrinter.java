@@ -1,12 +1,15 @@
 package io.crossdock.master.statement;
 
 import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.query.RunningJob;
 import io.crossdock.master.query.StageMetrics;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.table.FileSplit;
 import io.crossdock.sql.optimizer.PlanPrinter;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -15,13 +18,21 @@ import java.util.Locale;
 
 /** Formats a plan with the metrics of its execution, as the text of EXPLAIN ANALYZE. */
 final class AnalyzedPlanPrinter {
+  private record FileTotals(long fileCount, long sizeBytes) {
+    static FileTotals ofSplits(List<Split> splits) {
+      List<FileSplit> files = splits.stream().map(split -> ((Split.File) split).file()).toList();
+      return new FileTotals(
+          files.stream().map(FileSplit::path).distinct().count(),
+          files.stream().mapToLong(file -> file.endOffset() - file.startOffset()).sum());
+    }
+  }
+
   private final IdentityHashMap<PlanNode, OperatorMetrics> metricsByNode = new IdentityHashMap<>();
 
   private AnalyzedPlanPrinter() {}
 
-  /** {@code stageMetrics} is indexed by stage id. */
-  static List<String> formatPlan(
-      DistributedPlan plan, List<StageMetrics> stageMetrics, StatementScope scope) {
+  /** {@code job} is the finished execution of {@code plan}. */
+  static List<String> formatPlan(DistributedPlan plan, RunningJob job, StatementScope scope) {
     // The metrics of operators within a view count the rows that it hides.
     if (!plan.stages().stream()
         .flatMap(stage -> stage.root().findNodes(PlanNode.TableScan.class).stream())
@@ -30,6 +41,7 @@ final class AnalyzedPlanPrinter {
       lines.add("Metrics require SELECT on every relation that the plan scans");
       return lines;
     }
+    List<StageMetrics> stageMetrics = job.getStageMetrics();
     AnalyzedPlanPrinter printer = new AnalyzedPlanPrinter();
     for (Stage stage : plan.stages()) {
       List<PlanNode> nodes = stage.root().findNodes(PlanNode.class);
@@ -40,9 +52,40 @@ final class AnalyzedPlanPrinter {
     }
     List<String> lines = new ArrayList<>(PlanPrinter.formatPlan(plan, printer::formatMetrics));
     for (Stage stage : plan.stages().reversed()) {
+      for (PlanNode.TableScan scan : stage.getScans()) {
+        if (scan.source() instanceof ScanSource.IcebergTable
+            || scan.source() instanceof ScanSource.ParquetFiles) {
+          lines.add(
+              "Files of %s in stage %d: %s"
+                  .formatted(
+                      PlanPrinter.formatSource(scan.source()),
+                      stage.id(),
+                      formatPruning(scan, job, scope)));
+        }
+      }
+    }
+    for (Stage stage : plan.stages().reversed()) {
       lines.add("Stage %d: %s".formatted(stage.id(), stageMetrics.get(stage.id())));
     }
     return lines;
+  }
+
+  /** Compares the splits of {@code scan} with those of the same scan without a filter. */
+  private static String formatPruning(
+      PlanNode.TableScan scan, RunningJob job, StatementScope scope) {
+    FileTotals read = FileTotals.ofSplits(job.getPlan().getSplits(scan.scanId()));
+    FileTotals all =
+        FileTotals.ofSplits(
+            scope
+                .getScanPlanner()
+                .planSplits(PlanNode.TableScan.of(scan.scanId(), scan.source(), scan.columns())));
+    return String.format(
+        Locale.ROOT,
+        "files_read=%d files_skipped=%d bytes_read=%d bytes_skipped=%d",
+        read.fileCount(),
+        all.fileCount() - read.fileCount(),
+        read.sizeBytes(),
+        all.sizeBytes() - read.sizeBytes());
   }
 
   private static boolean canReadSource(ScanSource source, StatementScope scope) {

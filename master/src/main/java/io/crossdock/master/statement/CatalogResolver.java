@@ -211,6 +211,9 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
       List<DataType.Field> columns, List<List<ScalarValue>> rows) {
     AccessControl access = new AccessControl(scope.transaction(), sessionUserName);
     List<String> names = columns.stream().map(DataType.Field::name).toList();
+    if (names.contains("operators")) {
+      return new StageVisibility(scope.transaction(), access, names).filterRows(rows);
+    }
     List<List<ScalarValue>> visibleRows = new ArrayList<>();
     for (List<ScalarValue> row : rows) {
       Function<String, String> textReader =

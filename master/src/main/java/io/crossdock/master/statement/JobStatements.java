@@ -128,6 +128,14 @@ final class JobStatements {
   /** Cancels the running run and the queued ones, and ends a backfill. The schedule continues. */
   static void cancelJob(String name, StatementScope scope) {
     DurableJob job = getJob(scope, name);
+    if (job.getUnfinishedRuns().isEmpty() && job.listFailedBackfills().isEmpty()) {
+      scope.addNotice("job \"%s\" has no queued or running run to cancel".formatted(name));
+    }
+    cancelRuns(name, scope);
+  }
+
+  private static void cancelRuns(String name, StatementScope scope) {
+    DurableJob job = getJob(scope, name);
     QueryException reason =
         new QueryException(SqlState.QUERY_CANCELED, "job \"%s\" was cancelled".formatted(name));
     for (JobRun run : job.getUnfinishedRuns()) {
@@ -144,7 +152,7 @@ final class JobStatements {
             drop.ifExists(), SqlState.UNDEFINED_OBJECT, describeMissingJob(name.name()), scope);
         continue;
       }
-      cancelJob(name.name(), scope);
+      cancelRuns(name.name(), scope);
       scope.transaction().remove(DurableJob.KEYSPACE, name.name());
       scope.transaction().remove(JobLease.KEYSPACE, job.get().jobId());
     }

@@ -387,7 +387,7 @@ public final class StatementExecutor {
     List<String> lines =
         new ArrayList<>(
             explain.isAnalyze()
-                ? AnalyzedPlanPrinter.formatPlan(plan, execution.get().getStageMetrics(), scope)
+                ? AnalyzedPlanPrinter.formatPlan(plan, execution.get(), scope)
                 : PlanPrinter.formatPlan(plan));
     if (explain.isAnalyze()) {
       lines.add(

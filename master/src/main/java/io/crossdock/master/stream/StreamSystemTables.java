@@ -11,6 +11,7 @@ import io.crossdock.master.system.SystemTable;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.vector.QueryException;
 import java.time.Duration;
 import java.time.Instant;
@@ -54,7 +55,18 @@ final class StreamSystemTables {
       long committedOffset,
       @Nullable Long endOffset,
       @Nullable Double lagSeconds,
-      @Nullable Long checkpointId) {}
+      @Nullable Long checkpointId,
+      @Nullable String schemaName) {}
+
+  /** One row of {@code system.streams}. It comes from the log, so it needs no owning master. */
+  public record StreamRow(
+      String jobId,
+      @Nullable String schemaName,
+      String name,
+      StreamOutput.Status state,
+      String userName,
+      @Nullable String error,
+      long checkpointIntervalMs) {}
 
   private final MetadataLog log;
   private final TopicInspector topics;
@@ -71,6 +83,7 @@ final class StreamSystemTables {
     return List.of(
         new SystemTable<>("checkpoints", CheckpointRow.class, true, this::listCheckpoints),
         new SystemTable<>("source_offsets", SourceOffsetRow.class, false, this::listOffsets),
+        new SystemTable<>("streams", StreamRow.class, false, this::listStreams),
         new SystemTable<>("jobs", JobSummary.class, true, this::listJobs));
   }
 
@@ -144,6 +157,28 @@ final class StreamSystemTables {
     return rows;
   }
 
+  private List<StreamRow> listStreams() {
+    MetadataSnapshot snapshot = log.getLocalSnapshot();
+    List<StreamRow> rows = new ArrayList<>();
+    snapshot
+        .list(StreamCatalog.SOURCES)
+        .forEach((jobId, source) -> {
+          for (StreamOutput output : StreamCatalog.listOutputs(snapshot, jobId)) {
+            QualifiedName name = StreamCatalog.getOutputName(snapshot, output);
+            rows.add(
+                new StreamRow(
+                    jobId,
+                    name.schema(),
+                    name.name(),
+                    output.status(),
+                    output.ownerName(),
+                    output.error(),
+                    StreamOptions.getCheckpointInterval(source).toMillis()));
+          }
+        });
+    return rows;
+  }
+
   private List<SourceOffsetRow> listOffsets() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
     List<SourceOffsetRow> rows = new ArrayList<>();
@@ -196,7 +231,7 @@ final class StreamSystemTables {
       String topic,
       Map<Integer, Long> endOffsets,
       List<SourceOffsetRow> rows) {
-    String name = StreamCatalog.getOutputName(snapshot, output).name();
+    QualifiedName name = StreamCatalog.getOutputName(snapshot, output);
     Long checkpointId =
         snapshot
             .get(StreamCatalog.PROGRESS, output.spec().jobId())
@@ -222,13 +257,14 @@ final class StreamSystemTables {
       rows.add(
           new SourceOffsetRow(
               output.spec().jobId(),
-              name,
+              name.name(),
               topic,
               partitionId,
               position.nextOffset(),
               endOffset,
               lagSeconds,
-              checkpointId));
+              checkpointId,
+              name.schema()));
     });
   }
 

@@ -57,7 +57,9 @@ public record ClusterTables(
       int coreCount,
       long memoryUsedBytes,
       long memoryLimitBytes,
-      WorkerUsage usage) {}
+      WorkerUsage usage,
+      int httpPort,
+      boolean isDraining) {}
 
   record WorkerUsage(
       long cacheBytes,
@@ -140,6 +142,7 @@ public record ClusterTables(
 
   private List<NodeRow> listNodes() {
     List<NodeRow> rows = new ArrayList<>();
+    Map<String, WorkerRegistry.WorkerStatus> workersByName = new TreeMap<>();
     new TreeMap<>(config.masters())
         .forEach((name, address) -> {
           MasterRegistration registration =
@@ -150,7 +153,15 @@ public record ClusterTables(
               masters
                   .findStatus(name)
                   .orElse(
-                      new MasterGroup.MasterStatus(SnapshotPins.PinnedFiles.ALL, 0, 0, Map.of()));
+                      new MasterGroup.MasterStatus(
+                          SnapshotPins.PinnedFiles.ALL,
+                          0,
+                          0,
+                          Map.of(),
+                          new MasterGroup.MonitoringStatus(0, List.of())));
+          for (WorkerInfo worker : status.monitoring().lostWorkers()) {
+            workersByName.put(worker.name(), new WorkerRegistry.WorkerStatus(worker, false, null));
+          }
           rows.add(
               new NodeRow(
                   name,
@@ -162,9 +173,12 @@ public record ClusterTables(
                   0,
                   status.memoryUsedBytes(),
                   status.memoryLimitBytes(),
-                  WorkerUsage.NONE));
+                  WorkerUsage.NONE,
+                  status.monitoring().httpPort(),
+                  false));
         });
-    for (WorkerRegistry.WorkerStatus status : workers.listStatuses()) {
+    workers.listStatuses().forEach(status -> workersByName.put(status.worker().name(), status));
+    for (WorkerRegistry.WorkerStatus status : workersByName.values()) {
       WorkerInfo worker = status.worker();
       Heartbeat heartbeat = Objects.requireNonNullElse(status.heartbeat(), EMPTY_HEARTBEAT);
       NodeState liveState = heartbeat.isDraining() ? NodeState.DRAINING : NodeState.RUNNING;
@@ -179,7 +193,9 @@ public record ClusterTables(
               worker.coreCount(),
               heartbeat.memoryUsedBytes(),
               worker.memoryBytes(),
-              WorkerUsage.fromHeartbeat(heartbeat)));
+              WorkerUsage.fromHeartbeat(heartbeat),
+              0,
+              heartbeat.isDraining()));
     }
     return rows;
   }

@@ -167,7 +167,7 @@ public final class PlanPrinter {
     };
   }
 
-  private static String formatSource(ScanSource source) {
+  public static String formatSource(ScanSource source) {
     return switch (source) {
       case ScanSource.IcebergTable table -> table.name();
       case ScanSource.ParquetFiles files -> "read_parquet('" + files.pattern() + "')";

@@ -1,0 +1,177 @@
+"""Checks the web UI in headless Chromium. Arguments: the name of a check function, then its process ids."""
+
+import os
+import signal
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+
+import psycopg
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+
+TIMEOUT_SECONDS = 120
+ENDLESS_QUERY = "SELECT sum(a # b) FROM generate_series(1, 100000000) s(a), generate_series(1, 1000000) t(b)"
+
+
+def start_browser() -> webdriver.Chrome:
+    options = webdriver.ChromeOptions()
+    for flag in ("headless", "disable-gpu", "disable-quic", "disable-background-networking", "disable-component-update",
+                 "disable-dev-shm-usage", "no-proxy-server", "window-size=1280,800"):
+        options.add_argument(f"--{flag}")
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")  # Chromium does not start as root otherwise.
+    options.ignore_local_proxy_environment_variables()
+    return webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options)
+
+
+def open_page(user_name: str = os.environ["PGUSER"], password: str = os.environ["PGPASSWORD"]) -> None:
+    browser.get(os.environ["CROSSDOCK_HTTP_URL"].replace("//", f"//{user_name}:{password}@"))
+    wait_for_text("#nodes tr", "worker-1", "running")
+
+
+def get_texts(selector: str) -> list[str]:
+    return browser.execute_script("return [...document.querySelectorAll(arguments[0])].map(node => node.innerText)", selector)
+
+
+def wait_until(description: str, condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"timeout waiting until {description}; the page has:\n{get_texts('body')[0]}"
+        time.sleep(0.2)
+
+
+def wait_for_text(selector: str, *parts: str) -> None:
+    wait_until(f"{selector} contains {parts}", lambda: any(all(part in text for part in parts) for text in get_texts(selector)))
+
+
+def wait_for_change(selector: str) -> None:
+    initial_texts = get_texts(selector)
+    wait_until(f"{selector} changes", lambda: get_texts(selector) != initial_texts)
+
+
+def click_element(selector: str) -> None:
+    browser.find_element(By.CSS_SELECTOR, selector).click()
+
+
+def expand_job(search_text: str) -> None:
+    """Expands the only job that matches search_text."""
+    search_input = browser.find_element(By.ID, "search")
+    search_input.clear()
+    search_input.send_keys(search_text)
+    wait_until(f"one job matches {search_text}", lambda: [search_text in text for text in get_texts("#jobs tr:has(> .statement button)")] == [True])
+    browser.find_element(By.CSS_SELECTOR, ".statement button").send_keys(" ")
+
+
+@contextmanager
+def suspend_process(process_id: int) -> Iterator[None]:
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+
+
+def check_finished_jobs() -> None:
+    connection.execute('CREATE TABLE "<img src=t>" AS SELECT x FROM generate_series(1, 1000) g(x)')
+    connection.execute('SELECT count(*) AS self_join FROM "<img src=t>" a JOIN "<img src=t>" b ON a.x = b.x + 1')
+    with suppress(psycopg.errors.InvalidTextRepresentation):
+        connection.execute("""SELECT ('<img src=e>' || x)::int AS invalid_cast FROM "<img src=t>" """)
+    for index in range(101):
+        connection.execute(f'SELECT sum(x + {index}) FROM "<img src=t>"')
+    open_page()
+    wait_for_text("#nodes", "(leader)")
+    assert "invalid_cast" not in get_texts("#jobs")[0]
+    click_element("#older")
+    wait_for_text("#jobs tr", "invalid_cast", "failed")
+    expand_job("self_join")
+    wait_for_text(".details tr", "succeeded", "Join", "public.<img src=t>")
+    assert not get_texts("img")
+    click_element("#failures")
+    wait_until("only failed jobs are listed", lambda: set(get_texts("#jobs .state")) == {"failed"})
+    expand_job("invalid_cast")
+    wait_for_text("pre.failed", "<img src=e>")
+    wait_for_text(".details tr", "failed", "TableScan")
+    assert not get_texts("img")
+
+
+def check_running_job() -> None:
+    name = "nightly_consolidation_of_all_regional_shipment_charges"
+    connection.execute(f"CREATE JOB {name} AS CREATE TABLE never AS {ENDLESS_QUERY}")
+    open_page()
+    expand_job(name)
+    wait_for_text(".details tr", "Join", "0 of", " running")
+    wait_for_change(".details td.cpu")
+    assert browser.execute_script("return document.querySelector('.cancel').getBoundingClientRect().right <= innerWidth")
+
+    browser.execute_script("getSelection().selectAllChildren(document.querySelector('#jobs pre'))")
+    wait_for_change(".details td.cpu")
+    assert ENDLESS_QUERY in browser.execute_script("return getSelection().toString()")
+    assert browser.switch_to.active_element.get_attribute("aria-expanded") == "true"
+
+    click_element(".cancel")
+    confirmation = browser.switch_to.alert
+    assert "of user admin" in confirmation.text and ENDLESS_QUERY in confirmation.text, confirmation.text
+    confirmation.accept()
+    wait_for_text(".details tr", "Join", "cancelled")
+    assert not get_texts(".cancel")
+    wait_until("the cancelled run has its counters",
+               lambda: connection.execute("SELECT 1 FROM system.jobs WHERE name = %s AND task_count > 0", [name]).fetchall())
+
+
+def check_other_role() -> None:
+    connection.execute("CREATE ROLE visitor LOGIN PASSWORD 'secret'")
+    connection.execute(f"CREATE JOB foreign_job AS CREATE TABLE confidential AS {ENDLESS_QUERY}")
+    try:
+        open_page("visitor", "secret")
+        wait_for_text("#jobs tr", "foreign_job", " running")
+        expand_job("foreign_job")
+        wait_for_text(".details", "<insufficient privilege>", "No stages")
+        assert "confidential" not in browser.page_source
+        assert not get_texts(".cancel")
+    finally:
+        connection.execute("DROP JOB foreign_job")
+
+
+def check_faults(master_process_id: int, worker_process_id: int, broker_process_id: int) -> None:
+    for statement in (
+        "CREATE SCHEMA east",
+        "CREATE TABLE hubs AS SELECT 1 AS hub_id",
+        "CREATE SOURCE scans (hub_id INTEGER) WITH (connector = 'kafka', topic = 'scans', format = 'json', "
+        f"bootstrap_servers = '{os.environ['KAFKA_BOOTSTRAP_SERVERS']}')",
+        "CREATE MATERIALIZED VIEW totals AS SELECT hub_id, count(*) FROM scans GROUP BY hub_id",
+        "CREATE MATERIALIZED VIEW east.totals AS SELECT hub_id, count(*) FROM scans GROUP BY hub_id",
+        "CREATE ROLE view_owner LOGIN PASSWORD 'secret'",
+        "GRANT USAGE, CREATE ON SCHEMA east TO view_owner",
+        "GRANT SELECT ON scans, hubs TO view_owner",
+    ):
+        connection.execute(statement)
+    with psycopg.connect(user="view_owner", password="secret", autocommit=True) as owner:
+        owner.execute("CREATE MATERIALIZED VIEW east.joined AS SELECT hub_id, count(*) FROM scans JOIN hubs USING (hub_id) GROUP BY hub_id")
+    open_page()
+    wait_for_text("#health", "healthy")
+
+    connection.execute("SET search_path = east; PAUSE JOB totals; RESET search_path")
+    connection.execute("REVOKE SELECT ON hubs FROM view_owner")
+    wait_for_text("#streams tr", "east.totals", "paused")
+    wait_for_text("#streams tr", "public.totals", "running")
+    wait_for_text("#streams pre.failed", "hubs")
+    wait_for_text("#jobs tr", "east.totals", "paused")
+    wait_for_text("#problems", "1 failed stream: east.joined", "1 paused stream: east.totals")
+    wait_for_text("#health", "degraded")
+
+    with suspend_process(broker_process_id):
+        wait_for_text("#streams tr", "public.totals", "unknown\tunknown")
+        wait_for_text("#problems", "public.totals")
+    with suspend_process(worker_process_id):
+        wait_for_text("#problems", "1 lost worker: worker-1", "1 stalled stream: public.totals")
+    with suspend_process(master_process_id):
+        wait_for_text(".stale #health", "unknown")
+        wait_for_text("#error:not([hidden]) a", "master-2")
+    wait_for_text("body:not(.stale) #nodes tr", "worker-1", "running")
+
+
+with start_browser() as browser, psycopg.connect(autocommit=True) as connection:
+    globals()[sys.argv[1]](*map(int, sys.argv[2:]))

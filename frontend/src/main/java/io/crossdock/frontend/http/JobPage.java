@@ -1,0 +1,94 @@
+package io.crossdock.frontend.http;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Filters and pages the rows of {@code system.jobs}. */
+final class JobPage {
+  private static final int PAGE_SIZE = 100;
+  private static final Duration RECENT_FAILURE_PERIOD = Duration.ofHours(1);
+  private static final List<String> SEARCHED_COLUMNS =
+      List.of("job_id", "name", "kind", "user_name", "sql", "error");
+
+  private JobPage() {}
+
+  /**
+   * Returns one page of the matching jobs, and totals over all jobs. An empty filter matches all.
+   */
+  static Map<String, Object> buildPage(
+      List<Map<String, @Nullable Object>> jobs, String state, String searchText, int pageIndex) {
+    List<Map<String, @Nullable Object>> matches =
+        jobs.stream()
+            .filter(
+                job -> (state.isEmpty() || hasState(job, state)) && containsText(job, searchText))
+            .toList();
+    List<Map<String, @Nullable Object>> failures =
+        jobs.stream().filter(job -> hasState(job, "failed")).toList();
+    Instant now = Instant.now();
+    return Map.of(
+        "time", now,
+        "jobs", selectJobs(matches, pageIndex),
+        "has_next_page",
+            matches.stream().filter(job -> !isActive(job)).count() > (pageIndex + 1L) * PAGE_SIZE,
+        "active_jobs", jobs.stream().filter(JobPage::isActive).toList(),
+        "failed_job_names",
+            failures.stream()
+                .filter(job -> !isActive(job))
+                .map(job -> job.get("name"))
+                .filter(Objects::nonNull)
+                .toList(),
+        "recent_failure_count",
+            failures.stream()
+                .filter(job -> getEndTime(job).isAfter(now.minus(RECENT_FAILURE_PERIOD)))
+                .count());
+  }
+
+  /** Returns a page of finished jobs, latest end first. On page 0, the active jobs precede them. */
+  static List<Map<String, @Nullable Object>> selectJobs(
+      List<Map<String, @Nullable Object>> jobs, int pageIndex) {
+    return Stream.concat(
+            jobs.stream()
+                .filter(job -> pageIndex == 0 && isActive(job))
+                .sorted(Comparator.comparing(JobPage::getSubmissionTime).reversed()),
+            jobs.stream()
+                .filter(job -> !isActive(job))
+                .sorted(Comparator.comparing(JobPage::getEndTime).reversed())
+                .skip((long) pageIndex * PAGE_SIZE)
+                .limit(PAGE_SIZE))
+        .toList();
+  }
+
+  /** A failed stream counts as active, because it can be resumed. */
+  private static boolean isActive(Map<String, @Nullable Object> job) {
+    return hasState(job, "queued") || hasState(job, "running") || "stream".equals(job.get("kind"));
+  }
+
+  private static boolean hasState(Map<String, @Nullable Object> job, String state) {
+    return state.equals(job.get("state"));
+  }
+
+  private static boolean containsText(Map<String, @Nullable Object> job, String searchText) {
+    String lowerCaseText = searchText.toLowerCase(Locale.ROOT);
+    return SEARCHED_COLUMNS.stream()
+        .anyMatch(column ->
+            job.get(column) instanceof String text
+                && text.toLowerCase(Locale.ROOT).contains(lowerCaseText));
+  }
+
+  private static Instant getSubmissionTime(Map<String, @Nullable Object> job) {
+    return (Instant) requireNonNull(job.get("submitted_at"));
+  }
+
+  private static Instant getEndTime(Map<String, @Nullable Object> job) {
+    return getSubmissionTime(job).plusMillis((Long) requireNonNull(job.get("elapsed_ms")));
+  }
+}

@@ -1,0 +1,63 @@
+// Renders the stage graph of one job.
+import {createBar, createElement, createState, createTable} from './dom.js';
+import {formatBytes, formatCompactCount, formatMillis, sumColumn} from './format.js';
+
+/** Returns the run number in the job_id of a durable job's stage or task, or 0. */
+const getRunNumber = row => Number(row.job_id.match(/\.r(\d+)$/)?.[1] ?? 0);
+export const getBaseJobId = row => row.job_id.replace(/\.r\d+$/, '');
+
+/** row is a job or a stage. Its counters cover finished attempts, and row.tasks has the live ones. */
+export function createTaskBar(row) {
+  const runningCount = row.tasks.filter(task => task.state === 'running').length;
+  return createBar([[row.finished_task_count / row.task_count], [runningCount / row.task_count, 'in-progress']],
+      createElement('span', {}, `${row.finished_task_count} of ${row.task_count}`,
+          createElement('div', {className: 'empty'}, runningCount > 0 ? `${runningCount} running` : '')));
+}
+
+const sumWithTasks = (row, column, taskColumn = column) => row[column] + sumColumn(row.tasks, taskColumn);
+export const formatCpuTime = row => formatMillis(sumWithTasks(row, 'cpu_ms', 'busy_ms'));
+export const formatSpilledBytes = row => formatBytes(sumWithTasks(row, 'spilled_bytes'));
+
+/** Returns the largest input of a stage's finished tasks, divided by their mean input. */
+function formatSkew(stage) {
+  return stage.input_row_count > 0 && stage.finished_task_count > 0
+      ? (stage.max_task_input_row_count * stage.finished_task_count / stage.input_row_count).toFixed(1) : '';
+}
+
+/** Orders the stages depth first from the root, each with its depth. A shared input appears under each consumer. */
+function flattenStageGraph(stages) {
+  const stagesById = new Map(stages.map(stage => [String(stage.stage_id), stage]));
+  const getInputs = stage => stage.input_stage_ids.split(',').flatMap(id => stagesById.get(id) ?? []);
+  const expandedStages = new Set();
+  const visitStage = (stage, depth) => {
+    const inputs = expandedStages.has(stage) ? [] : getInputs(stage);
+    expandedStages.add(stage);
+    return [{...stage, depth}, ...inputs.flatMap(input => visitStage(input, depth + 1))];
+  };
+  const inputStages = new Set(stages.flatMap(getInputs));
+  return stages.filter(stage => !inputStages.has(stage)).flatMap(stage => visitStage(stage, 0));
+}
+
+/** Renders the latest run among stageRows, with the progress of the job's live tasks. */
+export function renderStages(stageRows, tasks) {
+  const runNumber = Math.max(0, ...stageRows.map(getRunNumber));
+  const stagesById = new Map(stageRows.filter(stage => getRunNumber(stage) === runNumber).map(stage => [stage.stage_id, stage]));
+  const stages = flattenStageGraph([...stagesById.values()]).map((stage, index) => ({
+    ...stage, index,
+    tasks: tasks.filter(task => stage.state === 'running' && task.job_id === stage.job_id && task.stage_id === stage.stage_id),
+  }));
+  return createTable(stages, stage => stage.index, [
+    [runNumber > 0 ? `Stage of run ${runNumber}` : 'Stage', stage => `${'\u2002'.repeat(stage.depth)}${stage.depth > 0 ? '\u2514 ' : ''}${stage.stage_id}`],
+    ['State', stage => createState(stage.state)],
+    ['Operators and tables', stage => createElement('div', {}, stage.operators, createElement('div', {className: 'tables'}, stage.table_names)), 'name operators'],
+    ['Tasks', createTaskBar],
+    ['Retried', stage => stage.retried_task_count, 'number'],
+    ['Rows in', stage => formatCompactCount(sumWithTasks(stage, 'input_row_count')), 'number'],
+    ['Rows out', stage => formatCompactCount(sumWithTasks(stage, 'output_row_count')), 'number'],
+    ['Output', stage => formatBytes(stage.output_bytes), 'number'],
+    ['Skew', formatSkew, 'number'],
+    ['Spilled', formatSpilledBytes, 'number'],
+    ['CPU', formatCpuTime, 'number cpu'],
+    ['Elapsed', stage => formatMillis(stage.elapsed_ms), 'number'],
+  ], 'No stages: the job has run no task, its stages have expired, or your role may not see them.');
+}
