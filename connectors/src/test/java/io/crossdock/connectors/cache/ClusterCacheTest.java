@@ -17,6 +17,8 @@ import io.crossdock.storage.CachePlacement;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.storage.LocalFiles;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -29,6 +31,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -51,6 +54,7 @@ class ClusterCacheTest {
   private final AtomicLong storeBytes = new AtomicLong();
   private final AtomicLong storeRequestCount = new AtomicLong();
   private volatile IoScheduler.IoAction beforeStoreRead = () -> {};
+  private volatile int missingStreamBytes;
 
   @TempDir Path directory;
 
@@ -71,6 +75,13 @@ class ClusterCacheTest {
       storeBytes.addAndGet(length);
       storeRequestCount.incrementAndGet();
       System.arraycopy(contents, (int) position, destination, offset, length);
+    }
+
+    @Override
+    public void readStream(long position, int length, StreamConsumer consumer) throws IOException {
+      byte[] bytes = new byte[length - missingStreamBytes];
+      readFully(position, bytes, 0, bytes.length);
+      consumer.consumeStream(new ByteArrayInputStream(bytes));
     }
 
     @Override
@@ -328,6 +339,46 @@ class ClusterCacheTest {
     }
     beforeStoreRead = () -> {};
     assertIsOneCopy(queryOnAllNodes());
+  }
+
+  @Test
+  void reportsAShortObjectAndCachesNoPartialPage() throws IOException {
+    startNodes(3);
+    missingStreamBytes = 1;
+    for (Node node : nodes) {
+      assertThatThrownBy(scanSection(node, listSections(blob).getLast(), IoClass.QUERY)::join)
+          .hasCauseInstanceOf(EOFException.class);
+      assertThat(node.cache().tryRead(blob, FILE_BYTES - 2, new byte[1], 0, 1)).isFalse();
+    }
+    missingStreamBytes = 0;
+    queryOnAllNodes();
+    ClusterCache cache = nodes.getFirst().cache();
+    assertThat(cache.tryRead(blob, FILE_BYTES - 1, new byte[1], 0, 1)).isTrue();
+    assertThat(cache.tryRead(blob, FILE_BYTES - 1, new byte[2], 0, 2)).isFalse();
+  }
+
+  @Test
+  void servesConcurrentReadsWhileItEvicts() throws IOException {
+    startNodes(2);
+    int fileCount = 8;
+    List<Section> sections =
+        IntStream.range(0, fileCount)
+            .mapToObj(i -> listSections(createBlob("table-" + i)))
+            .flatMap(List::stream)
+            .toList();
+    Random random = new Random(1);
+    CompletableFuture<?>[] readers = new CompletableFuture<?>[8];
+    Arrays.fill(readers, CompletableFuture.allOf());
+    for (int i = 0; i < 800; i++) {
+      Node node = nodes.get(random.nextInt(nodes.size()));
+      Section section = sections.get(random.nextInt(sections.size()));
+      readers[i % readers.length] =
+          readers[i % readers.length].thenCompose(_ -> scanSection(node, section, IoClass.QUERY));
+    }
+    CompletableFuture.allOf(readers).join();
+    assertThat(storeBytes)
+        .as("evicted pages are fetched again")
+        .hasValueGreaterThan(FILE_BYTES * (fileCount + 1L));
   }
 
   private void writeFile(Node node, Blob file) {

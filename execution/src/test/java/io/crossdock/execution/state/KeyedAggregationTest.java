@@ -66,6 +66,71 @@ class KeyedAggregationTest {
   }
 
   @Test
+  void countsEachEventInEveryWindowThatContainsIt() throws IOException {
+    for (long slide = 1; slide <= 8; slide++) {
+      for (long size = 1; size <= 8; size++) {
+        WindowLayout layout = WindowLayout.ofSlices(slide, size);
+        AggregationPlan plan = createPlan(layout, List.of(COUNT_CALL), UnaryOperator.identity());
+        List<List<Object>> expectedRows = new ArrayList<>();
+        for (long start = -40 * slide; start <= 30; start += slide) {
+          long eventCount = Math.min(31, start + size) - Math.max(-30, start);
+          if (eventCount > 0) {
+            expectedRows.add(List.of(start, 7L, eventCount));
+          }
+        }
+        try (ViewFixture view =
+            new ViewFixture(directory.resolve(slide + "-" + size), plan, 1 << 20, 0, false)) {
+          for (long time = -30; time <= 30; time++) {
+            long slice = Math.floorDiv(time, layout.getSliceMicros());
+            view.addEvents(EVENT_COLUMNS, createEvents(slice, LongStream.of(time), _ -> 7));
+          }
+          view.completeCheckpoint(0);
+          assertThat(view.getSink().readRows(Table.DATA))
+              .as("slide %d, size %d", slide, size)
+              .containsExactlyInAnyOrderElementsOf(expectedRows);
+        }
+      }
+    }
+  }
+
+  @Test
+  void keepsExactlyOneRowPerGroupInFewFiles() throws IOException {
+    Random random = new Random(1);
+    long[] expectedCounts = new long[20_000];
+    int groupCount = 0;
+    long changedRowCount = 0;
+    try (ViewFixture view = createCountingView("rows", 16 << 20)) {
+      for (int checkpoint = 0; checkpoint < 1000; checkpoint++) {
+        int previousCount = groupCount;
+        groupCount += checkpoint == 0 ? 10_000 : random.nextInt(10);
+        int updateCount = random.nextInt(1, checkpoint % 50 == 0 ? 3000 : 40);
+        long[] keys =
+            LongStream.concat(
+                    LongStream.range(previousCount, groupCount),
+                    random.longs(updateCount, 0, groupCount))
+                .distinct()
+                .toArray();
+        LongStream.of(keys).forEach(key -> expectedCounts[(int) key]++);
+        changedRowCount += keys.length;
+        for (int start = 0; start < keys.length; start += 4000) {
+          view.addEvents(
+              EVENT_COLUMNS,
+              createEvents(0, LongStream.of(keys).skip(start).limit(4000), key -> key));
+        }
+        view.completeCheckpoint(0);
+
+        List<List<Object>> rows = view.getSink().readRows(Table.DATA);
+        long[] counts = new long[expectedCounts.length];
+        rows.forEach(row -> counts[Math.toIntExact((long) row.get(1))] = (long) row.get(2));
+        assertThat(rows.size()).isEqualTo(groupCount);
+        assertThat(counts).isEqualTo(expectedCounts);
+        assertThat(view.getSink().getLiveFileCount()).isLessThanOrEqualTo(12);
+      }
+      assertThat(view.getSink().getWrittenRowCount()).isLessThan(16 * changedRowCount);
+    }
+  }
+
+  @Test
   void keepsOneDistinctSetBeyondItsBudget() throws IOException {
     long budgetBytes = 1 << 20;
     AggregationPlan plan =

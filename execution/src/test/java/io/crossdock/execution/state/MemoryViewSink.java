@@ -26,6 +26,7 @@ final class MemoryViewSink implements ViewSink {
   private final List<Runnable> pendingChanges = new ArrayList<>();
   private final Map<Long, Map<String, DataFile>> newFilesByCheckpoint = new HashMap<>();
   private int fileCount;
+  private long writtenRowCount;
 
   @Override
   public RowFileWriter createFile(Table table, long checkpointId, boolean isCompressed) {
@@ -48,6 +49,7 @@ final class MemoryViewSink implements ViewSink {
       public void appendBatch(RowBatch rows) {
         file.batches().add(rows.copy());
         rowCount += rows.rowCount();
+        writtenRowCount += rows.rowCount();
       }
 
       @Override
@@ -112,6 +114,14 @@ final class MemoryViewSink implements ViewSink {
 
   void discardChanges() {
     pendingChanges.clear();
+  }
+
+  int getLiveFileCount() {
+    return files.size();
+  }
+
+  long getWrittenRowCount() {
+    return writtenRowCount;
   }
 
   boolean hasDeletionVectors() {

@@ -354,6 +354,18 @@ class HistoryCheckerTest {
     assertViolations();
   }
 
+  @Test
+  void detectsAppendThatConflictsWithAppendOrRejectedReplacement() {
+    addSuccess(Kind.APPEND_REPLACED, 1);
+    addFailure(Kind.REPLACE_TABLE, 2, "40001");
+    addFailure(Kind.APPEND_REPLACED, 3, "40001");
+    extendOperation(0);
+    extendOperation(1);
+    assertViolations(Promise.AVAILABILITY);
+    operations.removeLast();
+    assertViolations();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -464,7 +476,7 @@ class HistoryCheckerTest {
             kind, subject.toString(), 0, startNanos, startNanos + 5, ADDRESS, "", rows, failure));
   }
 
-  /** Makes the successful operation at {@code index} overlap all later ones. */
+  /** Makes the operation at {@code index} overlap all later ones. */
   private void extendOperation(int index) {
     Operation operation = operations.get(index);
     operations.set(
@@ -478,7 +490,7 @@ class HistoryCheckerTest {
             ADDRESS,
             "",
             operation.rows(),
-            null));
+            operation.failure()));
   }
 
   private void assertViolations(Promise... expectedPromises) {
