@@ -90,6 +90,10 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Changing a view's parallelism](stream-rescaling.md)
 - [Error tables, privileges and the history of streams](stream-safeguards.md)
 
+## Clients
+
+- [Batches of inserts, savepoints and temporary tables](client-sessions.md)
+
 ## Testing
 
 - [The black-box fault suite](fault-suite.md)

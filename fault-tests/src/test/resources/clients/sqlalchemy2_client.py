@@ -14,6 +14,8 @@ frame = pandas.DataFrame({
 for _ in range(2):
     frame.to_sql('batch_rows', engine, index=False, if_exists='replace')
 pandas.testing.assert_frame_equal(pandas.read_sql_table('batch_rows', engine).sort_values('id', ignore_index=True), frame)
+frame.head(3).to_sql('indexed_rows', engine)
+assert list(pandas.read_sql('SELECT index FROM indexed_rows ORDER BY 1', engine)['index']) == [0, 1, 2]
 
 inspector = sqlalchemy.inspect(engine)
 assert 'batch_rows' in inspector.get_table_names()

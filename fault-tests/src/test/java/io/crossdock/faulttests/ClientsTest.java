@@ -285,6 +285,27 @@ class ClientsTest {
   }
 
   @Test
+  void dropsTemporaryTablesWithTheirConnection() throws Exception {
+    String schemaQuery = "SELECT nspname FROM pg_namespace WHERE nspname LIKE 'pg_temp%'";
+    try (Connection connection = cluster.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE private_rows AS SELECT 1 AS private_id");
+      String schemaName = cluster.queryRows(schemaQuery).getFirst();
+      try (SqlClient other = new SqlClient(cluster::openConnection)) {
+        assertSqlState(() -> other.executeSql("TABLE " + schemaName + ".private_rows"), "42P01");
+      }
+      String columnQuery = "SELECT count(*) FROM pg_attribute WHERE attname = 'private_id'";
+      assertThat(cluster.queryRows(columnQuery)).containsExactly("0");
+      assertThat(readRows(statement.executeQuery(columnQuery))).containsExactly("1");
+      assertThat(cluster.queryRows("TABLE system.tables"))
+          .anyMatch(row -> row.contains("private_rows"));
+    }
+    TestCluster.waitUntil("the schema is dropped", () -> cluster.queryRows(schemaQuery).isEmpty());
+    assertThat(cluster.queryRows("TABLE system.tables"))
+        .noneMatch(row -> row.contains("private_rows"));
+  }
+
+  @Test
   void servesPsql() {
     Prerequisites.requireProgram("psql --version", "postgresql-client");
     String script =
@@ -389,6 +410,23 @@ class ClientsTest {
             return false;
           }
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"preferQueryMode=simple", "prepareThreshold=-1"})
+  void executesStatementsOfPrepare(String setting) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(cluster.getJdbcUrl() + "&" + setting);
+        Statement statement = connection.createStatement()) {
+      statement.execute("PREPARE p(int, numeric) AS SELECT $1 + 1, $2::text, upper($3)");
+      assertThat(readRows(statement.executeQuery("EXECUTE p(1 + 1, 1.005, 'é''s')")))
+          .containsExactly("3|1.005|É'S");
+      assertThat(readRows(statement.executeQuery("EXECUTE p(NULL, 2, '')")))
+          .containsExactly("null|2|");
+      assertSqlState(() -> statement.execute("EXECUTE p(1)"), "42601");
+      assertSqlState(() -> statement.execute("PREPARE p AS SELECT 1"), "42P05");
+      statement.execute("DEALLOCATE p");
+      assertSqlState(() -> statement.execute("EXECUTE p"), "26000");
+    }
   }
 
   @Test

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * @param schema null if the statement gave none, so that the search path applies
  */
 public record QualifiedName(@Nullable String schema, String name) {
+  /** The alias of the schema that holds the session's temporary tables. */
+  public static final String TEMPORARY_SCHEMA = "pg_temp";
+
   /** The name of the cluster's only database. */
   public static final String DATABASE_NAME = "crossdock";
 

@@ -215,6 +215,20 @@ public sealed interface Statement {
   /** UNLISTEN *, which connection pools send. No session listens, because LISTEN is refused. */
   record UnlistenAll() implements Statement {}
 
+  record Prepare(String name, List<DataType> parameterTypes, ParsedStatement body)
+      implements Statement {}
+
+  /** EXECUTE of a prepared statement. {@code arguments} are the texts of expressions. */
+  record Execute(String name, List<String> arguments) implements Statement {}
+
+  /**
+   * A command that only affects speed in PostgreSQL, and gives a notice with {@code reason} here.
+   *
+   * @param checkedQueries valid if the tables and columns that the command names exist
+   */
+  record SkippedCommand(String commandTag, String reason, List<ParsedQuery> checkedQueries)
+      implements Statement {}
+
   /** DEALLOCATE of one prepared statement, or of all if {@code name} is null. */
   record Deallocate(@Nullable String name) implements Statement {}
 

@@ -96,7 +96,7 @@ class SqlParserTest {
           SELECT 1::nothing | 42704
           CREATE TABLE t (a int, a int) | 42701
           CREATE TABLE t (a int PRIMARY KEY) | 0A000
-          CREATE INDEX i ON t (a) | 0A000
+          CREATE UNIQUE INDEX i ON t (a) | 0A000
           DROP TABLE hive.public.t | 0A000
           SELECT * FROM hive.public.t | 0A000
           SELECT * FROM TABLE(SESSION(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) | 0A000

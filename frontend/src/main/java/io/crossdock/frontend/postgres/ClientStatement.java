@@ -12,23 +12,32 @@ import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a Parse message. Its types are resolved when they are first needed. */
 final class ClientStatement {
   private final Session session;
+  private final Map<String, ClientStatement> statements;
   private final @Nullable ParsedStatement parsedStatement;
   private final List<Integer> declaredOids;
   private @Nullable PreparedStatement preparedStatement;
 
   /** {@code parsedStatement} is null for an empty query. */
   ClientStatement(
-      Session session, @Nullable ParsedStatement parsedStatement, List<Integer> declaredOids) {
+      Session session,
+      Map<String, ClientStatement> statements,
+      @Nullable ParsedStatement parsedStatement,
+      List<Integer> declaredOids) {
     this.session = session;
+    this.statements = statements;
     this.parsedStatement = parsedStatement;
     this.declaredOids = declaredOids;
   }
@@ -37,22 +46,35 @@ final class ClientStatement {
     return parsedStatement == null;
   }
 
-  /**
-   * Removes from {@code statements} what this statement names, if it is a DEALLOCATE or DISCARD
-   * ALL.
-   */
-  void applyDeallocation(Map<String, ClientStatement> statements) {
-    if (parsedStatement != null && parsedStatement.statement() instanceof Statement.DiscardAll) {
-      statements.clear();
-    } else if (parsedStatement != null
-        && parsedStatement.statement() instanceof Statement.Deallocate(String name)) {
-      if (name == null) {
-        statements.clear();
-      } else if (statements.remove(name) == null) {
-        throw new QueryException(
-            SqlState.INVALID_SQL_STATEMENT_NAME,
-            "prepared statement \"" + name + "\" does not exist");
+  static ClientStatement getStatement(Map<String, ClientStatement> statements, String name) {
+    ClientStatement statement = statements.get(name);
+    if (statement == null) {
+      throw new QueryException(
+          SqlState.INVALID_SQL_STATEMENT_NAME,
+          "prepared statement \"" + name + "\" does not exist");
+    }
+    return statement;
+  }
+
+  /** Applies PREPARE, DEALLOCATE or DISCARD ALL to the connection's statements. */
+  void updateNamedStatements() {
+    switch (requireNonNull(parsedStatement).statement()) {
+      case Statement.DiscardAll _ -> statements.clear();
+      case Statement.Deallocate(String name) -> {
+        if (name == null) {
+          statements.clear();
+        } else {
+          statements.remove(name, getStatement(statements, name));
+        }
       }
+      case Statement.Prepare prepare -> {
+        QueryProcessor.checkNameAvailable(statements, prepare.name());
+        List<Integer> oids = prepare.parameterTypes().stream().map(PostgresType::getOid).toList();
+        ClientStatement body = new ClientStatement(session, statements, prepare.body(), oids);
+        body.resolveTypes();
+        statements.put(prepare.name(), body);
+      }
+      default -> {}
     }
   }
 
@@ -70,10 +92,15 @@ final class ClientStatement {
 
   /** Requires a statement that is not empty. */
   PreparedStatement resolveTypes() {
-    if (preparedStatement == null) {
+    ParsedStatement parsed = requireNonNull(parsedStatement);
+    if (preparedStatement == null && parsed.statement() instanceof Statement.Execute execute) {
+      preparedStatement =
+          new PreparedStatement(
+              parsed, List.of(), getStatement(statements, execute.name()).getResultColumns());
+    } else if (preparedStatement == null) {
       List<@Nullable DataType> types = new ArrayList<>();
       declaredOids.forEach(oid -> types.add(PostgresType.findParameterType(oid)));
-      preparedStatement = session.prepare(requireNonNull(parsedStatement), types);
+      preparedStatement = session.prepare(parsed, types);
     }
     return preparedStatement;
   }
@@ -96,16 +123,58 @@ final class ClientStatement {
 
   /** Starts a statement that is not empty. */
   StatementResult startExecution(List<Literal> parameters) {
-    if (preparedStatement == null) {
-      return session.execute(requireNonNull(parsedStatement));
+    ParsedStatement parsed = requireNonNull(parsedStatement);
+    StatementResult result;
+    if (parsed.statement() instanceof Statement.Execute execute) {
+      ClientStatement body = getStatement(statements, execute.name());
+      result = body.startExecution(evaluateArguments(execute, body.getParameterTypes()));
+    } else {
+      result =
+          preparedStatement == null
+              ? session.execute(parsed)
+              : session.execute(preparedStatement, parameters);
     }
-    List<ResultColumn> describedColumns = preparedStatement.resultColumns();
-    StatementResult result = session.execute(preparedStatement, parameters);
-    if (!listOids(result.getColumns()).equals(listOids(describedColumns))) {
+    if (preparedStatement != null
+        && !listOids(result.getColumns()).equals(listOids(preparedStatement.resultColumns()))) {
       result.close();
       throw new ChangedResultTypeException();
     }
     return result;
+  }
+
+  /** Converts each argument through its text, like a parameter of a Bind message. */
+  private List<Literal> evaluateArguments(Statement.Execute execute, List<DataType> types) {
+    if (execute.arguments().size() != types.size()) {
+      throw new QueryException(
+          SqlState.SYNTAX_ERROR,
+          "prepared statement \"%s\" requires %d parameters, but EXECUTE supplies %d"
+              .formatted(execute.name(), types.size(), execute.arguments().size()));
+    } else if (types.isEmpty()) {
+      return List.of();
+    }
+    String sql =
+        execute.arguments().stream()
+            .collect(Collectors.joining(")::text, (", "SELECT (", ")::text"));
+    try (StatementResult result = session.execute(session.parse(sql).getFirst())) {
+      RowBatch row = result.readBatch();
+      if (row == null || row.rowCount() != 1) {
+        throw QueryException.createUnsupported(
+            "a set-returning function in an argument of EXECUTE");
+      }
+      List<Literal> values = new ArrayList<>();
+      for (DataType type : types) {
+        ScalarValue text = ScalarValue.readRow(row.getColumn(values.size()), 0);
+        values.add(
+            text.isNull()
+                ? Literal.ofNull(type)
+                : ParameterDecoder.decodeParameter(
+                    type,
+                    text.toString().getBytes(StandardCharsets.UTF_8),
+                    false,
+                    session.getTimeZone()));
+      }
+      return values;
+    }
   }
 
   private static List<Integer> listOids(@Nullable List<ResultColumn> columns) {

@@ -122,7 +122,7 @@ final class QueryProcessor {
     for (int index = 0; index < parsedStatements.size(); index++) {
       String commandTag;
       ClientStatement statement =
-          new ClientStatement(session, parsedStatements.get(index), List.of());
+          new ClientStatement(session, statements, parsedStatements.get(index), List.of());
       try (Portal portal = new Portal(statement, List.of(), FormatCodes.ALL_TEXT)) {
         List<ResultColumn> columns = portal.openResult().getColumns();
         if (columns != null) {
@@ -130,7 +130,7 @@ final class QueryProcessor {
         }
         commandTag = portal.writeRows(0, session.getTimeZone(), writer);
       }
-      statement.applyDeallocation(statements);
+      statement.updateNamedStatements();
       if (index == parsedStatements.size() - 1) {
         // A failed commit must replace the last CommandComplete.
         endImplicitTransaction();
@@ -146,12 +146,8 @@ final class QueryProcessor {
         Stream.generate(message::readInt).limit(message.readUnsignedShort()).toList();
     if (name.equals(UNNAMED)) {
       statements.remove(UNNAMED);
-    } else if (statements.containsKey(name)) {
-      throw new QueryException(
-          SqlState.DUPLICATE_PREPARED_STATEMENT,
-          "prepared statement \"" + name + "\" already exists");
     }
-    checkLimit(statements.size(), MAX_STATEMENT_COUNT, "prepared statements");
+    checkNameAvailable(statements, name);
     List<ParsedStatement> parsedStatements = session.parse(sql);
     if (parsedStatements.size() > 1) {
       throw new QueryException(
@@ -159,7 +155,10 @@ final class QueryProcessor {
     }
     ClientStatement statement =
         new ClientStatement(
-            session, parsedStatements.isEmpty() ? null : parsedStatements.getFirst(), declaredOids);
+            session,
+            statements,
+            parsedStatements.isEmpty() ? null : parsedStatements.getFirst(),
+            declaredOids);
     // Drivers send a one-off query as Parse, Bind, Describe and Execute in one packet. Leaving its
     // types unresolved until Execute plans it once instead of twice.
     boolean isOneOffQuery =
@@ -174,9 +173,18 @@ final class QueryProcessor {
     writer.writeEmptyMessage('1');
   }
 
+  static void checkNameAvailable(Map<String, ClientStatement> statements, String name) {
+    if (statements.containsKey(name)) {
+      throw new QueryException(
+          SqlState.DUPLICATE_PREPARED_STATEMENT,
+          "prepared statement \"" + name + "\" already exists");
+    }
+    checkLimit(statements.size(), MAX_STATEMENT_COUNT, "prepared statements");
+  }
+
   private void bindPortal(Message message) {
     String name = message.readString();
-    ClientStatement statement = getStatement(message.readString());
+    ClientStatement statement = ClientStatement.getStatement(statements, message.readString());
     if (name.equals(UNNAMED)) {
       closePortal(UNNAMED);
     } else if (portals.containsKey(name)) {
@@ -217,7 +225,7 @@ final class QueryProcessor {
     boolean isStatement = readIsStatement(message);
     String name = message.readString();
     if (isStatement) {
-      ClientStatement statement = getStatement(name);
+      ClientStatement statement = ClientStatement.getStatement(statements, name);
       List<ResultColumn> columns = statement.getResultColumns();
       int parameterCount = statement.getParameterTypes().size();
       writer.beginMessage('t').putShort(parameterCount);
@@ -257,7 +265,7 @@ final class QueryProcessor {
     if (commandTag == null) {
       writer.writeEmptyMessage('s');
     } else {
-      portal.getStatement().applyDeallocation(statements);
+      portal.getStatement().updateNamedStatements();
       writeCommandComplete(commandTag);
     }
   }
@@ -315,16 +323,6 @@ final class QueryProcessor {
         };
     writer.beginMessage('Z').putByte(status).endMessage();
     writer.flush();
-  }
-
-  private ClientStatement getStatement(String name) {
-    ClientStatement statement = statements.get(name);
-    if (statement == null) {
-      throw new QueryException(
-          SqlState.INVALID_SQL_STATEMENT_NAME,
-          "prepared statement \"" + name + "\" does not exist");
-    }
-    return statement;
   }
 
   private Portal getPortal(String name) {

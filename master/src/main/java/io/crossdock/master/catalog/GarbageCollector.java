@@ -112,6 +112,7 @@ public final class GarbageCollector implements AutoCloseable {
     round++;
     if (log.isLeader()) {
       abortOrphanedWrites();
+      log.update(TemporarySchema::dropOrphanedSchemas);
       deleteGarbage();
     }
   }

@@ -63,6 +63,7 @@ final class MasterSession implements Session {
 
   private final StatementServices services;
   private final Role user;
+  private final TemporaryTables temporaryTables;
   private final Consumer<Session> closeListener;
   private final SessionSettings initialSettings;
   private final List<String> notices = new ArrayList<>();
@@ -86,6 +87,7 @@ final class MasterSession implements Session {
     this.closeListener = closeListener;
     this.services = services;
     this.user = user;
+    temporaryTables = new TemporaryTables(services);
     this.settings = settings;
     initialSettings = settings;
   }
@@ -216,6 +218,17 @@ final class MasterSession implements Session {
         getTransaction().cursors.closeCursor(close.name());
         yield MaterializedResult.ofCommand("CLOSE CURSOR");
       }
+      // The frontend keeps the prepared statements, including those of Parse messages.
+      case Statement.Prepare _ -> MaterializedResult.ofCommand("PREPARE");
+      case Statement.SkippedCommand command -> {
+        command
+            .checkedQueries()
+            .forEach(query ->
+                describeStatement(
+                    new ParsedStatement(query.sql(), new Statement.Query(query), 0), List.of()));
+        notices.add("%s has no effect: %s".formatted(command.commandTag(), command.reason()));
+        yield MaterializedResult.ofCommand(command.commandTag());
+      }
       case Statement.UnlistenAll _ -> MaterializedResult.ofCommand("UNLISTEN");
       case Statement.SetVariable set -> {
         setVariable(set);
@@ -226,6 +239,7 @@ final class MasterSession implements Session {
         yield MaterializedResult.ofCommand("SET");
       }
       case Statement.DiscardAll _ -> {
+        discardTemporaryTables();
         setVariable(new Statement.SetVariable("all", null, false));
         yield MaterializedResult.ofCommand("DISCARD ALL");
       }
@@ -235,6 +249,16 @@ final class MasterSession implements Session {
           MaterializedResult.ofCommand(deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE");
       default -> startStatement(parsed, parameters);
     };
+  }
+
+  private void discardTemporaryTables() {
+    if (temporaryTables.hasSchema()) {
+      if (getTransaction().changes.isExplicit() || getTransaction().changes.hasChanges()) {
+        throw new QueryException(
+            SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+      }
+      temporaryTables.dropTables();
+    }
   }
 
   private void checkInTransactionBlock(String command) {
@@ -362,14 +386,19 @@ final class MasterSession implements Session {
     if (!changes.hasSnapshot()) {
       changes.setRepeatableRead(settings.isRepeatableRead());
     }
-    return new StatementScope(
-        services,
-        changes.startStatement(statement, isExecution),
-        user.name(),
-        settings,
-        changes.getStartTime(),
-        changes.getStartTime(),
-        notices::add);
+    if (isExecution) {
+      temporaryTables.prepareSchema(statement, changes, user.name());
+    }
+    StatementScope scope =
+        new StatementScope(
+            services,
+            changes.startStatement(statement, isExecution),
+            user.name(),
+            settings,
+            changes.getStartTime(),
+            changes.getStartTime(),
+            notices::add);
+    return temporaryTables.extendScope(scope, statement);
   }
 
   private void setVariable(Statement.SetVariable set) {
@@ -569,6 +598,7 @@ final class MasterSession implements Session {
   public void close() {
     closeListener.accept(this);
     rollBackTransaction(new QueryException(SqlState.QUERY_CANCELED, "the session was closed"));
+    temporaryTables.dropTables();
   }
 
   /** Holds a statement's snapshot pin and cancellation until its result has been read or closed. */

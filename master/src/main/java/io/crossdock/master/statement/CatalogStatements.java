@@ -9,6 +9,7 @@ import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.Role;
+import io.crossdock.master.catalog.TemporarySchema;
 import io.crossdock.master.catalog.ViewBinding;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.metadata.MetadataTransaction;
@@ -167,6 +168,7 @@ final class CatalogStatements {
 
   static void createSchema(Statement.CreateSchema create, StatementScope scope) {
     if (!create.name().equals(SystemCatalog.SCHEMA_NAME)
+        && !TemporarySchema.isTemporaryName(create.name())
         && !PostgresCatalog.SCHEMA_NAMES.contains(create.name())
         && scope.transaction().get(Relations.SCHEMAS, create.name()).isEmpty()) {
       scope

@@ -51,7 +51,10 @@ final class JobStatements {
     if (create.schedule() != null) {
       schedule =
           new CronSchedule(create.schedule(), Objects.requireNonNullElse(create.timeZone(), "UTC"));
-      // An error in the query is reported now, and not at the first due time.
+    }
+    if (schedule != null || scope.temporaryAccess() != null) {
+      // An error in the query is reported now, and not at the first due time. So is the name of a
+      // temporary table, which a run would resolve to a permanent table.
       PlannedQuery.planStatement(
           create.statement(), List.of(), scope.withPlanEvaluator(PlanEvaluator.DESCRIBING));
     }

@@ -6,6 +6,7 @@ import io.crossdock.catalog.IcebergTable;
 import io.crossdock.master.catalog.AccessControl;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.TemporarySchema;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.query.JobPlan;
 import io.crossdock.master.session.SessionSettings;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scheduledTime the result of {@code scheduled_time()}
  * @param planEvaluator null if the planner must refuse a construct that needs a query's rows
+ * @param temporaryAccess null without temporary tables, and within a view
  */
 public record StatementScope(
     StatementServices services,
@@ -38,8 +40,12 @@ public record StatementScope(
     Instant startTime,
     Instant scheduledTime,
     Consumer<String> noticeSink,
-    @Nullable PlanEvaluator planEvaluator)
+    @Nullable PlanEvaluator planEvaluator,
+    @Nullable TemporaryAccess temporaryAccess)
     implements StatementContext {
+
+  /** The session's temporary schema, and whether the statement may use it. */
+  public record TemporaryAccess(String schemaName, boolean isAllowed) {}
 
   public StatementScope(
       StatementServices services,
@@ -49,19 +55,50 @@ public record StatementScope(
       Instant startTime,
       Instant scheduledTime,
       Consumer<String> noticeSink) {
-    this(services, transaction, userName, settings, startTime, scheduledTime, noticeSink, null);
+    this(
+        services,
+        transaction,
+        userName,
+        settings,
+        startTime,
+        scheduledTime,
+        noticeSink,
+        null,
+        null);
   }
 
   StatementScope withPlanEvaluator(PlanEvaluator evaluator) {
     return new StatementScope(
-        services, transaction, userName, settings, startTime, scheduledTime, noticeSink, evaluator);
+        services,
+        transaction,
+        userName,
+        settings,
+        startTime,
+        scheduledTime,
+        noticeSink,
+        evaluator,
+        temporaryAccess);
+  }
+
+  public StatementScope withTemporaryAccess(@Nullable TemporaryAccess access) {
+    return new StatementScope(
+        services,
+        transaction,
+        userName,
+        settings,
+        startTime,
+        scheduledTime,
+        noticeSink,
+        planEvaluator,
+        access);
   }
 
   /** Returns the scope for applying this statement again to {@code view}, without notices. */
   StatementScope withTransaction(MetadataTransaction view) {
     return view == transaction
         ? this
-        : new StatementScope(services, view, userName, settings, startTime, scheduledTime, _ -> {});
+        : new StatementScope(services, view, userName, settings, startTime, scheduledTime, _ -> {})
+            .withTemporaryAccess(temporaryAccess);
   }
 
   public StatementScope withSetting(String name, String value) {
@@ -72,7 +109,9 @@ public record StatementScope(
         settings.withValue(name, value),
         startTime,
         scheduledTime,
-        noticeSink);
+        noticeSink,
+        null,
+        temporaryAccess);
   }
 
   /** Returns the scope of a view's query: its owner's privileges and its own search path. */
@@ -115,13 +154,32 @@ public record StatementScope(
   @Override
   public String resolveSchema(QualifiedName name) {
     if (name.schema() != null) {
-      return name.schema();
+      return resolveTemporarySchema(name.schema());
+    } else if (temporaryAccess != null && hasRelation(temporaryAccess.schemaName(), name.name())) {
+      return resolveTemporarySchema(temporaryAccess.schemaName());
     }
     return settings.getSearchPath(userName).stream()
         .filter(schemaName -> hasRelation(schemaName, name.name()))
         .findFirst()
         .or(this::findCurrentSchema)
+        .map(this::resolveTemporarySchema)
         .orElse(Relations.DEFAULT_SCHEMA);
+  }
+
+  /**
+   * Maps {@code pg_temp} to this session's schema, and another session's to one that never exists.
+   */
+  private String resolveTemporarySchema(String schemaName) {
+    if (!TemporarySchema.isTemporaryName(schemaName)) {
+      return schemaName;
+    } else if (temporaryAccess == null
+        || !(schemaName.equals(QualifiedName.TEMPORARY_SCHEMA)
+            || schemaName.equals(temporaryAccess.schemaName()))) {
+      return QualifiedName.TEMPORARY_SCHEMA;
+    } else if (!temporaryAccess.isAllowed()) {
+      throw QueryException.createUnsupported("a temporary table in a view, stream or job");
+    }
+    return temporaryAccess.schemaName();
   }
 
   /** Returns the schema in which a relation called {@code name} is created. */
@@ -129,6 +187,7 @@ public record StatementScope(
     String schemaName =
         Optional.ofNullable(name.schema())
             .or(this::findCurrentSchema)
+            .map(this::resolveTemporarySchema)
             .orElseThrow(() ->
                 new QueryException(
                     SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));

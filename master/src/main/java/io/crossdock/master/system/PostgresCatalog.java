@@ -8,6 +8,7 @@ import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.Role;
 import io.crossdock.master.catalog.RoleOptions;
+import io.crossdock.master.catalog.TemporarySchema;
 import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.ParsedStatement;
@@ -200,6 +201,9 @@ public final class PostgresCatalog {
                 createRelationRow(
                     new QualifiedName(SystemCatalog.SCHEMA_NAME, name), "v", 0, null)),
         metadata.list(Relations.KEYSPACE).values().stream()
+            .filter(relation ->
+                !TemporarySchema.isTemporaryName(relation.schemaName())
+                    || session.isVisible(new QualifiedName(relation.schemaName(), relation.name())))
             .map(relation -> {
               String kind =
                   switch (relation.kind()) {

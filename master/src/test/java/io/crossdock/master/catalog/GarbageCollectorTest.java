@@ -100,6 +100,22 @@ class GarbageCollectorTest {
   }
 
   @Test
+  void dropsOnlyTheTemporarySchemasOfEndedIncarnations() {
+    for (TemporarySchema schema :
+        List.of(
+            new TemporarySchema("orphaned", "master", 1),
+            new TemporarySchema("active", "master", 2))) {
+      log.update(transaction -> {
+        transaction.put(TemporarySchema.KEYSPACE, schema.name(), schema);
+        schema.createIfMissing(transaction, "admin");
+      });
+    }
+    collector.runRound();
+    assertThat(log.readSnapshot().list(Relations.SCHEMAS)).containsOnlyKeys("active");
+    assertThat(log.readSnapshot().list(TemporarySchema.KEYSPACE)).containsOnlyKeys("active");
+  }
+
+  @Test
   void abortsOnlyTheWritesOfEndedIncarnationsAndDeletesTheirLateFiles() throws IOException {
     Path orphaned = createFile("orphaned/a");
     Path active = createFile("active/a");

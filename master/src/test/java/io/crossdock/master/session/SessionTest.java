@@ -166,6 +166,32 @@ class SessionTest {
   }
 
   @Test
+  void temporaryTableHidesAPermanentOneInItsSessionOnly() {
+    runSql(session, "SELECT 1 AS i INTO shadowed; CREATE VIEW unshadowed AS TABLE shadowed");
+    runSql(
+        session,
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE shadowed; CREATE TEMP TABLE shadowed (i int); ROLLBACK");
+    runSql(session, "SELECT i + 1 AS i INTO TEMP shadowed FROM shadowed");
+    runSql(
+        session, "UPDATE shadowed SET i = i * 10; ANALYZE shadowed; CREATE INDEX ON shadowed (i)");
+    assertThat(
+            runSql(
+                session,
+                "TABLE shadowed; TABLE pg_temp.shadowed; TABLE public.shadowed; TABLE unshadowed"))
+        .containsExactly("20", "20", "1", "1");
+    assertThat(runSql(other, "TABLE shadowed")).containsExactly("1");
+    assertSqlState(session, "CREATE VIEW leaked AS TABLE shadowed", "0A000");
+    assertSqlState(
+        session, "CREATE JOB leaked AS INSERT INTO public.shadowed TABLE shadowed", "0A000");
+    assertSqlState(session, "CREATE TEMP TABLE t (i int) ON COMMIT DROP", "0A000");
+    assertSqlState(session, "CREATE INDEX ON shadowed (missing)", "42703");
+    assertSqlState(session, "ANALYZE missing", "42P01");
+    assertThat(runSql(session, "DISCARD ALL; TABLE shadowed")).containsExactly("DISCARD ALL", "1");
+    runSql(session, "CREATE TEMP TABLE shadowed (i int); DROP TABLE shadowed");
+    assertThat(runSql(session, "TABLE shadowed")).containsExactly("1");
+  }
+
+  @Test
   void setDefinesACustomParameter() {
     assertSqlState(session, "SHOW report.day", "42704");
     assertThat(

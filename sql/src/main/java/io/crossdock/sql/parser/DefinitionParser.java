@@ -56,7 +56,11 @@ final class DefinitionParser {
   Statement parseCreate() throws ParseException {
     boolean orReplace = cursor.acceptTokens("or", "replace");
     boolean isUser = cursor.isAt("user");
+    boolean isTemporary = acceptTemporary();
     ObjectKind kind = parseObjectKind("CREATE");
+    if (isTemporary && kind != ObjectKind.TABLE) {
+      throw QueryException.createUnsupported("a temporary object other than a table");
+    }
     if (orReplace
         && kind != ObjectKind.VIEW
         && kind != ObjectKind.TABLE
@@ -70,7 +74,8 @@ final class DefinitionParser {
             && cursor.acceptTokens("if", "not", "exists");
     QualifiedName name = parseObjectName(kind);
     return switch (kind) {
-      case TABLE -> parseCreateTable(name, ifNotExists, orReplace);
+      case TABLE ->
+          parseCreateTable(isTemporary ? toTemporaryName(name) : name, ifNotExists, orReplace);
       case VIEW -> {
         List<String> columnNames = cursor.parseColumnNames();
         if (cursor.isAt("with")) {
@@ -112,6 +117,19 @@ final class DefinitionParser {
           new Statement.CreateSecret(
               name.name(), ifNotExists, new AccessParser(cursor).parseSecretValue());
     };
+  }
+
+  boolean acceptTemporary() {
+    return cursor.acceptTokens("temp") || cursor.acceptTokens("temporary");
+  }
+
+  static QualifiedName toTemporaryName(QualifiedName name) {
+    if (name.schema() != null && !name.schema().equals(QualifiedName.TEMPORARY_SCHEMA)) {
+      throw new QueryException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot create a temporary table in schema \"%s\"".formatted(name.schema()));
+    }
+    return new QualifiedName(QualifiedName.TEMPORARY_SCHEMA, name.name());
   }
 
   Statement parseDrop() throws ParseException {
@@ -235,9 +253,11 @@ final class DefinitionParser {
           validateColumns(cursor.parseParenthesizedList(this::parseColumn));
       cursor.refuseTokens("partition", "by");
       cursor.refuseTokens("inherits");
+      cursor.refuseTokens("on", "commit");
       return new Statement.CreateTable(name, ifNotExists, columns, parseOptions());
     }
     List<String> columnNames = cursor.parseColumnNames();
+    cursor.refuseTokens("on", "commit");
     Map<String, String> options = parseOptions();
     ParsedQuery query = parseDefiningQuery(columnNames);
     if (!cursor.acceptTokens("with", "data") && cursor.acceptTokens("with", "no", "data")) {

@@ -19,20 +19,17 @@ final class StatementParser {
   static final Set<String> WRITE_COMMANDS = Set.of("insert", "update", "delete", "merge");
   private static final Set<String> UNSUPPORTED_COMMANDS =
       Set.of(
-          "prepare",
           "listen",
           "unlisten",
           "notify",
           "lock",
           "vacuum",
-          "analyze",
           "comment",
           "do",
           "refresh",
           "reindex",
           "cluster",
-          "checkpoint",
-          "execute");
+          "checkpoint");
 
   private final QueryGrammar cursor;
 
@@ -44,16 +41,17 @@ final class StatementParser {
     List<ParsedStatement> statements = new ArrayList<>();
     do {
       if (!cursor.isAtEnd()) {
-        SqlToken first = cursor.peekToken();
-        Statement statement = parseStatement();
-        statements.add(
-            new ParsedStatement(
-                cursor.getTextFrom(first),
-                statement,
-                cursor.expressionParser.takeParameterCount()));
+        statements.add(parseStatementWithText());
       }
     } while (cursor.acceptTokens(";"));
     return statements;
+  }
+
+  ParsedStatement parseStatementWithText() throws ParseException {
+    SqlToken first = cursor.peekToken();
+    Statement statement = parseStatement();
+    return new ParsedStatement(
+        cursor.getTextFrom(first), statement, cursor.expressionParser.takeParameterCount());
   }
 
   Statement parseStatement() throws ParseException {
@@ -80,7 +78,7 @@ final class StatementParser {
   }
 
   private Statement parseCommand() throws ParseException {
-    if (cursor.acceptTokens("create")) {
+    if (!cursor.isAt("create", "index") && cursor.acceptTokens("create")) {
       return new DefinitionParser(cursor, this).parseCreate();
     } else if (cursor.acceptTokens("drop")) {
       return new DefinitionParser(cursor, this).parseDrop();
@@ -111,6 +109,9 @@ final class StatementParser {
     }
     if (statement == null) {
       statement = new CursorParser(cursor, this).parseCommand();
+    }
+    if (statement == null) {
+      statement = new ScriptCommandParser(cursor, this).parseCommand();
     }
     if (statement != null) {
       return statement;
