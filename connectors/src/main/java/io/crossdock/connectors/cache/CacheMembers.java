@@ -26,6 +26,10 @@ public final class CacheMembers {
     return member.equals(localMember);
   }
 
+  boolean containsAddress(NodeAddress address) {
+    return members.stream().anyMatch(member -> member.address().equals(address));
+  }
+
   boolean isOwnedLocally(Section section) {
     return listOwners(section).contains(localMember);
   }

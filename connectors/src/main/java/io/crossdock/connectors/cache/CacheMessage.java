@@ -33,7 +33,9 @@ sealed interface CacheMessage {
     REUSED,
     /** The sender has written a file of a table that queries read. */
     WRITTEN_TO_QUERIED_TABLE,
-    /** The sender has written another file. */
+    /** A stream on the sender has written another file, which is copied only when it is read. */
+    WRITTEN_BY_STREAM,
+    /** A batch job on the sender has written another file. */
     WRITTEN
   }
 }

@@ -149,7 +149,7 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
   }
 
   /**
-   * Caches the files of tables that queries read. Other batch output is cached only while no query
+   * Caches the files of streams and of tables that queries read. Other batch output is cached only while no query
    * is active, because its copies would take network and disk bandwidth from the queries.
    */
   @Override
@@ -158,8 +158,15 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
     if (!BlobStores.isRemote(location) || !disk.canAdmit(0) || !Defence.WRITE_THROUGH.isEnabled()) {
       return null;
     }
+    if (ioClass == IoClass.CHECKPOINT) {
+      history.recordStreamWrite(location);
+    }
     if (history.isInQueriedTable(location)) {
       return new WrittenFileCopy(location, rowGroupsPerSplit, OfferReason.WRITTEN_TO_QUERIED_TABLE);
+    }
+    if (history.isInStreamTable(location)) {
+      // In a large cluster, queries can read a table without ever scanning it on this worker.
+      return new WrittenFileCopy(location, rowGroupsPerSplit, OfferReason.WRITTEN_BY_STREAM);
     }
     return ioClass == IoClass.BATCH && !history.hasActiveQueries()
         ? new WrittenFileCopy(location, rowGroupsPerSplit, OfferReason.WRITTEN)
@@ -229,6 +236,11 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
     }
     if (isReused) {
       disk.protectPages(blob, pages);
+    } else {
+      fetcher.recordWriter(blob, sender);
+    }
+    if (offer.reason() == OfferReason.WRITTEN_BY_STREAM) {
+      return;
     }
     RoaringBitmap missingPages = disk.findMissingPages(blob, pages);
     missingPages.runOptimize();

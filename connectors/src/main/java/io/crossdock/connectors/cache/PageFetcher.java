@@ -1,5 +1,7 @@
 package io.crossdock.connectors.cache;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.crossdock.connectors.cache.CacheMembers.Member;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.parquet.pruning.ByteRange;
@@ -17,7 +19,7 @@ import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Brings missing pages to the local disk, from their owners or else from the blob store. While the
+ * Brings missing pages to the local disk, from their writer or owners, or else from the blob store. While the
  * first owner of a section responds, only that worker reads it from the blob store. Thread-safe.
  */
 final class PageFetcher {
@@ -36,6 +38,7 @@ final class PageFetcher {
 
   private static final int MAX_REQUEST_BYTES = 8 << 20;
 
+  private static final int MAX_WRITTEN_FILE_COUNT = 16_384;
   private static final Counter FETCHED_BYTES = Counter.forName("disk_cache_fetched_bytes");
 
   private final DiskCache disk;
@@ -44,6 +47,10 @@ final class PageFetcher {
   private final Supplier<CacheMembers> members;
   private final PeerReader peerReader;
   private final FetchRegistry registry;
+
+  /** Evicts in LRU order, because admission by frequency would reject the newest files. */
+  private final Cache<Blob, NodeAddress> writersByBlob =
+      CacheBuilder.newBuilder().maximumSize(MAX_WRITTEN_FILE_COUNT).build();
 
   PageFetcher(
       DiskCache disk,
@@ -88,11 +95,25 @@ final class PageFetcher {
                         section, missingPages.toArray(), false, IoClass.REPLICATION, ""))));
   }
 
-  /** Returns the pages that no owner supplied. Only an owner that precedes this worker fetches. */
+  /** Records that the disk cache of {@code writer}, another worker, has all of {@code blob}. */
+  void recordWriter(Blob blob, NodeAddress writer) {
+    writersByBlob.put(blob, writer);
+  }
+
+  /** Copies {@code pages} from their writer, if it is a known member, and returns the others. */
+  CompletableFuture<RoaringBitmap> copyFromWriter(
+      Section section, RoaringBitmap pages, IoClass ioClass, String jobId) {
+    NodeAddress writer = writersByBlob.getIfPresent(section.blob());
+    return writer == null || !members.get().containsAddress(writer)
+        ? CompletableFuture.completedFuture(pages)
+        : peerReader.copyPages(writer, new ReadPages(section, pages.toArray(), false, ioClass, jobId));
+  }
+
+  /** Returns the pages that no worker supplied. Only an owner that precedes this worker fetches. */
   private CompletableFuture<RoaringBitmap> fetchFromOwners(
       Section section, RoaringBitmap pages, Mode mode, IoClass ioClass, String jobId) {
     CacheMembers currentMembers = members.get();
-    CompletableFuture<RoaringBitmap> result = CompletableFuture.completedFuture(pages);
+    CompletableFuture<RoaringBitmap> result = copyFromWriter(section, pages, ioClass, jobId);
     boolean precedesLocalWorker = true;
     for (Member owner : currentMembers.listOwners(section)) {
       if (currentMembers.isLocal(owner)) {

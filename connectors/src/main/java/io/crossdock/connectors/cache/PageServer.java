@@ -1,5 +1,6 @@
 package io.crossdock.connectors.cache;
 
+import java.util.concurrent.CompletableFuture;
 import io.crossdock.connectors.cache.CacheMessage.PagesReply;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.parquet.pruning.ByteRange;
@@ -31,14 +32,16 @@ final class PageServer {
 
   void handleRequest(ReadPages request, MessageContext origin) {
     RoaringBitmap pages = RoaringBitmap.bitmapOf(request.pages());
-    if (!request.mayFetch() || !disk.canAdmit(Pages.countBytes(pages))) {
+    RoaringBitmap missingPages = disk.findMissingPages(request.section().blob(), pages);
+    if (missingPages.isEmpty() || !disk.canAdmit(Pages.countBytes(pages))) {
       sendCachedPages(request, pages, origin);
       return;
     }
+    CompletableFuture<?> fetch = request.mayFetch()
+        ? fetcher.fetchPages(request.section(), pages, PageFetcher.Mode.FOR_PEER, request.ioClass(), request.jobId())
+        : fetcher.copyFromWriter(request.section(), missingPages, request.ioClass(), request.jobId());
     // After a failed fetch, the reader gets the error from its own request to the blob store.
-    fetcher
-        .fetchPages(
-            request.section(), pages, PageFetcher.Mode.FOR_PEER, request.ioClass(), request.jobId())
+    fetch
         .handle((_, _) -> true)
         .completeOnTimeout(false, PENDING_REPLY_DELAY.toMillis(), TimeUnit.MILLISECONDS)
         .thenAccept(hasEnded -> {

@@ -45,12 +45,8 @@ final class ScanHistory {
   /** By the hash of the section. A collision only changes when a section is cached or offered. */
   private final Cache<Integer, SectionUse> sections;
 
-  private final Cache<String, Boolean> queriedTables =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumSize(MAX_TABLE_COUNT)
-          .expireAfterWrite(TABLE_ACTIVITY_PERIOD)
-          .build();
+  private final Cache<String, Boolean> queriedTables = createTableSet();
+  private final Cache<String, Boolean> streamTables = createTableSet();
   private volatile long queryActivityEndNanos = System.nanoTime();
 
   ScanHistory(long maxSectionCount) {
@@ -79,6 +75,19 @@ final class ScanHistory {
   /** Returns whether queries read the table that has a data file at {@code location}. */
   boolean isInQueriedTable(String location) {
     return queriedTables.getIfPresent(getTableDirectory(location)) != null;
+  }
+
+  void recordStreamWrite(String location) {
+    streamTables.put(getTableDirectory(location), true);
+  }
+
+  /** Returns whether a stream writes the table that has a data file at {@code location}. */
+  boolean isInStreamTable(String location) {
+    return streamTables.getIfPresent(getTableDirectory(location)) != null;
+  }
+
+  private static Cache<String, Boolean> createTableSet() {
+    return Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TABLE_COUNT).expireAfterWrite(TABLE_ACTIVITY_PERIOD).build();
   }
 
   private static String getTableDirectory(String location) {

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.cache;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -382,8 +383,12 @@ class ClusterCacheTest {
   }
 
   private void writeFile(Node node, Blob file) {
+    writeFile(node, file, IoClass.BATCH);
+  }
+
+  private void writeFile(Node node, Blob file, IoClass ioClass) {
     BlobCache.FileCopy copy =
-        Objects.requireNonNull(node.cache().startWriteThrough(file.location(), 1, IoClass.BATCH));
+        Objects.requireNonNull(node.cache().startWriteThrough(file.location(), 1, ioClass));
     copy.appendBytes(contents, 0, 4);
     copy.appendBytes(contents, 4, (int) file.sizeBytes() - 4);
     copy.finishFile(listSections(file).stream().map(Section::startOffset).toList());
@@ -398,8 +403,8 @@ class ClusterCacheTest {
     }
     assertThat(queryOnAllNodes()).isZero();
     ClusterCache cache = nodes.getFirst().cache();
-    assertThat(cache.startWriteThrough(blob.location() + "-2", 1, IoClass.CHECKPOINT)).isNotNull();
-    assertThat(cache.startWriteThrough(createBlob("b").location(), 1, IoClass.CHECKPOINT)).isNull();
+    assertThat(cache.startWriteThrough(blob.location() + "-2", 1, IoClass.QUERY)).isNotNull();
+    assertThat(cache.startWriteThrough(createBlob("b").location(), 1, IoClass.QUERY)).isNull();
     cache.recordScan(listSections(blob).getFirst(), IoClass.QUERY);
     assertThat(cache.startWriteThrough(createBlob("b").location(), 1, IoClass.BATCH)).isNull();
   }
@@ -417,6 +422,26 @@ class ClusterCacheTest {
       assertThat(node.cache().tryRead(small, 0, bytes, 0, 40)).isTrue();
       assertThat(bytes).isEqualTo(Arrays.copyOf(contents, 40));
     }
+    assertThat(storeRequestCount).hasValue(0);
+  }
+
+  @Test
+  void readsTheFilesOfAStreamFromTheirWriter() throws Exception {
+    startNodes(4);
+    Node writer = nodes.getFirst();
+    writeFile(writer, blob, IoClass.CHECKPOINT);
+    // Offers arrive in order, so an owner that supplies a later object has the offers of blob.
+    for (int i = 0; i < 40; i++) {
+      Blob small = new Blob(blob.location() + "#" + i, 40, 0);
+      writeFile(writer, small, IoClass.CHECKPOINT);
+      ClusterCache reader = nodes.getLast().cache();
+      byte[] bytes = new byte[40];
+      while (!reader.tryRead(small, 0, bytes, 0, 40)) {
+        reader.copyFromOwners(small, IoClass.QUERY).join();
+      }
+      assertThat(bytes).isEqualTo(Arrays.copyOf(contents, 40));
+    }
+    assertThat(queryOnAllNodes()).isZero();
     assertThat(storeRequestCount).hasValue(0);
   }
 
