@@ -1,7 +1,7 @@
 package io.crossdock.catalog;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
@@ -9,21 +9,30 @@ import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Reads and writes immutable metadata files through a cache of their bytes. Thread-safe. */
 final class MetadataFiles {
   private static final long CACHE_BYTES = 16 << 20;
 
   private final BlobStore blobStore;
+
+  /** Evicts in LRU order, because admission by frequency would reject the newest versions. */
   private final Cache<String, byte[]> cache =
-      Caffeine.newBuilder()
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
           .maximumWeight(CACHE_BYTES)
           .<String, byte[]>weigher((_, bytes) -> bytes.length)
           .build();
 
   private final ManifestCache manifestCache;
+  private final Consumer<Map<String, byte[]>> writeListener;
 
-  MetadataFiles(BlobStore blobStore, ManifestCache manifestCache) {
+  MetadataFiles(
+      BlobStore blobStore,
+      ManifestCache manifestCache,
+      Consumer<Map<String, byte[]>> writeListener) {
+    this.writeListener = writeListener;
     this.blobStore = blobStore;
     this.manifestCache = manifestCache;
   }
@@ -57,6 +66,10 @@ final class MetadataFiles {
     }
   }
 
+  void cacheFile(String location, byte[] bytes) {
+    cache.put(location, bytes);
+  }
+
   void invalidateFile(String location) {
     cache.invalidate(location);
   }
@@ -64,6 +77,7 @@ final class MetadataFiles {
   /** Makes all files durable, concurrently. */
   void writeFiles(Map<String, byte[]> files) {
     cache.putAll(files);
+    writeListener.accept(files);
     var _ =
         ConcurrentCalls.mapAll(
             files.entrySet(),

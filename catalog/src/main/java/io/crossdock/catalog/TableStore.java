@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.jspecify.annotations.Nullable;
@@ -55,12 +56,26 @@ public final class TableStore implements ScanPlanner {
           .build();
 
   public TableStore(BlobStore blobStore) {
-    this(blobStore, Runtime.getRuntime().maxMemory() / MANIFEST_CACHE_HEAP_DIVISOR);
+    this(blobStore, _ -> {});
+  }
+
+  /**
+   * {@code writeListener} receives the metadata files of each version, by location, before they are
+   * durable.
+   */
+  public TableStore(BlobStore blobStore, Consumer<Map<String, byte[]>> writeListener) {
+    this(blobStore, Runtime.getRuntime().maxMemory() / MANIFEST_CACHE_HEAP_DIVISOR, writeListener);
   }
 
   TableStore(BlobStore blobStore, long manifestCacheBytes) {
+    this(blobStore, manifestCacheBytes, _ -> {});
+  }
+
+  private TableStore(
+      BlobStore blobStore, long manifestCacheBytes, Consumer<Map<String, byte[]>> writeListener) {
     this.blobStore = blobStore;
-    this.metadataFiles = new MetadataFiles(blobStore, new ManifestCache(manifestCacheBytes));
+    this.metadataFiles =
+        new MetadataFiles(blobStore, new ManifestCache(manifestCacheBytes), writeListener);
     this.readOnlyIo = new StagedFileIo(metadataFiles);
     this.parquetFileFinder = new ParquetFileFinder(blobStore);
   }
@@ -76,6 +91,11 @@ public final class TableStore implements ScanPlanner {
     return new StagedTable(
             metadataFiles, TableOptions.createMetadata(rootDirectory, columns, options))
         .writeMetadata();
+  }
+
+  /** Caches a file that the write listener of another store has received. Never blocks. */
+  public void cacheMetadataFile(String location, byte[] bytes) {
+    metadataFiles.cacheFile(location, bytes);
   }
 
   public IcebergTable loadTable(String metadataLocation) {

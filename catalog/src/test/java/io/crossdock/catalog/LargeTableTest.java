@@ -59,7 +59,7 @@ class LargeTableTest {
   private String createTable() {
     StagedTable staged =
         new StagedTable(
-            new MetadataFiles(blobStore, new ManifestCache(0)),
+            new MetadataFiles(blobStore, new ManifestCache(0), _ -> {}),
             TableOptions.createMetadata(
                 directory.toString(),
                 List.of(

@@ -7,6 +7,7 @@ import io.crossdock.master.catalog.GarbageCollector;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.Role;
 import io.crossdock.master.catalog.SnapshotPins;
+import io.crossdock.master.catalog.TableMetadataBroadcast;
 import io.crossdock.master.catalog.WarehouseOwnership;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.cluster.LiveWorker;
@@ -116,9 +117,10 @@ public final class MasterServer implements AutoCloseable {
             admission::getLoads,
             () -> new MasterGroup.MonitoringStatus(httpPort, workers.getLostWorkers()));
     LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);
+    TableStore tableStore =
+        TableMetadataBroadcast.createTableStore(blobStore, transport, masters::getPeerConnections);
     MasterContext context =
-        new MasterContext(
-            config, transport, blobStore, new TableStore(blobStore), log, pins, workers, leases);
+        new MasterContext(config, transport, blobStore, tableStore, log, pins, workers, leases);
     GarbageCollector collector =
         new GarbageCollector(
             log,

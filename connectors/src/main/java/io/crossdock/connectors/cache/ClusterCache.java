@@ -149,8 +149,9 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
   }
 
   /**
-   * Caches the files of streams and of tables that queries read. Other batch output is cached only while no query
-   * is active, because its copies would take network and disk bandwidth from the queries.
+   * Caches the files of streams and of tables that queries read. Other batch output is cached only
+   * while no query is active, because its copies would take network and disk bandwidth from the
+   * queries.
    */
   @Override
   public @Nullable FileCopy startWriteThrough(

@@ -19,8 +19,9 @@ import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Brings missing pages to the local disk, from their writer or owners, or else from the blob store. While the
- * first owner of a section responds, only that worker reads it from the blob store. Thread-safe.
+ * Brings missing pages to the local disk, from their writer or owners, or else from the blob store.
+ * While the first owner of a section responds, only that worker reads it from the blob store.
+ * Thread-safe.
  */
 final class PageFetcher {
   /** Which sources a fetch may use. */
@@ -106,7 +107,8 @@ final class PageFetcher {
     NodeAddress writer = writersByBlob.getIfPresent(section.blob());
     return writer == null || !members.get().containsAddress(writer)
         ? CompletableFuture.completedFuture(pages)
-        : peerReader.copyPages(writer, new ReadPages(section, pages.toArray(), false, ioClass, jobId));
+        : peerReader.copyPages(
+            writer, new ReadPages(section, pages.toArray(), false, ioClass, jobId));
   }
 
   /** Returns the pages that no worker supplied. Only an owner that precedes this worker fetches. */

@@ -1,6 +1,5 @@
 package io.crossdock.connectors.cache;
 
-import java.util.concurrent.CompletableFuture;
 import io.crossdock.connectors.cache.CacheMessage.PagesReply;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.parquet.pruning.ByteRange;
@@ -10,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -37,9 +37,16 @@ final class PageServer {
       sendCachedPages(request, pages, origin);
       return;
     }
-    CompletableFuture<?> fetch = request.mayFetch()
-        ? fetcher.fetchPages(request.section(), pages, PageFetcher.Mode.FOR_PEER, request.ioClass(), request.jobId())
-        : fetcher.copyFromWriter(request.section(), missingPages, request.ioClass(), request.jobId());
+    CompletableFuture<?> fetch =
+        request.mayFetch()
+            ? fetcher.fetchPages(
+                request.section(),
+                pages,
+                PageFetcher.Mode.FOR_PEER,
+                request.ioClass(),
+                request.jobId())
+            : fetcher.copyFromWriter(
+                request.section(), missingPages, request.ioClass(), request.jobId());
     // After a failed fetch, the reader gets the error from its own request to the blob store.
     fetch
         .handle((_, _) -> true)

@@ -87,7 +87,11 @@ final class ScanHistory {
   }
 
   private static Cache<String, Boolean> createTableSet() {
-    return Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TABLE_COUNT).expireAfterWrite(TABLE_ACTIVITY_PERIOD).build();
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .maximumSize(MAX_TABLE_COUNT)
+        .expireAfterWrite(TABLE_ACTIVITY_PERIOD)
+        .build();
   }
 
   private static String getTableDirectory(String location) {
