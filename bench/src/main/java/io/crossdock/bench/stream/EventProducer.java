@@ -29,7 +29,7 @@ final class EventProducer implements AutoCloseable {
   private static final double MARKER_INTERVAL_SECONDS = 0.1;
 
   /** About half of what one thread encodes and compresses on a slow core. */
-  private static final long EVENTS_PER_SECOND_PER_SENDER = 200_000;
+  private static final long EVENTS_PER_SECOND_PER_SENDER = 100_000;
 
   /** A broker handles one request of a connection at a time, and each waits for its replicas. */
   private static final int MAX_PRODUCER_COUNT = 8;
