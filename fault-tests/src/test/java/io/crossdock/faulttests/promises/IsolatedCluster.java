@@ -122,8 +122,26 @@ final class IsolatedCluster {
     return leaders.getFirst();
   }
 
-  /** Waits until each master accepts clients and sees all masters and workers. */
+  /**
+   * Waits until each master accepts clients and sees all masters and workers. After a timeout,
+   * their logs get a thread dump.
+   */
   void waitUntilHealthy() throws Exception {
+    try {
+      waitForAllNodes();
+    } catch (AssertionError timeout) {
+      for (IsolatedNode node : Stream.concat(masters.stream(), workers.stream()).toList()) {
+        if (node.isRunning()) {
+          node.sendSignal("QUIT");
+        } else {
+          System.out.println(node + " is not running");
+        }
+      }
+      throw timeout;
+    }
+  }
+
+  private void waitForAllNodes() throws Exception {
     for (IsolatedNode master : masters) {
       TestCluster.waitUntil(
           master + " sees every node",
