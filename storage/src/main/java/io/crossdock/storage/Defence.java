@@ -79,10 +79,7 @@ public enum Defence {
   QUERY_REPLICA_DELAY,
 
   /** Shuffle output is copied to a peer in the background. */
-  SHUFFLE_REPLICATION,
-
-  /** After a worker loss, a job reruns only the lost outputs that it needs, not all its stages. */
-  PARTIAL_RECOVERY;
+  SHUFFLE_REPLICATION;
 
   private static final String PROPERTY_NAME = "crossdock.disabledDefences";
   private static final Set<Defence> DISABLED = parseNames(System.getProperty(PROPERTY_NAME, ""));

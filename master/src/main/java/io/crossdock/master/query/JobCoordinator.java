@@ -21,7 +21,6 @@ import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.storage.Defence;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
@@ -411,16 +410,9 @@ final class JobCoordinator {
   }
 
   void handleWorkerLost(WorkerSlots worker) {
-    boolean hasUsedWorker = usedWorkers.remove(worker);
+    usedWorkers.remove(worker);
     mayHaveOrphanedReplicas = true;
     stages.forEach(stage -> stage.removeWorker(worker));
-    if (!Defence.PARTIAL_RECOVERY.isEnabled()
-        && hasUsedWorker
-        && lastDeliveredCommit == null
-        && !completion.isDone()) {
-      stages.forEach(StageRun::rollBack);
-      deliveredTaskCount = 0;
-    }
     runnableStages = List.of();
     needsDispatch = true;
   }
