@@ -34,16 +34,7 @@ public final class AggregateRegistry {
   private static final List<DataType> DOUBLE_PAIR = List.of(DataType.DOUBLE, DataType.DOUBLE);
 
   /** A resolved function and the factory of its accumulators. */
-  record Binding(AggregateSignature signature, Function<Options, Accumulator> factory) {}
-
-  /**
-   * What a call adds to its signature.
-   *
-   * @param sortKeys the order of the call; the accumulator's input has their columns after the
-   *     arguments
-   */
-  record Options(
-      List<Expression> arguments, List<SortKey> sortKeys, boolean isDistinct, StateWords store) {}
+  record Binding(AggregateSignature signature, Function<AggregateOptions, Accumulator> factory) {}
 
   /** Returns the binding of a function for argument types, or null if it does not accept them. */
   private interface Resolver {
@@ -258,7 +249,7 @@ public final class AggregateRegistry {
   }
 
   private static Accumulator createOrderedSet(
-      String name, Options options, CollectingAccumulator.Finisher finisher) {
+      String name, AggregateOptions options, CollectingAccumulator.Finisher finisher) {
     if (options.sortKeys().isEmpty()) {
       throw new QueryException(
           SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate " + name);
@@ -267,7 +258,7 @@ public final class AggregateRegistry {
   }
 
   private static Resolver adaptDoublePair(
-      DataType resultType, List<DataType> stateTypes, Function<Options, Accumulator> factory) {
+      DataType resultType, List<DataType> stateTypes, Function<AggregateOptions, Accumulator> factory) {
     return (name, types) ->
         types.size() == 2 && types.stream().allMatch(AggregateRegistry::isConvertibleToDouble)
             ? bind(name, DOUBLE_PAIR, resultType, stateTypes, factory)
@@ -316,7 +307,7 @@ public final class AggregateRegistry {
   public static Accumulator createAccumulator(String name, List<Expression> arguments) {
     return resolveBinding(name, getTypes(arguments))
         .factory()
-        .apply(new Options(arguments, List.of(), false, new StateWords()));
+        .apply(new AggregateOptions(arguments, List.of(), false, new StateWords()));
   }
 
   /**
@@ -330,7 +321,7 @@ public final class AggregateRegistry {
     Accumulator accumulator =
         resolveBinding(call.name(), getTypes(call.arguments()))
             .factory()
-            .apply(new Options(call.arguments(), call.sortKeys(), call.isDistinct(), store));
+            .apply(new AggregateOptions(call.arguments(), call.sortKeys(), call.isDistinct(), store));
     return call.isDistinct()
         ? new DistinctAccumulator(accumulator, getTypes(getInputs(call)))
         : accumulator;
@@ -457,7 +448,7 @@ public final class AggregateRegistry {
       List<DataType> parameterTypes,
       DataType resultType,
       List<DataType> stateTypes,
-      Function<Options, Accumulator> factory) {
+      Function<AggregateOptions, Accumulator> factory) {
     return new Binding(
         new AggregateSignature(name, parameterTypes, resultType, List.copyOf(stateTypes)), factory);
   }

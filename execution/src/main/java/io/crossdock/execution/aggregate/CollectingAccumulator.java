@@ -63,7 +63,7 @@ final class CollectingAccumulator extends AbstractAccumulator {
    * Rows in which the argument at {@code requiredArgument} is NULL are ignored; -1 keeps all rows.
    */
   CollectingAccumulator(
-      AggregateRegistry.Options options, int requiredArgument, Finisher finisher) {
+      AggregateOptions options, int requiredArgument, Finisher finisher) {
     this.finisher = finisher;
     this.requiredArgument = requiredArgument;
     List<Expression> inputs = new ArrayList<>(options.arguments());

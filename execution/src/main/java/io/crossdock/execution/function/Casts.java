@@ -283,7 +283,7 @@ public final class Casts {
   private static double narrowToReal(double value) {
     float narrowed = (float) value;
     if (Double.isFinite(value) && value != 0 && (narrowed == 0 || Float.isInfinite(narrowed))) {
-      throw FloatingPointArithmetic.createRangeError(narrowed == 0 ? "underflow" : "overflow");
+      throw NumericErrors.createRangeError(narrowed == 0 ? "underflow" : "overflow");
     }
     return narrowed;
   }

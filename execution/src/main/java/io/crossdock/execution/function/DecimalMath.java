@@ -109,7 +109,7 @@ final class DecimalMath {
   private static BigDecimal computeLn(BigDecimal value, MathContext context) {
     BigDecimal estimate =
         BigDecimal.valueOf(
-            StrictMath.log(MathFunctions.checkLogarithmArgument(value.doubleValue())));
+            StrictMath.log(NumericErrors.checkLogarithmArgument(value.doubleValue())));
     // One step of Halley's method triples the correct digits of the double estimate.
     for (int digits = DOUBLE_DIGITS; digits < context.getPrecision() - GUARD_DIGITS; digits *= 3) {
       BigDecimal power = computeExp(estimate, context);
@@ -137,7 +137,7 @@ final class DecimalMath {
   static BigDecimal computeRoundedPower(BigDecimal base, BigDecimal exponent) {
     MathContext context = selectContext(base, exponent);
     boolean isInteger = exponent.stripTrailingZeros().scale() <= 0;
-    MathFunctions.checkPowerArguments(base.signum(), exponent.signum() * (isInteger ? 1 : 0.5));
+    NumericErrors.checkPowerArguments(base.signum(), exponent.signum() * (isInteger ? 1 : 0.5));
     if (isInteger && Math.abs(exponent.doubleValue()) <= 1_000_000) {
       BigDecimal power = base.pow(exponent.intValue(), context);
       if (power.precision() - power.scale() > DataType.MAX_PRECISION) {

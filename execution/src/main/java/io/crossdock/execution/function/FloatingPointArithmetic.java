@@ -28,11 +28,6 @@ final class FloatingPointArithmetic {
         table.define("abs, @", "Absolute value."), mapToDouble(row -> Math.abs(row.getDouble(0))));
   }
 
-  /** Returns the 22003 error for {@code cause}, which is "overflow" or "underflow". */
-  static QueryException createRangeError(String cause) {
-    return new QueryException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: " + cause);
-  }
-
   private static void defineUnary(FunctionTable.Definition definition, KernelFactory factory) {
     definition
         .add("real -> real", factory, DENSE, INFALLIBLE)
@@ -95,7 +90,7 @@ final class FloatingPointArithmetic {
       throw createDivisionByZero();
     }
     if (Double.isFinite(left) && Double.isFinite(right) && left != 0 && right != 0) {
-      throw createRangeError(result == 0 ? "underflow" : "overflow");
+      throw NumericErrors.createRangeError(result == 0 ? "underflow" : "overflow");
     }
   }
 }

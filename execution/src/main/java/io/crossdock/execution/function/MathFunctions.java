@@ -84,14 +84,14 @@ final class MathFunctions {
             operands -> DecimalMath.computeRoundedExp(operands.getFirst()));
     table
         .define("ln", "Natural logarithm.")
-        .add("double -> double", mapDouble(x -> StrictMath.log(checkLogarithmArgument(x))))
+        .add("double -> double", mapDouble(x -> StrictMath.log(NumericErrors.checkLogarithmArgument(x))))
         .addInexact(
             "numeric -> numeric",
             FixedPrecisionMath::tryLn,
             operands -> DecimalMath.computeRoundedLn(operands.getFirst()));
     table
         .define("log, log10", "Logarithm to base 10.")
-        .add("double -> double", mapDouble(x -> StrictMath.log10(checkLogarithmArgument(x))))
+        .add("double -> double", mapDouble(x -> StrictMath.log10(NumericErrors.checkLogarithmArgument(x))))
         .addInexact(
             "numeric -> numeric",
             FixedPrecisionMath::tryLog,
@@ -175,25 +175,6 @@ final class MathFunctions {
             },
             VOLATILE);
     defineTrigonometry(table);
-  }
-
-  static double checkLogarithmArgument(double value) {
-    if (value <= 0) {
-      throw new QueryException(
-          SqlState.INVALID_ARGUMENT_FOR_LOGARITHM,
-          "cannot take logarithm of " + (value == 0 ? "zero" : "a negative number"));
-    }
-    return value;
-  }
-
-  static void checkPowerArguments(double base, double exponent) {
-    if ((base == 0 && exponent < 0) || (base < 0 && Math.floor(exponent) < exponent)) {
-      throw new QueryException(
-          SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
-          base == 0
-              ? "zero raised to a negative power is undefined"
-              : "a negative number raised to a non-integer power yields a complex result");
-    }
   }
 
   private static void defineRounding(FunctionTable table) {
@@ -333,13 +314,13 @@ final class MathFunctions {
 
   private static double checkRange(double result, boolean isRegularInput) {
     if (isRegularInput && (Double.isInfinite(result) || result == 0)) {
-      throw FloatingPointArithmetic.createRangeError(result == 0 ? "underflow" : "overflow");
+      throw NumericErrors.createRangeError(result == 0 ? "underflow" : "overflow");
     }
     return result;
   }
 
   private static double computePower(double base, double exponent) {
-    checkPowerArguments(base, exponent);
+    NumericErrors.checkPowerArguments(base, exponent);
     if (base == 1 || (base == -1 && Double.isInfinite(exponent))) {
       return 1;
     }
