@@ -1,6 +1,6 @@
 package io.crossdock.execution.aggregate;
 
-import io.crossdock.execution.function.DateTimeArithmetic;
+import io.crossdock.execution.function.datetime.DateTimeArithmetic;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;

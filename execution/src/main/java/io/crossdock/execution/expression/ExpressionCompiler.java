@@ -1,13 +1,13 @@
 package io.crossdock.execution.expression;
 
-import io.crossdock.execution.function.BoundKernel;
-import io.crossdock.execution.function.Casts;
-import io.crossdock.execution.function.Comparisons;
 import io.crossdock.execution.function.FunctionRegistry;
-import io.crossdock.execution.function.Kernel;
-import io.crossdock.execution.function.NullPropagation;
-import io.crossdock.execution.function.Trait;
-import io.crossdock.execution.function.TypeCoercion;
+import io.crossdock.execution.function.cast.Casts;
+import io.crossdock.execution.function.cast.TypeCoercion;
+import io.crossdock.execution.function.comparison.Comparisons;
+import io.crossdock.execution.function.kernel.BoundKernel;
+import io.crossdock.execution.function.kernel.Kernel;
+import io.crossdock.execution.function.kernel.NullPropagation;
+import io.crossdock.execution.function.kernel.Trait;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.EvaluationContext;

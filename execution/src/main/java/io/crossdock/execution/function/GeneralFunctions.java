@@ -1,12 +1,17 @@
 package io.crossdock.execution.function;
 
-import static io.crossdock.execution.function.Kernels.createInvalidArgument;
-import static io.crossdock.execution.function.Kernels.mapToInteger;
-import static io.crossdock.execution.function.Trait.ACCEPTS_NULL;
-import static io.crossdock.execution.function.Trait.DENSE;
-import static io.crossdock.execution.function.Trait.INFALLIBLE;
-import static io.crossdock.execution.function.Trait.VOLATILE;
+import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
+import static io.crossdock.execution.function.kernel.Kernels.mapToInteger;
+import static io.crossdock.execution.function.kernel.Trait.ACCEPTS_NULL;
+import static io.crossdock.execution.function.kernel.Trait.DENSE;
+import static io.crossdock.execution.function.kernel.Trait.INFALLIBLE;
+import static io.crossdock.execution.function.kernel.Trait.VOLATILE;
 
+import io.crossdock.execution.function.cast.TypeCoercion;
+import io.crossdock.execution.function.definition.FunctionTable;
+import io.crossdock.execution.function.kernel.Arguments;
+import io.crossdock.execution.function.kernel.CallSite;
+import io.crossdock.execution.function.kernel.Kernel;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.table.PartitionTransforms;
 import io.crossdock.plan.table.StoredNumerics;

@@ -2,7 +2,7 @@ package io.crossdock.execution.window;
 
 import static io.crossdock.vector.text.Dates.MICROS_PER_DAY;
 
-import io.crossdock.execution.function.DateTimeArithmetic;
+import io.crossdock.execution.function.datetime.DateTimeArithmetic;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;

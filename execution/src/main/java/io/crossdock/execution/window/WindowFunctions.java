@@ -1,7 +1,7 @@
 package io.crossdock.execution.window;
 
 import io.crossdock.execution.function.ResolvedFunction;
-import io.crossdock.execution.function.TypeCoercion;
+import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;

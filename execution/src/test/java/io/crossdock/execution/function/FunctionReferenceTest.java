@@ -3,6 +3,7 @@ package io.crossdock.execution.function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.window.WindowFunctions;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,11 +1,11 @@
 package io.crossdock.sql.conversion;
 
 import com.google.common.primitives.Longs;
-import io.crossdock.execution.function.ArrayDimensions;
-import io.crossdock.execution.function.Casts;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.ResolvedFunction;
-import io.crossdock.execution.function.TypeCoercion;
+import io.crossdock.execution.function.array.ArrayDimensions;
+import io.crossdock.execution.function.cast.Casts;
+import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;

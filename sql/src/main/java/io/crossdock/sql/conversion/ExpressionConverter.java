@@ -1,7 +1,7 @@
 package io.crossdock.sql.conversion;
 
 import io.crossdock.execution.function.FunctionRegistry;
-import io.crossdock.execution.function.TypeCoercion;
+import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.execution.window.WindowFunctions;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;

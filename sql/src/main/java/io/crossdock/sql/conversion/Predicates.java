@@ -1,7 +1,7 @@
 package io.crossdock.sql.conversion;
 
 import io.crossdock.execution.function.FunctionRegistry;
-import io.crossdock.execution.function.TypeCoercion;
+import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Literal;

@@ -3,7 +3,7 @@ package io.crossdock.sql.conversion;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.aggregate.AggregateSignature;
 import io.crossdock.execution.function.ResolvedFunction;
-import io.crossdock.execution.function.TypeCoercion;
+import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.execution.window.WindowFunctions;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;

@@ -1,6 +1,6 @@
 package io.crossdock.sql.optimizer;
 
-import static io.crossdock.execution.function.TypeCoercion.getIntegerDigits;
+import static io.crossdock.execution.function.cast.TypeCoercion.getIntegerDigits;
 
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;

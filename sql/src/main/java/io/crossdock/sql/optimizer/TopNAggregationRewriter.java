@@ -2,7 +2,7 @@ package io.crossdock.sql.optimizer;
 
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
-import io.crossdock.execution.function.TypeCoercion;
+import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;

@@ -1,6 +1,0 @@
-package io.crossdock.execution.function;
-
-import java.util.Set;
-
-/** A kernel with the traits that tell its caller how to handle NULL inputs. */
-public record BoundKernel(Kernel kernel, Set<Trait> traits) {}

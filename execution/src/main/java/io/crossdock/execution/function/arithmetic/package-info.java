@@ -1,0 +1,2 @@
+/** Arithmetic operators and mathematical functions. */
+package io.crossdock.execution.function.arithmetic;

@@ -1,0 +1,2 @@
+/** Array functions and operators. */
+package io.crossdock.execution.function.array;

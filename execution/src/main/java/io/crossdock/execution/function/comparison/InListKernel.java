@@ -1,0 +1,97 @@
+package io.crossdock.execution.function.comparison;
+
+import static io.crossdock.execution.function.kernel.Kernels.resetBooleans;
+import static io.crossdock.vector.Decimals.getLow;
+
+import io.crossdock.execution.function.kernel.Kernel;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.ValueOrder;
+import io.crossdock.vector.VectorHasher;
+import io.crossdock.vector.memory.HeapGuard;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Tests membership in a list of constants with an open-addressing hash set. */
+final class InListKernel implements Kernel {
+  private final FlatVector values;
+  private final boolean hasNull;
+  // A slot holds an index into values plus 1, or 0 if it is empty.
+  private final int[] slots;
+  private final long[] slotWords;
+  private final boolean isWordExact;
+
+  InListKernel(DataType type, List<ScalarValue> list) {
+    this(toVector(type, list), 0, list.size());
+  }
+
+  /** The list is {@code count} rows of {@code values}, which must not change. */
+  InListKernel(FlatVector values, int offset, int count) {
+    this.values = values;
+    hasNull =
+        values.mayHaveNulls() && IntStream.range(offset, offset + count).anyMatch(values::isNull);
+    isWordExact = values instanceof IntVector || values instanceof LongVector;
+    // A sparse table makes the first probe of an absent value predictable.
+    long slotCount = Math.max(256, Integer.highestOneBit(count) * 4L);
+    HeapGuard.checkAllocation(slotCount * (Integer.BYTES + Long.BYTES));
+    slots = new int[Math.toIntExact(slotCount)];
+    slotWords = new long[slots.length];
+    for (int row = offset; row < offset + count; row++) {
+      if (!values.isNull(row)) {
+        long word = computeWord(values, row);
+        int slot = findSlot(word, values, row);
+        slots[slot] = row + 1;
+        slotWords[slot] = word;
+      }
+    }
+  }
+
+  private static FlatVector toVector(DataType type, List<ScalarValue> list) {
+    FlatVector vector = FlatVector.create(type);
+    list.forEach(value -> value.appendTo(vector));
+    return vector;
+  }
+
+  boolean hasNull() {
+    return hasNull;
+  }
+
+  /** Requires that the row is not NULL. */
+  boolean containsRow(FlatVector input, int row) {
+    return slots[findSlot(computeWord(input, row), input, row)] != 0;
+  }
+
+  @Override
+  public void apply(FlatVector[] arguments, int rowCount, FlatVector result) {
+    FlatVector input = arguments[0];
+    boolean[] output = resetBooleans(result, rowCount);
+    for (int i = 0; i < rowCount; i++) {
+      output[i] = containsRow(input, i);
+    }
+    if (hasNull) {
+      boolean[] nulls = result.getMutableNulls();
+      for (int i = 0; i < rowCount; i++) {
+        nulls[i] = !output[i];
+      }
+    }
+  }
+
+  private long computeWord(FlatVector vector, int row) {
+    return isWordExact ? getLow(vector, row) : VectorHasher.computeWord(vector, row);
+  }
+
+  private int findSlot(long word, FlatVector vector, int row) {
+    int mask = slots.length - 1;
+    int slot = (int) (VectorHasher.hashLong(word) >>> 32) & mask;
+    while (slots[slot] != 0
+        && (slotWords[slot] != word
+            || (!isWordExact
+                && ValueOrder.compareRows(values, slots[slot] - 1, vector, row) != 0))) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+}

@@ -1,0 +1,2 @@
+/** Comparison operators, IN lists and quantified comparisons. */
+package io.crossdock.execution.function.comparison;

@@ -1,0 +1,2 @@
+/** Functions and operators of dates, times and intervals. */
+package io.crossdock.execution.function.datetime;

@@ -1,0 +1,18 @@
+package io.crossdock.execution.function.kernel;
+
+/** A property of a function. By default a function is deterministic, is strict and can fail. */
+public enum Trait {
+  /** No input causes an error. */
+  INFALLIBLE,
+  /**
+   * The kernel may be run on the arbitrary values of NULL rows, which avoids copying the others. If
+   * it fails, it is run again without those rows.
+   */
+  DENSE,
+  /** The function is not strict: its kernel sees NULL inputs. */
+  ACCEPTS_NULL,
+  /** Equal inputs can give different results. */
+  VOLATILE,
+  /** The overload is not chosen for an integer or NUMERIC in place of a floating-point argument. */
+  FLOATING_POINT_ONLY
+}

@@ -1,0 +1,196 @@
+package io.crossdock.execution.function.regex;
+
+import com.google.common.base.CharMatcher;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Backtracks through a {@link RegexProgram} and visits each pair of a branching state and a
+ * position once, so its time is linear in the text. On short texts it is several times faster than
+ * RE2/J, which advances all states in parallel.
+ */
+final class BitStateMatcher implements RegexMatcher {
+  private static final int MAX_VISITED_BITS = 1 << 17;
+
+  private final RegexProgram program;
+  private final RegexProgram.State[] states;
+  private final Function<String, RegexMatcher> generalMatchers;
+  private final int[] boundaries;
+  private final int[] matchBoundaries;
+  private long[] visited = new long[0];
+
+  /** Pairs of a state and a position, or of a complemented boundary index and its old value. */
+  private int[] stack = new int[64];
+
+  private int stackSize;
+  private String text = "";
+  private boolean isResolved;
+  private boolean hasRevisited;
+
+  /** Has the groups of the current match if several paths may lead to it. */
+  private @Nullable RegexMatcher groupMatcher;
+
+  private BitStateMatcher(RegexProgram program, Function<String, RegexMatcher> generalMatchers) {
+    this.program = program;
+    this.generalMatchers = generalMatchers;
+    states = program.states.toArray(RegexProgram.State[]::new);
+    boundaries = new int[2 * program.getGroupCount() + 2];
+    matchBoundaries = new int[boundaries.length];
+  }
+
+  /** Each call of the result invalidates the previous matcher. */
+  static Function<String, RegexMatcher> createFactory(
+      RegexProgram program, Function<String, RegexMatcher> generalMatchers) {
+    return new BitStateMatcher(program, generalMatchers)::startText;
+  }
+
+  private RegexMatcher startText(String newText) {
+    if ((newText.length() + 1L) * states.length > MAX_VISITED_BITS
+        || !CharMatcher.ascii().matchesAllOf(newText)) {
+      return generalMatchers.apply(newText);
+    }
+    text = newText;
+    return this;
+  }
+
+  @Override
+  public boolean find(int startIndex) {
+    resetSearch();
+    groupMatcher = null;
+    RegexProgram.State first = states[program.startState];
+    int lastStart = first.kind == RegexProgram.Kind.TEXT_START ? 0 : text.length();
+    for (int start = startIndex; start <= lastStart; start++) {
+      start = program.literalPrefix.isEmpty() ? start : text.indexOf(program.literalPrefix, start);
+      if (start < 0) {
+        return false;
+      }
+      if ((first.kind != RegexProgram.Kind.CHARACTER || acceptsPosition(first, start))
+          && searchPaths(start, false)) {
+        isResolved =
+            !program.requiresUniquePath
+                && !program.prefersShortest
+                && matchBoundaries[1] == text.length();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public int getGroupCount() {
+    return program.getGroupCount();
+  }
+
+  @Override
+  public int getStart(int group) {
+    resolveMatch();
+    return groupMatcher == null ? matchBoundaries[2 * group] : groupMatcher.getStart(group);
+  }
+
+  @Override
+  public int getEnd(int group) {
+    resolveMatch();
+    return groupMatcher == null ? matchBoundaries[2 * group + 1] : groupMatcher.getEnd(group);
+  }
+
+  /** Replaces the first match by the longest or the shortest one with the same start. */
+  private void resolveMatch() {
+    if (!isResolved) {
+      isResolved = true;
+      resetSearch();
+      searchPaths(matchBoundaries[0], true);
+      if (program.requiresUniquePath && hasRevisited) {
+        groupMatcher = generalMatchers.apply(text);
+        groupMatcher.find(matchBoundaries[0]);
+      }
+    }
+  }
+
+  private void resetSearch() {
+    int wordCount = Math.ceilDiv((text.length() + 1) * states.length, Long.SIZE);
+    visited = visited.length < wordCount ? new long[wordCount] : visited;
+    Arrays.fill(visited, 0, wordCount, 0);
+    Arrays.fill(boundaries, -1);
+    hasRevisited = false;
+  }
+
+  /** Returns true at the first match, unless it {@code improvesMatch} by trying all paths. */
+  private boolean searchPaths(int start, boolean improvesMatch) {
+    boundaries[0] = start;
+    stackSize = 0;
+    pushEntry(program.startState, start);
+    while (stackSize > 0) {
+      int position = stack[--stackSize];
+      int stateIndex = stack[--stackSize];
+      if (stateIndex < 0) {
+        boundaries[~stateIndex] = position;
+        continue;
+      }
+      int end = followPath(stateIndex, position);
+      if (end >= 0
+          && (!improvesMatch
+              || (program.prefersShortest ? end < matchBoundaries[1] : end > matchBoundaries[1]))) {
+        System.arraycopy(boundaries, 0, matchBoundaries, 0, boundaries.length);
+        matchBoundaries[1] = end;
+        if (!improvesMatch) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Takes the preferred transitions and pushes the others. Returns the end of a match, or -1. */
+  private int followPath(int firstState, int start) {
+    int position = start;
+    for (int index = firstState; ; index = states[index].next) {
+      RegexProgram.State state = states[index];
+      RegexProgram.Kind kind = state.kind;
+      if (kind == RegexProgram.Kind.CHARACTER) {
+        if (!acceptsPosition(state, position++)) {
+          return -1;
+        }
+      } else if (kind == RegexProgram.Kind.SPLIT) {
+        if (!markVisited(index, position)) {
+          return -1;
+        }
+        RegexProgram.State alternative = states[state.operand];
+        if (alternative.kind != RegexProgram.Kind.CHARACTER
+            || acceptsPosition(alternative, position)) {
+          pushEntry(state.operand, position);
+        }
+      } else if (kind == RegexProgram.Kind.SAVE) {
+        pushEntry(~state.operand, boundaries[state.operand]);
+        boundaries[state.operand] = position;
+      } else if (kind == RegexProgram.Kind.MATCH) {
+        return markVisited(index, position) ? position : -1;
+      } else if (position != (kind == RegexProgram.Kind.TEXT_START ? 0 : text.length())) {
+        return -1;
+      }
+    }
+  }
+
+  private boolean acceptsPosition(RegexProgram.State state, int position) {
+    return position < text.length() && state.acceptsCharacter(text.charAt(position));
+  }
+
+  /** Returns false if the pair was visited before. */
+  private boolean markVisited(int stateIndex, int position) {
+    int bit = position * states.length + stateIndex;
+    if ((visited[bit >> 6] & (1L << bit)) != 0) {
+      hasRevisited = true;
+      return false;
+    }
+    visited[bit >> 6] |= 1L << bit;
+    return true;
+  }
+
+  private void pushEntry(int stateIndex, int position) {
+    if (stackSize == stack.length) {
+      stack = Arrays.copyOf(stack, 2 * stackSize);
+    }
+    stack[stackSize++] = stateIndex;
+    stack[stackSize++] = position;
+  }
+}

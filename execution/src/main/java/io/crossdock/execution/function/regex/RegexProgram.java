@@ -1,0 +1,185 @@
+package io.crossdock.execution.function.regex;
+
+import io.crossdock.execution.function.regex.RegexNode.Preference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The automaton that {@link BitStateMatcher} runs on ASCII text. Not thread-safe. */
+final class RegexProgram {
+  private static final int MAX_STATE_COUNT = 1_000;
+
+  enum Kind {
+    CHARACTER,
+    SPLIT,
+    SAVE,
+    TEXT_START,
+    TEXT_END,
+    MATCH
+  }
+
+  /** One state and its transitions. */
+  static final class State {
+    final Kind kind;
+    int next;
+
+    /** The less preferred successor of a SPLIT, or the index of the group boundary of a SAVE. */
+    int operand;
+
+    private final @Nullable Pattern characterClass;
+
+    /** By character: 1 if the class contains it, -1 if not, and 0 before its first test. */
+    private final byte[] membership;
+
+    State(Kind kind, int next, int operand, @Nullable Pattern characterClass) {
+      this.kind = kind;
+      this.next = next;
+      this.operand = operand;
+      this.characterClass = characterClass;
+      membership = new byte[characterClass == null ? 0 : 128];
+    }
+
+    boolean acceptsCharacter(char character) {
+      if (membership[character] == 0) {
+        membership[character] =
+            (byte)
+                (Objects.requireNonNull(characterClass).matcher(String.valueOf(character)).matches()
+                    ? 1
+                    : -1);
+      }
+      return membership[character] > 0;
+    }
+  }
+
+  final List<State> states = new ArrayList<>();
+  final int startState;
+  final boolean prefersShortest;
+
+  /** Every match starts with this text. */
+  final String literalPrefix;
+
+  /**
+   * True if the first path to the end of a match may not have the groups that PostgreSQL selects.
+   */
+  final boolean requiresUniquePath;
+
+  private int groupCount;
+  private boolean isSupported = true;
+
+  private RegexProgram(RegexNode root, boolean needsPreferences) {
+    startState = compileNode(root, addState(Kind.MATCH, 0, 0, null), false);
+    literalPrefix = findLiteralPrefix(states.get(startState));
+    prefersShortest = root.getPreference() == Preference.SHORTEST;
+    requiresUniquePath =
+        needsPreferences
+            && groupCount > 0
+            && !(root instanceof RegexNode.Sequence(List<RegexNode> items)
+                && items.stream().allMatch(RegexProgram::triesLengthsInOrder));
+  }
+
+  /** Returns null for a large pattern, a repeated capturing group, or a line or word boundary. */
+  static @Nullable RegexProgram compileTree(RegexNode root, boolean needsPreferences) {
+    RegexProgram program = new RegexProgram(root, needsPreferences);
+    return program.isSupported ? program : null;
+  }
+
+  private String findLiteralPrefix(State state) {
+    Pattern pattern = state.characterClass;
+    return pattern == null
+            || (pattern.flags() & Pattern.CASE_INSENSITIVE) != 0
+            || pattern.pattern().length() > 1
+            || pattern.pattern().equals(".")
+        ? ""
+        : pattern.pattern() + findLiteralPrefix(states.get(state.next));
+  }
+
+  int getGroupCount() {
+    return groupCount;
+  }
+
+  /** Returns the first state of {@code node}, which continues at {@code next}. */
+  private int compileNode(RegexNode node, int next, boolean isRepeated) {
+    if (!isSupported) {
+      return next;
+    }
+    return switch (node) {
+      case RegexNode.Atom(Pattern pattern) ->
+          switch (pattern.pattern()) {
+            case BacktrackingMatcher.STEP_COUNTER -> next;
+            case "^" -> addState(Kind.TEXT_START, next, 0, null);
+            case "\\z" -> addState(Kind.TEXT_END, next, 0, null);
+            default -> {
+              isSupported &= !pattern.pattern().startsWith("(");
+              yield addState(Kind.CHARACTER, next, 0, pattern);
+            }
+          };
+      case RegexNode.Sequence(List<RegexNode> items) -> {
+        int first = next;
+        for (RegexNode item : items.reversed()) {
+          first = compileNode(item, first, isRepeated);
+        }
+        yield first;
+      }
+      case RegexNode.Alternation(List<RegexNode> branches) -> {
+        int first = compileNode(branches.getFirst(), next, isRepeated);
+        for (RegexNode branch : branches.subList(1, branches.size())) {
+          first = addState(Kind.SPLIT, first, compileNode(branch, next, isRepeated), null);
+        }
+        yield first;
+      }
+      case RegexNode.Group(RegexNode body, int number) -> {
+        isSupported &= !isRepeated;
+        groupCount = Math.max(groupCount, number);
+        int end = addState(Kind.SAVE, next, 2 * number + 1, null);
+        yield addState(Kind.SAVE, compileNode(body, end, isRepeated), 2 * number, null);
+      }
+      case RegexNode.Repetition repetition ->
+          compileRepetition(repetition, next, isRepeated || repetition.maxCount() > 1);
+    };
+  }
+
+  private int compileRepetition(RegexNode.Repetition node, int next, boolean isRepeated) {
+    isSupported &= node.maxCount() > 0;
+    boolean isUnbounded = node.maxCount() == RegexNode.Repetition.UNBOUNDED;
+    int first = next;
+    for (int i = isUnbounded ? 1 : node.maxCount() - node.minCount(); i > 0; i--) {
+      int split = addState(Kind.SPLIT, next, next, null);
+      int body = compileNode(node.body(), isUnbounded ? split : first, isRepeated);
+      if (node.preference() == Preference.SHORTEST) {
+        states.get(split).operand = body;
+      } else {
+        states.get(split).next = body;
+      }
+      first = split;
+    }
+    for (int i = 0; i < node.minCount(); i++) {
+      first = compileNode(node.body(), first, isRepeated);
+    }
+    return first;
+  }
+
+  private int addState(Kind kind, int next, int operand, @Nullable Pattern characterClass) {
+    states.add(new State(kind, next, operand, characterClass));
+    isSupported &= states.size() <= MAX_STATE_COUNT;
+    return states.size() - 1;
+  }
+
+  /** Returns true if backtracking finds the matches of {@code node} by their preferred length. */
+  private static boolean triesLengthsInOrder(RegexNode node) {
+    return countChoices(node) <= 1;
+  }
+
+  /** Counts the quantifiers, and each alternation twice. */
+  private static int countChoices(RegexNode node) {
+    return switch (node) {
+      case RegexNode.Atom _ -> 0;
+      case RegexNode.Alternation _ -> 2;
+      case RegexNode.Group group -> countChoices(group.body());
+      case RegexNode.Repetition repetition -> 1 + countChoices(repetition.body());
+      case RegexNode.Sequence sequence ->
+          sequence.items().stream().mapToInt(RegexProgram::countChoices).sum();
+    };
+  }
+}

@@ -1,0 +1,383 @@
+package io.crossdock.execution.function.regex;
+
+import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
+import static java.util.regex.Pattern.UNICODE_CASE;
+import static java.util.regex.Pattern.UNIX_LINES;
+
+import com.google.common.base.CaseFormat;
+import com.google.common.base.CharMatcher;
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import io.crossdock.execution.function.regex.RegexNode.Preference;
+import io.crossdock.execution.function.string.LikePattern;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compiles PostgreSQL's regular expressions for RE2/J, which matches in linear time. Back
+ * references and lookaround cannot be matched that way, so such a pattern is translated for {@link
+ * BacktrackingMatcher}.
+ */
+public final class RegexTranslator {
+  private static final int MAX_EXPANDED_SIZE = 20_000;
+  private static final int MAX_GROUP_DEPTH = 100;
+  private static final Pattern QUANTIFIED_GROUP = Pattern.compile("\\)[*+?{]");
+  private static final Pattern EMBEDDED_OPTIONS = Pattern.compile("\\(\\?([bceimnpqstwx]+)\\)");
+
+  /** Escapes, group options and characters that a {@link RegexProgram} does not handle. */
+  private static final Pattern UNCOMMON_SYNTAX =
+      Pattern.compile("\\\\[^dDsSwWnrt [:punct:]]|\\(\\?[^:]|[^[:ascii:]]");
+
+  private static final String WORD_CLASS = "\\p{L}\\p{Nd}_";
+  private static final String SPACE_CLASS =
+      "\\t-\\r \\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200A}\\x{2028}\\x{2029}\\x{205F}\\x{3000}";
+  private static final String WORD_START = "(?<![" + WORD_CLASS + "])(?=[" + WORD_CLASS + "])";
+  private static final String WORD_END = "(?<=[" + WORD_CLASS + "])(?![" + WORD_CLASS + "])";
+  private static final Map<String, String> UNICODE_CLASSES =
+      Map.of(
+          "alpha",
+          "\\p{L}",
+          "alnum",
+          "\\p{L}\\p{Nd}",
+          "upper",
+          "\\p{Lu}",
+          "lower",
+          "\\p{Ll}",
+          "space",
+          SPACE_CLASS,
+          "word",
+          WORD_CLASS);
+
+  private final String source;
+  private final boolean isForJdk;
+  private final boolean isMultiline;
+  private final StringBuilder output = new StringBuilder();
+  // The size of the compiled program, with counted repetitions expanded, at each open group.
+  private final Deque<Long> groupStartSizes = new ArrayDeque<>();
+  private long size;
+  private long lastAtomSize;
+  private int position;
+  private boolean hasLazyQuantifier;
+
+  private boolean needsBacktracking;
+  private boolean hasWordBoundary;
+  private boolean hasBackReference;
+  // The depth of the outermost open lookaround or lookbehind group; 0 if there is none.
+  private int lookaroundDepth;
+  private int lookbehindDepth;
+
+  private RegexTranslator(String source, boolean isForJdk, int flags) {
+    this.isForJdk = isForJdk;
+    isMultiline = (flags & Pattern.MULTILINE) != 0;
+    this.source = source;
+  }
+
+  /** Compiles {@code pattern} with PostgreSQL's option letters. The letter g is ignored. */
+  public static Function<String, RegexMatcher> compilePattern(String pattern, String options) {
+    if (pattern.startsWith("***")) {
+      throw QueryException.createUnsupported("the regular expression prefix ***");
+    }
+    Matcher embeddedOptions = EMBEDDED_OPTIONS.matcher(pattern);
+    if (embeddedOptions.lookingAt()) {
+      options += embeddedOptions.group(1);
+      pattern = pattern.substring(embeddedOptions.end());
+    }
+    int flags = Pattern.DOTALL;
+    for (int i = 0; i < options.length(); i++) {
+      char option = options.charAt(i);
+      flags =
+          switch (option) {
+            case 'g', 't' -> flags;
+            case 'i' -> flags | Pattern.CASE_INSENSITIVE;
+            case 'c' -> flags & ~Pattern.CASE_INSENSITIVE;
+            case 'm', 'n' -> (flags | Pattern.MULTILINE) & ~Pattern.DOTALL;
+            case 's' -> (flags | Pattern.DOTALL) & ~Pattern.MULTILINE;
+            case 'p' -> flags & ~Pattern.DOTALL & ~Pattern.MULTILINE;
+            case 'w' -> flags | Pattern.DOTALL | Pattern.MULTILINE;
+            case 'b', 'e', 'q', 'x' ->
+                throw QueryException.createUnsupported(
+                    "regular expression option \"" + option + "\"");
+            default ->
+                throw createInvalidArgument(
+                    "invalid regular expression option: \"" + option + "\"");
+          };
+    }
+    RegexTranslator translator = new RegexTranslator(pattern, false, flags);
+    translator.translatePattern();
+    try {
+      // The engines select PostgreSQL's match and groups for any other pattern.
+      boolean needsPreferences =
+          translator.hasLazyQuantifier
+              || (pattern.contains("|") && pattern.contains("("))
+              || QUANTIFIED_GROUP.matcher(pattern).find();
+      Function<String, RegexMatcher> matchers =
+          translator.compileGeneralMatcher(flags, needsPreferences);
+      RegexProgram program = translator.compileProgram(flags, needsPreferences);
+      return program == null ? matchers : BitStateMatcher.createFactory(program, matchers);
+    } catch (PatternSyntaxException e) {
+      throw createSyntaxError(e.getDescription(), e);
+    } catch (java.util.regex.PatternSyntaxException e) {
+      throw createSyntaxError(e.getDescription(), e);
+    }
+  }
+
+  private @Nullable RegexProgram compileProgram(int flags, boolean needsPreferences) {
+    try {
+      return UNCOMMON_SYNTAX.matcher(source).find()
+          ? null
+          : RegexProgram.compileTree(
+              RegexTreeParser.parsePattern(translateForJdk(source, flags), convertFlags(flags)),
+              needsPreferences);
+    } catch (java.util.regex.PatternSyntaxException _) {
+      // RE2/J accepts some bracket expressions that the JDK does not.
+      return null;
+    }
+  }
+
+  private Function<String, RegexMatcher> compileGeneralMatcher(
+      int flags, boolean needsPreferences) {
+    // Compilation validates the syntax, so it precedes the tree's parser.
+    Function<String, RegexMatcher> longestSearch = compileSearch(flags, Preference.LONGEST);
+    if (!needsPreferences) {
+      return longestSearch;
+    }
+    RegexNode root =
+        RegexTreeParser.parsePattern(translateForJdk(source, flags), convertFlags(flags));
+    boolean prefersShortest = root.getPreference() == Preference.SHORTEST;
+    if (hasBackReference) {
+      return prefersShortest ? compileForJdk(flags, Preference.SHORTEST) : longestSearch;
+    }
+    Function<String, RegexMatcher> search =
+        prefersShortest ? compileSearch(flags, Preference.NONE) : longestSearch;
+    return text -> new PreferenceMatcher(search.apply(text), root, text);
+  }
+
+  private Function<String, RegexMatcher> compileSearch(int flags, Preference preference) {
+    if (needsBacktracking) {
+      return compileForJdk(flags, preference);
+    }
+    Pattern compiled =
+        Pattern.compile(
+            output.toString(),
+            preference == Preference.LONGEST ? flags | Pattern.LONGEST_MATCH : flags);
+    // The word boundaries of RE2/J know only ASCII letters.
+    Function<String, RegexMatcher> unicodeMatcher =
+        hasWordBoundary ? compileForJdk(flags, preference) : null;
+    return text ->
+        unicodeMatcher == null || CharMatcher.ascii().matchesAllOf(text)
+            ? new RegexMatcher.Linear(compiled.matcher(text))
+            : unicodeMatcher.apply(text);
+  }
+
+  private Function<String, RegexMatcher> compileForJdk(int flags, Preference preference) {
+    return BacktrackingMatcher.compilePattern(
+        translateForJdk(source, flags), convertFlags(flags), preference);
+  }
+
+  private static String translateForJdk(String pattern, int flags) {
+    RegexTranslator translator = new RegexTranslator(pattern, true, flags);
+    translator.translatePattern();
+    return translator.output.toString();
+  }
+
+  private static int convertFlags(int flags) {
+    return UNIX_LINES
+        | UNICODE_CASE
+        | ((flags & Pattern.CASE_INSENSITIVE) == 0 ? 0 : java.util.regex.Pattern.CASE_INSENSITIVE)
+        | ((flags & Pattern.DOTALL) == 0 ? 0 : java.util.regex.Pattern.DOTALL);
+  }
+
+  private static QueryException createSyntaxError(String description, Exception cause) {
+    return new QueryException(
+        SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + description, cause);
+  }
+
+  /** Converts a {@code SIMILAR TO} pattern. The part between two escaped quotes becomes group 1. */
+  static String convertSimilarPattern(String pattern, String escape) {
+    int escapeCharacter = LikePattern.getEscapeCharacter(escape);
+    StringBuilder regex = new StringBuilder("^(?:");
+    boolean isEscaped = false;
+    boolean isInBrackets = false;
+    int quoteCount = 0;
+    for (int character : pattern.codePoints().toArray()) {
+      String text = Character.toString(character);
+      if (isEscaped) {
+        regex.append(
+            character != '"' || isInBrackets
+                ? "\\" + text
+                : quoteCount++ == 0 ? "){1,1}?(" : "){1,1}(?:");
+      } else if (character != escapeCharacter) {
+        regex.append(
+            switch (isInBrackets && character != '\\' ? ' ' : character) {
+              // What precedes the quoted part matches as little as possible.
+              case '%' -> quoteCount == 0 && pattern.contains(escape + '"') ? ".*?" : ".*";
+              case '_' -> ".";
+              case '(' -> "(?:";
+              case '\\', '.', '^', '$' -> "\\" + text;
+              default -> text;
+            });
+        isInBrackets = character == '[' || (isInBrackets && character != ']');
+      }
+      isEscaped = !isEscaped && character == escapeCharacter;
+    }
+    return regex.append(")$").toString();
+  }
+
+  private void translatePattern() {
+    while (position < source.length()) {
+      char character = source.charAt(position++);
+      long atomSize = 1;
+      switch (character) {
+        case '\\' -> translateEscape(false);
+        case '[' -> translateBrackets();
+        case '(' -> openGroup();
+        case '^' -> output.append(isForJdk && isMultiline ? "(?<![^\\n])" : "^");
+        case '$' -> output.append(!isForJdk ? "$" : isMultiline ? "(?![^\\n])" : "\\z");
+        case '{' ->
+            output.append(
+                position < source.length() && Character.isDigit(source.charAt(position))
+                    ? "{"
+                    : "\\{");
+        case '?' -> {
+          hasLazyQuantifier |=
+              position >= 2
+                  && "*+?}".indexOf(source.charAt(position - 2)) >= 0
+                  && !source.startsWith("\\", position - 3);
+          output.append(character);
+        }
+        default -> output.append(character);
+      }
+      if (lookbehindDepth > 0
+          && (character == '*' || character == '+' || source.startsWith(",}", position - 1))) {
+        throw QueryException.createUnsupported("a lookbehind of unlimited length");
+      } else if (character == '{') {
+        size += lastAtomSize * readRepetitionCount();
+      } else if (character == ')' && !groupStartSizes.isEmpty()) {
+        atomSize = size - groupStartSizes.pop();
+        lookaroundDepth = lookaroundDepth > groupStartSizes.size() ? 0 : lookaroundDepth;
+        lookbehindDepth = lookbehindDepth > groupStartSizes.size() ? 0 : lookbehindDepth;
+      }
+      lastAtomSize = atomSize;
+      if (++size > MAX_EXPANDED_SIZE || groupStartSizes.size() > MAX_GROUP_DEPTH) {
+        throw new QueryException(
+            SqlState.INVALID_REGULAR_EXPRESSION, "regular expression is too complex");
+      }
+    }
+  }
+
+  private void openGroup() {
+    groupStartSizes.push(size);
+    boolean isLookbehind = source.startsWith("?<=", position) || source.startsWith("?<!", position);
+    if (isLookbehind || source.startsWith("?=", position) || source.startsWith("?!", position)) {
+      needsBacktracking = true;
+      lookaroundDepth = lookaroundDepth == 0 ? groupStartSizes.size() : lookaroundDepth;
+      lookbehindDepth =
+          lookbehindDepth == 0 && isLookbehind ? groupStartSizes.size() : lookbehindDepth;
+    }
+    // In PostgreSQL, parentheses within a lookaround do not capture.
+    output
+        .append(isForJdk ? BacktrackingMatcher.STEP_COUNTER : "")
+        .append(lookaroundDepth > 0 && !source.startsWith("?", position) ? "(?:" : "(");
+  }
+
+  private String translateClass(String name) {
+    String jdkName =
+        name.equals("xdigit")
+            ? "XDigit"
+            : name.equals("ascii")
+                ? "ASCII"
+                : CaseFormat.LOWER_CAMEL.to(CaseFormat.UPPER_CAMEL, name);
+    return UNICODE_CLASSES.getOrDefault(
+        name, isForJdk ? "\\p{" + jdkName + "}" : "[:" + name + ":]");
+  }
+
+  /** Returns the larger number of the bound that starts at the position, or 0. */
+  private int readRepetitionCount() {
+    int largest = 0;
+    int current = 0;
+    for (int i = position;
+        i < source.length() && "0123456789,".indexOf(source.charAt(i)) >= 0;
+        i++) {
+      current =
+          source.charAt(i) == ','
+              ? 0
+              : Math.min(current * 10 + source.charAt(i) - '0', MAX_EXPANDED_SIZE);
+      largest = Math.max(largest, current);
+    }
+    return largest;
+  }
+
+  private void translateBrackets() {
+    output.append('[');
+    int first = source.startsWith("^", position) ? position + 1 : position;
+    while (position < source.length()) {
+      int classEnd =
+          source.startsWith("[:", position)
+              ? source.indexOf(":]", position + 2, Math.min(source.length(), position + 12))
+              : -1;
+      if (classEnd >= 0) {
+        output.append(translateClass(source.substring(position + 2, classEnd)));
+        position = classEnd + 2;
+      } else if (source.charAt(position++) == '\\') {
+        translateEscape(true);
+      } else {
+        // The JDK has nested classes and intersections.
+        output
+            .append("[&".indexOf(source.charAt(position - 1)) < 0 ? "" : "\\")
+            .append(source.charAt(position - 1));
+        if (source.charAt(position - 1) == ']' && position - 1 > first) {
+          return;
+        }
+      }
+    }
+  }
+
+  private void translateEscape(boolean isInBrackets) {
+    if (position == source.length()) {
+      throw new QueryException(
+          SqlState.INVALID_REGULAR_EXPRESSION,
+          "invalid regular expression: it ends with a backslash");
+    }
+    char escape = source.charAt(position++);
+    switch (escape) {
+      case 'w' -> output.append(isInBrackets ? WORD_CLASS : "[" + WORD_CLASS + "]");
+      case 'W' -> output.append(isInBrackets ? "\\W" : "[^" + WORD_CLASS + "]");
+      case 's' -> output.append(isInBrackets ? SPACE_CLASS : "[" + SPACE_CLASS + "]");
+      case 'S' -> output.append(isInBrackets ? "\\S" : "[^" + SPACE_CLASS + "]");
+      case 'y' -> {
+        hasWordBoundary = true;
+        output.append(isForJdk ? "(?:" + WORD_START + "|" + WORD_END + ")" : "\\b");
+      }
+      case 'Y' -> {
+        hasWordBoundary = true;
+        output.append(isForJdk ? "(?!" + WORD_START + "|" + WORD_END + ")" : "\\B");
+      }
+      case 'Z' -> output.append("\\z");
+      case 'b' -> output.append("\\x08");
+      case 'B' -> output.append("\\\\");
+      case 'v' -> output.append("\\x0B");
+      case 'e' -> output.append("\\x1B");
+      case 'u', 'U' -> {
+        int end = Math.min(source.length(), position + (escape == 'u' ? 4 : 8));
+        output.append("\\x{").append(source, position, end).append('}');
+        position = end;
+      }
+      case 'm', 'M' -> {
+        needsBacktracking = true;
+        output.append(escape == 'm' ? WORD_START : WORD_END);
+      }
+      case '1', '2', '3', '4', '5', '6', '7', '8', '9' -> {
+        hasBackReference = true;
+        needsBacktracking = true;
+        output.append('\\').append(escape);
+      }
+      default -> output.append(escape < 0x80 ? "\\" : "").append(escape);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Regular expressions: their parser, matchers and SQL functions. */
+package io.crossdock.execution.function.regex;

@@ -1,0 +1,2 @@
+/** String functions and LIKE patterns. */
+package io.crossdock.execution.function.string;
