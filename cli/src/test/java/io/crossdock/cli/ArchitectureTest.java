@@ -8,7 +8,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.crossdock.execution.aggregate.Accumulator;
+import io.crossdock.execution.aggregate.accumulator.Accumulator;
 import io.crossdock.execution.hash.GroupTable;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;

@@ -1,8 +1,31 @@
 package io.crossdock.execution.aggregate;
 
+import io.crossdock.execution.aggregate.accumulator.Accumulator;
+import io.crossdock.execution.aggregate.accumulator.BitwiseAccumulator;
+import io.crossdock.execution.aggregate.accumulator.CountAccumulator;
+import io.crossdock.execution.aggregate.accumulator.PrimitiveExtremeAccumulator;
+import io.crossdock.execution.aggregate.accumulator.SingleValueAccumulator;
+import io.crossdock.execution.aggregate.accumulator.StateWords;
+import io.crossdock.execution.aggregate.accumulator.ValueExtremeAccumulator;
+import io.crossdock.execution.aggregate.collecting.AggregateOptions;
+import io.crossdock.execution.aggregate.collecting.CollectingAccumulator;
+import io.crossdock.execution.aggregate.collecting.CollectingFunctions;
+import io.crossdock.execution.aggregate.collecting.DistinctAccumulator;
+import io.crossdock.execution.aggregate.collecting.DistinctCountSketch;
+import io.crossdock.execution.aggregate.collecting.PercentileAccumulator;
+import io.crossdock.execution.aggregate.collecting.PercentileSketch;
+import io.crossdock.execution.aggregate.collecting.SketchAccumulator;
+import io.crossdock.execution.aggregate.sum.AverageAccumulator;
+import io.crossdock.execution.aggregate.sum.BinnedSumAccumulator;
+import io.crossdock.execution.aggregate.sum.ExactSumAccumulator;
+import io.crossdock.execution.aggregate.sum.IntervalSumAccumulator;
+import io.crossdock.execution.aggregate.sum.Moments;
+import io.crossdock.execution.aggregate.sum.MomentsAccumulator;
+import io.crossdock.execution.aggregate.sum.ScaledMomentsAccumulator;
+import io.crossdock.execution.aggregate.sum.ScaledSumAccumulator;
+import io.crossdock.execution.aggregate.sum.SumAccumulator;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Expression;
-import io.crossdock.plan.SortKey;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -258,7 +281,9 @@ public final class AggregateRegistry {
   }
 
   private static Resolver adaptDoublePair(
-      DataType resultType, List<DataType> stateTypes, Function<AggregateOptions, Accumulator> factory) {
+      DataType resultType,
+      List<DataType> stateTypes,
+      Function<AggregateOptions, Accumulator> factory) {
     return (name, types) ->
         types.size() == 2 && types.stream().allMatch(AggregateRegistry::isConvertibleToDouble)
             ? bind(name, DOUBLE_PAIR, resultType, stateTypes, factory)
@@ -321,7 +346,8 @@ public final class AggregateRegistry {
     Accumulator accumulator =
         resolveBinding(call.name(), getTypes(call.arguments()))
             .factory()
-            .apply(new AggregateOptions(call.arguments(), call.sortKeys(), call.isDistinct(), store));
+            .apply(
+                new AggregateOptions(call.arguments(), call.sortKeys(), call.isDistinct(), store));
     return call.isDistinct()
         ? new DistinctAccumulator(accumulator, getTypes(getInputs(call)))
         : accumulator;

@@ -1,5 +1,7 @@
 package io.crossdock.execution.aggregate;
 
+import io.crossdock.execution.aggregate.accumulator.Accumulator;
+import io.crossdock.execution.aggregate.accumulator.StateWords;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;

@@ -1,5 +1,6 @@
 package io.crossdock.execution.aggregate;
 
+import io.crossdock.execution.aggregate.accumulator.Accumulator;
 import io.crossdock.execution.hash.GroupTable;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;

@@ -1,8 +1,8 @@
 package io.crossdock.execution.window;
 
-import io.crossdock.execution.aggregate.Accumulator;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.aggregate.AggregateSignature;
+import io.crossdock.execution.aggregate.accumulator.Accumulator;
 import io.crossdock.execution.expression.Evaluator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.WindowCall;

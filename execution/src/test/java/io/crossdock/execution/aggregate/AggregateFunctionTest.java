@@ -3,6 +3,7 @@ package io.crossdock.execution.aggregate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossdock.execution.aggregate.sum.BinnedSumAccumulator;
 import io.crossdock.execution.testing.PlanRunner;
 import io.crossdock.execution.testing.TestContext;
 import io.crossdock.execution.testing.TestRows;

@@ -1,9 +1,0 @@
-package io.crossdock.execution.aggregate;
-
-import io.crossdock.vector.FlatVector;
-
-/** A sum from which an average can be computed. */
-interface SumAccumulator extends Accumulator {
-  /** Appends the sum of a non-empty group divided by {@code rowCount}. */
-  void appendAverage(int groupId, long rowCount, FlatVector results);
-}

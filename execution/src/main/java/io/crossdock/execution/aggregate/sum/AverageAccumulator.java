@@ -1,0 +1,38 @@
+package io.crossdock.execution.aggregate.sum;
+
+import io.crossdock.execution.aggregate.accumulator.CompositeAccumulator;
+import io.crossdock.execution.aggregate.accumulator.CountAccumulator;
+import io.crossdock.execution.aggregate.accumulator.StateWords;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.FlatVector;
+import java.util.List;
+
+/** {@code avg}. The state is the count and then the state of the sum. */
+public final class AverageAccumulator extends CompositeAccumulator {
+  private final CountAccumulator counts;
+  private final SumAccumulator sums;
+
+  public AverageAccumulator(SumAccumulator sums, int sumStateColumnCount, StateWords store) {
+    counts = addPart(new CountAccumulator(store), 1);
+    this.sums = addPart(sums, sumStateColumnCount);
+  }
+
+  @Override
+  public void addRows(int[] groupIds, List<? extends ColumnVector> arguments, int rowCount) {
+    counts.addRows(groupIds, arguments, rowCount);
+    sums.addRows(groupIds, arguments, rowCount);
+  }
+
+  @Override
+  public void readResults(int[] groupIds, int count, FlatVector results) {
+    results.clear();
+    for (int i = 0; i < count; i++) {
+      long rowCount = counts.getCount(groupIds[i]);
+      if (rowCount == 0) {
+        results.appendNull();
+      } else {
+        sums.appendAverage(groupIds[i], rowCount, results);
+      }
+    }
+  }
+}

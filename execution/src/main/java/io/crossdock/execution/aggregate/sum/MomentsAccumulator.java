@@ -1,0 +1,195 @@
+package io.crossdock.execution.aggregate.sum;
+
+import io.crossdock.execution.aggregate.accumulator.CompositeAccumulator;
+import io.crossdock.execution.aggregate.accumulator.CountAccumulator;
+import io.crossdock.execution.aggregate.accumulator.NonNullRows;
+import io.crossdock.execution.aggregate.accumulator.StateWords;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
+import io.crossdock.vector.DoubleVector;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.Int128Vector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Variance, covariance and regression from power sums. Welford's method depends on the order of
+ * rows. Here each product is split exactly into two doubles and summed in 160 or more bits, so the
+ * final subtraction loses no significant digits.
+ */
+public final class MomentsAccumulator extends CompositeAccumulator {
+  private static final int BIN_COUNT = 5;
+
+  private final Moments.Statistic statistic;
+  private final int scale;
+
+  private final int xIndex;
+  private final int yIndex;
+  private final MomentEstimator estimator;
+  private final CountAccumulator counts = addPart(new CountAccumulator(new StateWords()), 1);
+
+  /** The sums of x and x², and for two arguments those of y, y² and xy. */
+  private final BinnedSumAccumulator[] sums;
+
+  private final NonNullRows rows = new NonNullRows();
+
+  /** One argument can be of any number type; two, which are (y, x), are DOUBLE. */
+  public MomentsAccumulator(
+      String name, List<DataType> argumentTypes, Moments.Statistic statistic) {
+    this.statistic = statistic;
+    scale = argumentTypes.getFirst().scale();
+    if (statistic instanceof Moments.MarginalStatistic marginal) {
+      // Reading one argument as both x and y keeps a NaN in the other from affecting the result.
+      xIndex = marginal.argumentIndex();
+      yIndex = xIndex;
+    } else {
+      xIndex = argumentTypes.size() - 1;
+      yIndex = 0;
+    }
+    sums = new BinnedSumAccumulator[getSumCount(argumentTypes.size())];
+    for (int i = 0; i < sums.length; i++) {
+      sums[i] = addPart(new BinnedSumAccumulator(BIN_COUNT), BIN_COUNT + 1);
+    }
+    estimator = new MomentEstimator(name, sums);
+  }
+
+  public static List<DataType> getStateTypes(int argumentCount) {
+    List<DataType> types = new ArrayList<>(List.of(DataType.BIGINT));
+    for (int i = 0; i < getSumCount(argumentCount); i++) {
+      types.addAll(BinnedSumAccumulator.getStateTypes(BIN_COUNT));
+    }
+    return types;
+  }
+
+  private static int getSumCount(int argumentCount) {
+    return argumentCount == 1 ? 2 : 5;
+  }
+
+  @Override
+  public void addRows(int[] groupIds, List<? extends ColumnVector> arguments, int rowCount) {
+    int count = rows.load(groupIds, arguments, rowCount).getRowCount();
+    int[] groups = rows.getGroupIds();
+    counts.addRows(groups, List.of(), count);
+    FlatVector xs = rows.getColumn(xIndex);
+    for (int row = 0; row < count; row++) {
+      if (arguments.size() == 2) {
+        double y = rows.getColumn(yIndex).getDouble(row);
+        sums[2].addValue(groups[row], y);
+        addProduct(sums[3], groups[row], y, y);
+        addProduct(sums[4], groups[row], xs.getDouble(row), y);
+      }
+      if (xs instanceof DoubleVector doubles) {
+        addSplitValue(groups[row], doubles.getDouble(row), 0);
+      } else if (xs instanceof Int128Vector wide) {
+        addInteger(groups[row], wide.getHighs()[row], wide.getLows()[row]);
+      } else {
+        addInteger(groups[row], xs.getLong(row) >> 63, xs.getLong(row));
+      }
+    }
+  }
+
+  private void addInteger(int groupId, long high, long low) {
+    if (high == low >> 53) {
+      addSplitValue(groupId, (double) low, 0);
+    } else {
+      BigInteger value = Decimals.toBigInteger(high, low);
+      double head = value.doubleValue();
+      addSplitValue(
+          groupId, head, value.subtract(new BigDecimal(head).toBigInteger()).doubleValue());
+    }
+  }
+
+  /** Adds the value {@code head + tail} as x. */
+  private void addSplitValue(int groupId, double head, double tail) {
+    sums[0].addValue(groupId, head);
+    addProduct(sums[1], groupId, head, head);
+    if (tail != 0) {
+      sums[0].addValue(groupId, tail);
+      addProduct(sums[1], groupId, head, 2 * tail);
+      addProduct(sums[1], groupId, tail, tail);
+    }
+  }
+
+  private static void addProduct(BinnedSumAccumulator sum, int groupId, double left, double right) {
+    double product = left * right;
+    sum.addValue(groupId, product);
+    double error = Math.fma(left, right, -product);
+    if (error != 0 && Double.isFinite(product)) {
+      sum.addValue(groupId, error);
+    }
+  }
+
+  @Override
+  public void readResults(int[] groupIds, int count, FlatVector results) {
+    results.clear();
+    for (int i = 0; i < count; i++) {
+      int groupId = groupIds[i];
+      if (!sums[0].isFinite(groupId) || (sums.length > 2 && !sums[2].isFinite(groupId))) {
+        appendNonFinite(groupId, (DoubleVector) results);
+        continue;
+      }
+      if (results instanceof DoubleVector doubles) {
+        double estimate = estimator.estimateStatistic(groupId, (double) counts.getCount(groupId));
+        if (Double.isFinite(estimate)) {
+          doubles.appendDouble(estimate);
+          continue;
+        }
+      } else if (estimator.tryAppendNumeric(groupId, counts.getCount(groupId), scale, results)) {
+        continue;
+      }
+      BigDecimal value =
+          statistic.computeValue(readMoments(groupId, !(results instanceof DoubleVector)));
+      if (value == null) {
+        results.appendNull();
+      } else if (results instanceof DoubleVector doubles) {
+        ExactValues.appendFinite(doubles, value.doubleValue());
+      } else {
+        Decimals.appendBigDecimal(results, value);
+      }
+    }
+  }
+
+  /**
+   * A statistic of an infinite or NaN value is NaN, unless it is an average or the row count alone
+   * makes it undefined.
+   */
+  private void appendNonFinite(int groupId, DoubleVector results) {
+    long rowCount = counts.getCount(groupId);
+    BigDecimal one = BigDecimal.ONE;
+    if (statistic instanceof Moments.MarginalStatistic marginal && marginal.isAverage()) {
+      sums[0].appendAverage(groupId, rowCount, results);
+    } else if (statistic.computeValue(
+            new Moments(BigDecimal.valueOf(rowCount), one, one, one, one, one, false))
+        == null) {
+      results.appendNull();
+    } else {
+      results.appendDouble(Double.NaN);
+    }
+  }
+
+  private Moments readMoments(int groupId, boolean isNumeric) {
+    BigDecimal[] totals = new BigDecimal[getSumCount(2)];
+    for (int i = 0; i < totals.length; i++) {
+      if (i < sums.length && !sums[i].isFinite(groupId)) {
+        throw Decimals.createOverflow(DataType.DOUBLE);
+      }
+      totals[i] = i < sums.length ? sums[i].getTotal(groupId) : BigDecimal.ZERO;
+    }
+    BigDecimal count = BigDecimal.valueOf(counts.getCount(groupId));
+    return new Moments(
+        count,
+        totals[0],
+        totals[2],
+        count
+            .multiply(totals[1])
+            .subtract(totals[0].pow(2))
+            .max(BigDecimal.ZERO)
+            .movePointLeft(2 * scale),
+        count.multiply(totals[3]).subtract(totals[2].pow(2)).max(BigDecimal.ZERO),
+        count.multiply(totals[4]).subtract(totals[0].multiply(totals[2])),
+        isNumeric);
+  }
+}

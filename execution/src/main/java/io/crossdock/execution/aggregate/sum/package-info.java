@@ -1,0 +1,2 @@
+/** Sums, and the averages and statistical moments that are computed from sums. */
+package io.crossdock.execution.aggregate.sum;
