@@ -10,7 +10,7 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.optimizer.Optimizer;
-import io.crossdock.sql.optimizer.OptimizerSettings;
+import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue.LongValue;
 import java.util.List;

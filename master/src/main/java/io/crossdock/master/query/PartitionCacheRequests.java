@@ -5,7 +5,7 @@ import com.google.common.collect.Maps;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.PlanNode.TableScan;
 import io.crossdock.plan.ScanPlanner;
-import io.crossdock.sql.optimizer.PartitionCacheAdvisor;
+import io.crossdock.sql.optimizer.stage.PartitionCacheAdvisor;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

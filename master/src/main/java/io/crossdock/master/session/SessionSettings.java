@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import io.crossdock.sql.Statement;
-import io.crossdock.sql.optimizer.Rewrite;
+import io.crossdock.sql.optimizer.settings.Rewrite;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;

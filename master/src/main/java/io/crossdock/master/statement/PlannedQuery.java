@@ -15,7 +15,7 @@ import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.SqlPlanner;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.optimizer.Optimizer;
-import io.crossdock.sql.optimizer.OptimizerSettings;
+import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.storage.Defence;
 import java.util.List;
 import java.util.Optional;

@@ -26,7 +26,7 @@ import io.crossdock.sql.SqlPlanner;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.sql.optimizer.Optimizer;
-import io.crossdock.sql.optimizer.OptimizerSettings;
+import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.stream.StreamPlanner;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;

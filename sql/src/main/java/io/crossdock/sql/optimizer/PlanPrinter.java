@@ -40,6 +40,7 @@ import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.Stage;
+import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.text.ValueText;

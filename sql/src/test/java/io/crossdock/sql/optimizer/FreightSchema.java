@@ -19,6 +19,8 @@ import io.crossdock.sql.Relation;
 import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.SqlParser;
 import io.crossdock.sql.SqlPlanner;
+import io.crossdock.sql.optimizer.settings.OptimizerSettings;
+import io.crossdock.sql.optimizer.stage.PartitionCacheAdvisor;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Intervals;
 import io.crossdock.vector.ScalarValue;

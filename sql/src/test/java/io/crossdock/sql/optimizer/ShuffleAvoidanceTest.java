@@ -3,6 +3,8 @@ package io.crossdock.sql.optimizer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.PlanNode.TableScan;
+import io.crossdock.sql.optimizer.settings.OptimizerSettings;
+import io.crossdock.sql.optimizer.stage.PartitionCacheAdvisor;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

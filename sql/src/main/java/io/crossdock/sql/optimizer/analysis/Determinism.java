@@ -1,0 +1,76 @@
+package io.crossdock.sql.optimizer.analysis;
+
+import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.PlanNode.Aggregate;
+import io.crossdock.plan.PlanNode.Assignment;
+import io.crossdock.plan.PlanNode.ExchangeRead;
+import io.crossdock.plan.PlanNode.Expand;
+import io.crossdock.plan.PlanNode.Filter;
+import io.crossdock.plan.PlanNode.Join;
+import io.crossdock.plan.PlanNode.Limit;
+import io.crossdock.plan.PlanNode.Project;
+import io.crossdock.plan.PlanNode.Sort;
+import io.crossdock.plan.PlanNode.TableScan;
+import io.crossdock.plan.PlanNode.TableWrite;
+import io.crossdock.plan.PlanNode.TimeWindow;
+import io.crossdock.plan.PlanNode.TopN;
+import io.crossdock.plan.PlanNode.UnionAll;
+import io.crossdock.plan.PlanNode.Unnest;
+import io.crossdock.plan.PlanNode.Values;
+import io.crossdock.plan.PlanNode.Window;
+import java.util.List;
+
+/**
+ * Decides whether two runs of a fragment on the same input rows can give different rows. The order
+ * in which exchanges and scans deliver rows is not fixed. Sorts and window functions are
+ * determinate, because they break ties on the remaining columns.
+ */
+public final class Determinism {
+  private Determinism() {}
+
+  public static boolean isIndeterminate(PlanNode node) {
+    boolean isIndeterminate =
+        switch (node) {
+          case Limit limit -> !(limit.input() instanceof TopN || limit.input() instanceof Sort);
+          case Aggregate aggregate ->
+              aggregate.calls().stream()
+                  .anyMatch(call -> !AggregateRegistry.resolve(call).isMergeable());
+          default -> hasVolatileCall(node);
+        };
+    return isIndeterminate || node.getInputs().stream().anyMatch(Determinism::isIndeterminate);
+  }
+
+  /** Returns true if an expression of {@code node} itself has a function such as random(). */
+  public static boolean hasVolatileCall(PlanNode node) {
+    return switch (node) {
+      case Filter filter -> hasVolatileCall(List.of(filter.predicate()));
+      case Join join -> hasVolatileCall(Expressions.splitConjuncts(join.filter()));
+      case Project project ->
+          hasVolatileCall(project.assignments().stream().map(Assignment::expression).toList());
+      case Expand expand -> expand.projections().stream().anyMatch(Determinism::hasVolatileCall);
+      case Unnest unnest -> hasVolatileCall(unnest.arrays());
+      case TableScan _,
+          ExchangeRead _,
+          Values _,
+          PlanNode.Materialize _,
+          PlanNode.Barrier _,
+          Aggregate _,
+          Limit _,
+          Sort _,
+          TopN _,
+          Window _,
+          UnionAll _,
+          TimeWindow _,
+          TableWrite _ ->
+          false;
+    };
+  }
+
+  private static boolean hasVolatileCall(List<Expression> expressions) {
+    return !expressions.stream().allMatch(FunctionRegistry::isDeterministic);
+  }
+}

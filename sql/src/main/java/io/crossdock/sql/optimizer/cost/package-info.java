@@ -1,0 +1,2 @@
+/** Estimates of cardinality, selectivity and cost. */
+package io.crossdock.sql.optimizer.cost;

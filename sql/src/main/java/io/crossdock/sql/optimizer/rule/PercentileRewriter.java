@@ -1,0 +1,186 @@
+package io.crossdock.sql.optimizer.rule;
+
+import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.plan.AggregateCall;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.PlanNode.Aggregate;
+import io.crossdock.plan.PlanNode.Assignment;
+import io.crossdock.plan.SortKey;
+import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
+import io.crossdock.sql.optimizer.settings.OptimizerSettings;
+import io.crossdock.sql.optimizer.settings.Rewrite;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.PhysicalType;
+import io.crossdock.vector.ScalarValue;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans percentiles with constant fractions. Fixed-width values that fit in memory are collected in
+ * a mergeable aggregate. Others use {@link PercentileWindows}, which spill.
+ */
+public final class PercentileRewriter {
+  /** Arrays that grow need five times their contents, and other jobs share the pool. */
+  private static final int POOL_BYTES_PER_VALUE = 16 * Long.BYTES;
+
+  private static final double ESTIMATE_MARGIN = 10;
+  private static final Set<PhysicalType> SELECTABLE_TYPES =
+      Set.of(PhysicalType.INT, PhysicalType.LONG, PhysicalType.DOUBLE);
+
+  /** The ordered values that one or more percentiles read. */
+  record Input(SortKey order, @Nullable Column filter) {}
+
+  /** One scalar result. */
+  record Percentile(Column output, String name, Literal fraction) {
+    boolean isContinuous() {
+      return name.equals("percentile_cont");
+    }
+  }
+
+  private final CardinalityEstimator estimator;
+  private final OptimizerSettings settings;
+  private final IdAllocator ids;
+
+  public PercentileRewriter(
+      CardinalityEstimator estimator, OptimizerSettings settings, IdAllocator ids) {
+    this.estimator = estimator;
+    this.settings = settings;
+    this.ids = ids;
+  }
+
+  /** Returns true if the states of {@code aggregate} are as large as its input. */
+  public static boolean collectsValues(Aggregate aggregate) {
+    return aggregate.calls().stream()
+        .anyMatch(call -> call.name().equals(AggregateRegistry.SELECT_PERCENTILES));
+  }
+
+  public PlanNode rewritePlan(PlanNode plan) {
+    PlanNode node = Plans.mapChangedInputs(plan, this::rewritePlan);
+    if (!(node instanceof Aggregate aggregate)) {
+      return node;
+    }
+    List<AggregateCall> calls = new ArrayList<>();
+    Map<Input, List<Percentile>> percentiles = new LinkedHashMap<>();
+    List<Assignment> arrays = new ArrayList<>();
+    for (AggregateCall call : aggregate.calls()) {
+      List<Percentile> parts = splitCall(call, arrays);
+      if (parts.isEmpty()) {
+        calls.add(call);
+      } else {
+        percentiles
+            .computeIfAbsent(
+                new Input(call.sortKeys().getFirst(), call.filter()), _ -> new ArrayList<>())
+            .addAll(parts);
+      }
+    }
+    if (percentiles.isEmpty()) {
+      return node;
+    }
+    boolean allowsSelection =
+        settings.isEnabled(Rewrite.PERCENTILE_SELECTION)
+            && fitsMemory(aggregate.input(), percentiles.size());
+    PercentileWindows windows =
+        new PercentileWindows(aggregate.input(), aggregate.groupKeys(), ids);
+    List<Assignment> elements = new ArrayList<>();
+    percentiles.forEach((input, parts) -> {
+      if (allowsSelection
+          && SELECTABLE_TYPES.contains(input.order().column().type().getPhysicalType())) {
+        calls.add(createSelection(input, parts, elements));
+      } else {
+        calls.addAll(windows.createCalls(input, parts));
+      }
+    });
+    PlanNode result =
+        new Aggregate(windows.getNode(), aggregate.groupKeys(), calls, aggregate.step());
+    return Plans.selectColumns(
+        Plans.addColumns(Plans.addColumns(result, elements), arrays), aggregate.getOutputColumns());
+  }
+
+  /** The selectivity of a filter is often underestimated, but the size of a table is known. */
+  private boolean fitsMemory(PlanNode input, int columnCount) {
+    double estimate = estimator.getRowCount(input);
+    double rowCount =
+        Math.max(estimate, Math.min(ESTIMATE_MARGIN * estimate, estimator.countScannedRows(input)));
+    return rowCount * columnCount * POOL_BYTES_PER_VALUE <= (double) settings.workerMemoryBytes();
+  }
+
+  /**
+   * Returns one percentile per fraction, or none if {@code call} cannot be rewritten. Adds the
+   * result of an array of fractions to {@code arrays}.
+   */
+  private List<Percentile> splitCall(AggregateCall call, List<Assignment> arrays) {
+    if (!call.name().startsWith("percentile_")
+        || call.isDistinct()
+        || call.sortKeys().size() != 1
+        || !(call.arguments().getFirst() instanceof Literal fraction)) {
+      return List.of();
+    }
+    if (isValidFraction(fraction.value())) {
+      return List.of(new Percentile(call.output(), call.name(), fraction));
+    }
+    if (!(fraction.value() instanceof ScalarValue.ListValue(List<ScalarValue> fractions))
+        || fractions.isEmpty()
+        || !fractions.stream().allMatch(PercentileRewriter::isValidFraction)) {
+      return List.of();
+    }
+    DataType type = call.output().type().getElementType();
+    List<Percentile> parts =
+        fractions.stream()
+            .map(value ->
+                new Percentile(
+                    ids.createColumn(call.name(), type),
+                    call.name(),
+                    new Literal(DataType.DOUBLE, value)))
+            .toList();
+    List<Expression> elements = parts.stream().<Expression>map(Percentile::output).toList();
+    arrays.add(
+        new Assignment(
+            call.output(),
+            Expressions.selectIf(
+                new Expression.Not(new Expression.IsNull(elements.getFirst())),
+                FunctionRegistry.createCall("array", elements))));
+    return parts;
+  }
+
+  private static boolean isValidFraction(ScalarValue fraction) {
+    return fraction instanceof ScalarValue.DoubleValue(double value) && value >= 0 && value <= 1;
+  }
+
+  /** Adds the assignments that extract the results of {@code parts} to {@code elements}. */
+  private AggregateCall createSelection(
+      Input input, List<Percentile> parts, List<Assignment> elements) {
+    Column value = input.order().column();
+    Column array = ids.createColumn("percentiles", DataType.ofArray(value.type()));
+    List<Expression> arguments =
+        new ArrayList<>(List.of(value, Literal.ofBoolean(input.order().isAscending())));
+    for (int i = 0; i < parts.size(); i++) {
+      Percentile part = parts.get(i);
+      arguments.add(part.fraction());
+      arguments.add(Literal.ofBoolean(part.isContinuous()));
+      elements.add(
+          new Assignment(
+              part.output(),
+              FunctionRegistry.createCall(
+                  "subscript", List.of(array, Literal.ofLong(DataType.BIGINT, i + 1L)))));
+    }
+    return new AggregateCall(
+        array,
+        AggregateRegistry.SELECT_PERCENTILES,
+        arguments,
+        false,
+        input.filter(),
+        List.of(),
+        List.of());
+  }
+}
