@@ -44,7 +44,7 @@ import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.TransportConfig;
-import io.crossdock.sql.SqlPlanner;
+import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.IoScheduler;

@@ -5,7 +5,7 @@ import java.util.stream.Stream;
 
 /**
  * The text of a query whose syntax is valid, and the operations that its statement applies to the
- * result. Validation modifies a syntax tree, so {@link SqlPlanner} builds a new one for each plan.
+ * result. Validation modifies a syntax tree, so {@code SqlPlanner} builds a new one for each plan.
  *
  * @param isTableName true if {@code sql} is only the name of a relation, which the query reads
  */

@@ -29,7 +29,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.Response;
 import io.crossdock.sql.ParsedStatement;
-import io.crossdock.sql.SqlParser;
+import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;

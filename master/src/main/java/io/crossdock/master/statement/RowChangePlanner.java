@@ -21,7 +21,7 @@ import java.util.Set;
 final class RowChangePlanner {
   private RowChangePlanner() {}
 
-  /** {@code rows} is a result of {@link io.crossdock.sql.SqlPlanner#planRowChange}. */
+  /** {@code rows} is a result of {@link io.crossdock.sql.api.SqlPlanner#planRowChange}. */
   static JobPlan planJob(PlannedQuery rows, WriteTarget target, StatementScope scope) {
     PlanNode input = rows.logical().root();
     List<Column> columns = input.getOutputColumns();

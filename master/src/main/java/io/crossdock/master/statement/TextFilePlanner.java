@@ -11,7 +11,7 @@ import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.sql.SqlParser;
+import io.crossdock.sql.api.SqlParser;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;

@@ -19,7 +19,7 @@ import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Relation;
 import io.crossdock.sql.RelationResolver;
-import io.crossdock.sql.SqlPlanner;
+import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ScalarValue.LongValue;

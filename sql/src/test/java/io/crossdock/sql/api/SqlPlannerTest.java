@@ -1,4 +1,4 @@
-package io.crossdock.sql;
+package io.crossdock.sql.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +10,11 @@ import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.LogicalPlan;
+import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Relation;
+import io.crossdock.sql.RelationResolver;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;

@@ -1,9 +1,13 @@
-package io.crossdock.sql;
+package io.crossdock.sql.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.plan.table.TypeModifier;
+import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import java.util.List;

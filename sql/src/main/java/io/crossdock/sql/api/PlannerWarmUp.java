@@ -1,4 +1,4 @@
-package io.crossdock.sql;
+package io.crossdock.sql.api;
 
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
@@ -9,6 +9,10 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.LogicalPlan;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Relation;
+import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.optimizer.Optimizer;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.vector.DataType;

@@ -1,10 +1,15 @@
-package io.crossdock.sql;
+package io.crossdock.sql.api;
 
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.LogicalPlan;
+import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.RelationResolver;
+import io.crossdock.sql.Statement;
 import io.crossdock.sql.conversion.QueryConverter;
 import io.crossdock.sql.validation.QueryAnalyzer;
 import io.crossdock.vector.DataType;

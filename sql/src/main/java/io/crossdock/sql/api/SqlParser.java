@@ -1,5 +1,9 @@
-package io.crossdock.sql;
+package io.crossdock.sql.api;
 
+import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
 import io.crossdock.sql.parser.TextParser;
 import java.util.List;
 

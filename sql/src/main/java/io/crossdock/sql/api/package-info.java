@@ -1,0 +1,2 @@
+/** The entry points that parse and plan SQL text. */
+package io.crossdock.sql.api;
