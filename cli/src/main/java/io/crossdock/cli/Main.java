@@ -2,6 +2,7 @@ package io.crossdock.cli;
 
 import com.google.common.io.Resources;
 import io.crossdock.cli.cluster.ClusterCommand;
+import io.crossdock.cli.command.CommandException;
 import io.crossdock.cli.node.MasterCommand;
 import io.crossdock.cli.node.WorkerCommand;
 import io.crossdock.cli.shell.SqlCommand;

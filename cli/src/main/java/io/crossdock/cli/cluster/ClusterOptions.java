@@ -2,9 +2,9 @@ package io.crossdock.cli.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.crossdock.cli.ByteSizeConverter;
-import io.crossdock.cli.CommandException;
 import io.crossdock.cli.cluster.ClusterSpec.BlobStoreKind;
+import io.crossdock.cli.command.ByteSizeConverter;
+import io.crossdock.cli.command.CommandException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;

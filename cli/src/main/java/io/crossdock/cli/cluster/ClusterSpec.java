@@ -3,7 +3,7 @@ package io.crossdock.cli.cluster;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import io.crossdock.cli.CommandException;
+import io.crossdock.cli.command.CommandException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.crossdock.cli.cluster;
 
-import io.crossdock.cli.CommandException;
+import io.crossdock.cli.command.CommandException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

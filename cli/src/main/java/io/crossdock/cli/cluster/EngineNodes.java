@@ -1,6 +1,5 @@
 package io.crossdock.cli.cluster;
 
-import io.crossdock.cli.Main;
 import io.crossdock.cli.cluster.ClusterDirectory.Secret;
 import java.io.IOException;
 import java.net.URI;
@@ -18,6 +17,8 @@ import java.util.stream.Stream;
 
 /** Runs the masters and workers of a local cluster. */
 final class EngineNodes {
+  private static final String MAIN_CLASS_NAME = "io.crossdock.cli.Main";
+
   /** In a heap up to this size G1 marks continuously, and a full collection is short anyway. */
   private static final long MAX_PARALLEL_GC_HEAP_BYTES = 768L << 20;
 
@@ -144,7 +145,7 @@ final class EngineNodes {
         Programs.buildJavaCommand(
             jvmOptions,
             directory.getLibraryDirectory("cli"),
-            Main.class.getName(),
+            MAIN_CLASS_NAME,
             node.role().getLabel(),
             "--config",
             directory.getConfigFile(node).toString()));

@@ -2,7 +2,7 @@ package io.crossdock.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.crossdock.cli.CommandException;
+import io.crossdock.cli.command.CommandException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;

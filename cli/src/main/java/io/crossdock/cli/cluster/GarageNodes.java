@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.net.InetAddresses;
-import io.crossdock.cli.CommandException;
 import io.crossdock.cli.cluster.ClusterDirectory.Secret;
+import io.crossdock.cli.command.CommandException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;

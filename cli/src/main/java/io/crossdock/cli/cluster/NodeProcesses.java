@@ -3,7 +3,7 @@ package io.crossdock.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
-import io.crossdock.cli.CommandException;
+import io.crossdock.cli.command.CommandException;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;

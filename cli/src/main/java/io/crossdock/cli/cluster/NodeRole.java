@@ -1,6 +1,6 @@
 package io.crossdock.cli.cluster;
 
-import io.crossdock.cli.CommandException;
+import io.crossdock.cli.command.CommandException;
 import java.util.Arrays;
 
 /** The kinds of process in a local cluster, in the order in which they are stopped. */

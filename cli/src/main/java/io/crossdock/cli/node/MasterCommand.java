@@ -1,6 +1,6 @@
 package io.crossdock.cli.node;
 
-import io.crossdock.cli.CommandException;
+import io.crossdock.cli.command.CommandException;
 import io.crossdock.frontend.http.MasterHealth;
 import io.crossdock.frontend.http.WebServer;
 import io.crossdock.frontend.postgres.PostgresServer;

@@ -2,7 +2,7 @@ package io.crossdock.cli.node;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.crossdock.cli.CommandException;
+import io.crossdock.cli.command.CommandException;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.S3Config;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.crossdock.cli.node;
 
-import io.crossdock.cli.CommandException;
+import io.crossdock.cli.command.CommandException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package io.crossdock.cli.node;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.crossdock.cli.ByteSizeConverter;
+import io.crossdock.cli.command.ByteSizeConverter;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.worker.WorkerServer;
 import io.crossdock.worker.context.WorkerConfig;

@@ -2,7 +2,7 @@ package io.crossdock.cli.shell;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.crossdock.cli.CommandException;
+import io.crossdock.cli.command.CommandException;
 import io.crossdock.master.session.SessionFactory;
 import java.net.URLEncoder;
 import java.sql.Connection;

@@ -2,8 +2,8 @@ package io.crossdock.cli.shell;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.crossdock.cli.CommandException;
 import io.crossdock.cli.cluster.ClusterEnvironment;
+import io.crossdock.cli.command.CommandException;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Files;

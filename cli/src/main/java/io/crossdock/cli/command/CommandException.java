@@ -1,4 +1,4 @@
-package io.crossdock.cli;
+package io.crossdock.cli.command;
 
 /** A failure that the user can correct. The command prints the message without a stack trace. */
 public final class CommandException extends RuntimeException {

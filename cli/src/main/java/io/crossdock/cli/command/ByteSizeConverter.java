@@ -1,4 +1,4 @@
-package io.crossdock.cli;
+package io.crossdock.cli.command;
 
 import java.util.Locale;
 import java.util.regex.Matcher;
