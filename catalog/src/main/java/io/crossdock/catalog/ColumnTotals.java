@@ -3,7 +3,7 @@ package io.crossdock.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
-import io.crossdock.parquet.pruning.ColumnBounds;
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.vector.ScalarValue;
 import java.nio.ByteBuffer;
 import java.util.Base64;

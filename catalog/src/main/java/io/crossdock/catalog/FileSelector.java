@@ -2,7 +2,7 @@ package io.crossdock.catalog;
 
 import com.google.common.collect.Iterables;
 import com.google.common.math.IntMath;
-import io.crossdock.parquet.pruning.ColumnBounds;
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.pruning.StatisticsFilter;
 import io.crossdock.parquet.pruning.StatisticsFilter.EqualityConstraint;
 import io.crossdock.plan.Column;

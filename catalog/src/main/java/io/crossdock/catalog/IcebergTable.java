@@ -5,7 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
-import io.crossdock.parquet.pruning.ColumnBounds;
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.FileBuckets;
 import io.crossdock.plan.KeyBounds;

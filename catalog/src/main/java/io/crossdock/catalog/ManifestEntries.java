@@ -2,7 +2,7 @@ package io.crossdock.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.parquet.pruning.ColumnBounds;
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.vector.ScalarValue;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package io.crossdock.catalog;
 
 import com.google.common.base.Suppliers;
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
-import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.parquet.pruning.StatisticsFilter;
 import io.crossdock.parquet.read.StatisticsDecoder;
 import io.crossdock.plan.Column;

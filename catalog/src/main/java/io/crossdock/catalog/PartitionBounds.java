@@ -1,6 +1,6 @@
 package io.crossdock.catalog;
 
-import io.crossdock.parquet.pruning.ColumnBounds;
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ScalarValue.LongValue;
 import io.crossdock.vector.ValueOrder;

@@ -1,9 +1,9 @@
 package io.crossdock.catalog;
 
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
-import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;

@@ -1,6 +1,6 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.parquet.pruning.ColumnBounds;
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.pruning.StatisticsFilter.Match;
 import io.crossdock.plan.PlanNode.ScanColumn;
 import io.crossdock.vector.ColumnVector;

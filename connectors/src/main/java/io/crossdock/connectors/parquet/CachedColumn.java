@@ -1,6 +1,6 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.parquet.pruning.ColumnBounds;
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.read.ColumnReader;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;

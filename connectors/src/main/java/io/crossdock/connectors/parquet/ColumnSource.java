@@ -1,7 +1,7 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.format.ParquetField;
-import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.parquet.read.ColumnReader;
 import io.crossdock.parquet.read.FieldReader;
 import io.crossdock.plan.table.TableColumn;

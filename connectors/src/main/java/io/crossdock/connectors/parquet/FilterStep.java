@@ -3,7 +3,7 @@ package io.crossdock.connectors.parquet;
 import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.join.RuntimeFilter;
-import io.crossdock.parquet.pruning.ColumnBounds;
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.pruning.StatisticsFilter;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;

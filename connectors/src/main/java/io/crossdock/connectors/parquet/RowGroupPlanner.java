@@ -1,13 +1,13 @@
 package io.crossdock.connectors.parquet;
 
 import io.crossdock.connectors.cache.Section;
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
 import io.crossdock.parquet.format.PlainValues;
 import io.crossdock.parquet.format.XxHash64;
 import io.crossdock.parquet.pruning.ByteRange;
-import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.parquet.pruning.PageIndex;
 import io.crossdock.parquet.pruning.StatisticsFilter;
 import io.crossdock.parquet.pruning.StatisticsFilter.EqualityConstraint;

@@ -1,12 +1,12 @@
 package io.crossdock.connectors.parquet;
 
 import io.crossdock.connectors.cache.Blob;
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
 import io.crossdock.parquet.format.ParquetFormatException;
-import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.parquet.pruning.PageIndex;
 import io.crossdock.parquet.read.FieldReader;
 import io.crossdock.parquet.read.StatisticsDecoder;

@@ -1,5 +1,6 @@
 package io.crossdock.parquet.pruning;
 
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;

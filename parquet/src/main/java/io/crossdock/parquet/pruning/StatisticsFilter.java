@@ -1,5 +1,6 @@
 package io.crossdock.parquet.pruning;
 
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;

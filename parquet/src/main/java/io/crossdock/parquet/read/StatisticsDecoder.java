@@ -1,10 +1,10 @@
 package io.crossdock.parquet.read;
 
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.format.HybridCalendar;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.LeafColumn.Representation;
 import io.crossdock.parquet.format.ParquetFormatException;
-import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Intervals;
 import io.crossdock.vector.QueryException;

@@ -5,6 +5,7 @@ import static io.crossdock.plan.ComparisonOperator.GREATER;
 import static io.crossdock.plan.ComparisonOperator.LESS_OR_EQUAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.pruning.StatisticsFilter.Match;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;

@@ -2,8 +2,8 @@ package io.crossdock.parquet.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.format.LeafColumn;
-import io.crossdock.parquet.pruning.ColumnBounds;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ValueOrder;

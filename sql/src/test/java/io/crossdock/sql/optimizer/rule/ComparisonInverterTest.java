@@ -3,7 +3,7 @@ package io.crossdock.sql.optimizer.rule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.execution.expression.ConstantFolder;
-import io.crossdock.parquet.pruning.ColumnBounds;
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.pruning.StatisticsFilter;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;

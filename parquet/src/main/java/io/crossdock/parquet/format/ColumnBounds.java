@@ -1,4 +1,4 @@
-package io.crossdock.parquet.pruning;
+package io.crossdock.parquet.format;
 
 import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.vector.DataType;
