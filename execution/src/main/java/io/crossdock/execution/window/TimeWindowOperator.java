@@ -1,6 +1,8 @@
-package io.crossdock.execution.operator;
+package io.crossdock.execution.window;
 
 import io.crossdock.execution.hash.IntegerColumns;
+import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.execution.operator.TransformOperator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.LongVector;
