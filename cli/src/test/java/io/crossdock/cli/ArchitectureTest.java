@@ -11,6 +11,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import io.crossdock.execution.aggregate.accumulator.Accumulator;
 import io.crossdock.execution.hash.GroupTable;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The module boundaries of docs/architecture.md. */
@@ -19,6 +20,8 @@ final class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("io.crossdock");
+  private static final List<String> MODULES_WITH_PACKAGE_CYCLES =
+      List.of("bench", "master", "plan", "vector");
 
   @Test
   void modulesHaveNoCycles() {
@@ -26,10 +29,14 @@ final class ArchitectureTest {
   }
 
   @Test
-  void workerPackagesHaveNoCycles() {
+  void packagesHaveNoCycles() {
     slices()
         .matching("io.crossdock.(**)")
-        .that(describe("are in the worker", slice -> slice.getNamePart(1).startsWith("worker")))
+        .that(
+            describe(
+                "are outside " + MODULES_WITH_PACKAGE_CYCLES,
+                slice ->
+                    !MODULES_WITH_PACKAGE_CYCLES.contains(slice.getNamePart(1).split("[.]", 2)[0])))
         .should()
         .beFreeOfCycles()
         .check(CLASSES);
