@@ -18,6 +18,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 
 ## Masters and transactions
 
+- [Stages of finished jobs, and progress of running ones](finished-stages.md)
 - [The metadata log and the guard against lost disks](metadata-log.md)
 - [Linearizable reads without a lease](linearizable-reads.md)
 - [Binding staged changes to objects](transaction-bindings.md)

@@ -59,5 +59,5 @@ export function renderStages(stageRows, tasks) {
     ['Spilled', formatSpilledBytes, 'number'],
     ['CPU', formatCpuTime, 'number cpu'],
     ['Elapsed', stage => formatMillis(stage.elapsed_ms), 'number'],
-  ], 'No stages: the job has run no task, its stages have expired, or your role may not see them.');
+  ], 'No stages: the job has run no task, its stages have expired, or your role may not see them. The SELECT of a durable job is listed as a job of its own.');
 }

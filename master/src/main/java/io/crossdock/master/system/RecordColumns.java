@@ -3,16 +3,30 @@ package io.crossdock.master.system;
 import com.google.common.base.CaseFormat;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
+import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Maps the records of a {@link SystemTable} to columns and values. */
 final class RecordColumns {
+  /** {@link Class#getRecordComponents} creates new objects on each call. */
+  private static final ClassValue<List<Method>> ACCESSORS =
+      new ClassValue<>() {
+        @Override
+        protected List<Method> computeValue(Class<?> rowType) {
+          List<Method> accessors =
+              Stream.of(rowType.getRecordComponents()).map(RecordComponent::getAccessor).toList();
+          accessors.forEach(accessor -> accessor.setAccessible(true));
+          return accessors;
+        }
+      };
+
   private RecordColumns() {}
 
   static List<DataType.Field> getColumns(Class<?> rowType) {
@@ -30,8 +44,8 @@ final class RecordColumns {
 
   static List<ScalarValue> getValues(Record row) {
     List<ScalarValue> values = new ArrayList<>();
-    for (RecordComponent component : row.getClass().getRecordComponents()) {
-      switch (readComponent(row, component)) {
+    for (Method accessor : ACCESSORS.get(row.getClass())) {
+      switch (readComponent(row, accessor)) {
         case null -> values.add(ScalarValue.ofNull());
         case Record nested -> values.addAll(getValues(nested));
         case Boolean value -> values.add(new ScalarValue.BooleanValue(value));
@@ -46,12 +60,11 @@ final class RecordColumns {
     return values;
   }
 
-  private static @Nullable Object readComponent(Record row, RecordComponent component) {
+  private static @Nullable Object readComponent(Record row, Method accessor) {
     try {
-      component.getAccessor().setAccessible(true);
-      return component.getAccessor().invoke(row);
+      return accessor.invoke(row);
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot read " + component, e);
+      throw new LinkageError("cannot read " + accessor, e);
     }
   }
 
