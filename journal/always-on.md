@@ -59,7 +59,21 @@ if they are far below the limit.
 
 ## The hour
 
-Two ratios missed the limit; [performance](../docs/performance.md) has all of them.
+The always-on run has 3.6 million events over 32 days of event time, 26.9 million final groups, 1,780 checkpoints and 8,824
+statements. 27 events changed a window that was 30 days old, and freshness p99 was 2.5. **It exits with 1**, because two ratios
+exceed 1.5.
+
+| Largest value, or median time | Second quarter | Last quarter | Ratio |
+| --- | ---: | ---: | ---: |
+| Live heap of a worker, without its cache (MB) | 88 | 92 | 1.05 |
+| Live heap of a master (MB) | 78 | 86 | 1.11 |
+| Disk of a worker (MB) | 7.0 | 13.3 | **1.91** |
+| Disk of a master (MB) | 20 | 24 | 1.21 |
+| Disk of the broker (MB) | 234 | 234 | 1.00 |
+| Table metadata (MB) | 4.4 | 4.6 | 1.05 |
+| Files in the blob store, whose data grows from 435 to 806 MB | 1,165 | 1,294 | 1.11 |
+| Checkpoint | 0.103 | 0.164 | **1.59** |
+| Query on the recent windows of a view | 0.021 | 0.024 | 1.19 |
 
 - Worker disk: 7.0 MB against 13.3 MB. One sample is above 7.2 MB, in the minutes in which month-late events first reach merged
   ranges of 10 MB. Their parts stay on the local disk until they are cold.

@@ -80,3 +80,75 @@ other modules, and the runs do not separate the causes.
 Not built: Bloom filters, which would save most lookups of new keys (the backlog of `large-state` loads 99,000 to 124,000 shipments/s,
 limited by the one key group of the distinct view); a second exchange that spreads one group's distinct values over workers; and one
 segment for all key groups of a worker.
+
+## Equal values in different forms
+
+A query's `sum(DISTINCT x)` adds the minimum of `1.0` and `1.00`, or of `1 day` and `24 hours`. A view adds the first that arrives, and
+its accumulators cannot retract it. Recomputing the group would read its whole distinct set, so a view refuses such calls.
+`min`, `max` and `any_value` drop `DISTINCT` instead. Floating-point sums stay, because they return 0 for both zeros.
+
+## Idle stores
+
+Only a new run could start a merge, so an idle view kept whichever runs its last checkpoints had left. `StreamStateTest` timed out on
+its file count in one of two runs; the files were not preserved, so that cause is inferred. A store whose run count is unchanged for
+16 checkpoints now merges 3 or more runs. Each checkpoint of waiting admits a further 64th of a file, which bounds the cost for sporadic input.
+
+## CPU time by thread
+
+Seconds of CPU time in 25 s of `bench stream`, from `/proc`, in the side-by-side runs of [performance](../docs/performance.md#streams-alone).
+The first run of the trees lacked the merging of idle stores.
+
+| Threads | After about 60 s: ranges | Trees | After about 220 s: ranges | Trees |
+| --- | ---: | ---: | ---: | ---: |
+| Workers: tasks | 14.6 | 16.0 | 13.0 | 13.8 |
+| Workers: Kafka readers | 7.4 | 7.2 | 5.9 | 5.8 |
+| Workers: optimizing compiler | 8.0 | 11.0 | 1.4 | 2.5 |
+| Workers: I/O and RPC | 2.6 | 3.5 | 2.4 | 3.1 |
+| Workers: others, and threads that ended | 1.8 | 4.1 | 0.7 | 0.7 |
+| Masters | 8.8 | 8.7 | 6.0 | 5.9 |
+
+A target of 590,000 events per CPU-second allows 17 s in all, which the readers and tasks exceed by themselves. JSON decoding is a
+third of the stream tasks' samples, and the keyed tasks are half. The compiler has no dominant method: it compiled 844 in the second minute,
+and the largest took 4% of its time. In the masters, Iceberg commits have 17% of the Java samples and the benchmark's statements 15%.
+
+| Step | Measurement |
+| --- | --- |
+| A new key is searched only in the runs and key range from before the table was last emptied (kept) | Reading stored blocks had 9% of the Java samples of 2 GB workers. With 4 GB, the stream tasks still took 13% more than with ranges, as before: no measured gain |
+| No request for earliest offsets in lag reports; one timer for both transfer windows; direct comparison of wide decimals in Parquet statistics (kept) | Not measured separately; each was about 1% of the samples or less |
+| Polls of 2,048 or 512 records instead of 16,384 | 619 and 612 ns a record against 659 ns, in three bare consumers side by side. That is 1% of the total. Not kept |
+| `-XX:InlineSmallCode=1000 -XX:FreqInlineSize=120` | 248,000 events per CPU-second against 215,000 after a 45 s warm-up, because the optimizing compiler took half the time. Stream tasks took 28.2 s against 26.6 s, and queries 1.7 s against 1.4 s. Not kept: the gain ends with the warm-up, and the loss does not |
+
+## Figures of the ranges
+
+These precede the trees. The first table is from `6420d16`.
+
+400,000 events/s into the three freight views, on 4 workers of 4 cores of an otherwise idle 32-core AMD EPYC. The range is that of 3 runs of
+`bin/crossdock bench stream --seed 7 --warmup-seconds 45 --measured-seconds 60 --fault none`.
+
+| Measure | Result |
+| --- | --- |
+| Append to visible: p50, p99, maximum | 1.31 to 1.37 s, 2.30 to 2.37 s, 2.36 to 2.46 s |
+| Cores used by stream tasks | 0.47 to 0.53 |
+| Cores used by the worker processes, with Kafka clients, JIT compilation and the benchmark's queries | 1.07 to 1.23 |
+| Events per CPU-second of workers and masters | 257,000 to 294,000 |
+
+Recovery was timed on the same machine while other work kept its load average between 55 and 160, one run each.
+
+| Load | Fault | Time to the next completed checkpoint |
+| --- | --- | --- |
+| 400,000 events/s (`bench stream`) | Kill | 2.5 s |
+| 400,000 events/s (`bench stream --fault freeze`) | Freeze | 6.5 s |
+| 100,000 events/s, 1% late, a history sink, 512 MB workers (`bench stream --preset large --blob-store local --brokers 1`) | Kill | 1.9 s |
+
+```sh
+bin/crossdock bench stream --seed 2 --warmup-seconds 30 --measured-seconds 60 --fault none     # bd35ea6
+bin/crossdock bench stream --seed 2 --warmup-seconds 30 --measured-seconds 80 --fault freeze   # baseline
+```
+
+| 400,000 events/s into three views | No fault | One worker frozen |
+| --- | ---: | ---: |
+| Events per CPU-second of the master and worker processes | 258,000 | 242,000 |
+| Append to visible: p50; p99; maximum | 1.4; 2.4; 2.6 | 1.4; 6.7; 7.4 |
+| Freeze to the next checkpoint | | 6.3 |
+
+The CPU time includes the benchmark's polls and verification queries.
