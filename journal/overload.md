@@ -97,7 +97,7 @@ window, which holds back a client that stops reading, has no switch.
 
 **Partial recovery** reran 102 finished tasks after a worker loss, and rerunning every stage of the affected jobs reran
 2,453. Throughput then fell to 45% of normal instead of 80%. The full rollback and its switch, `partial_recovery`, were
-removed; `e8161582` is the last commit that has them.
+removed; `86b27377` is the last commit that has them.
 
 **Shuffle replication** reduced the lost outputs from 104 to 6, and the batch job's delay from 1.34 to 1.03 times. Without
 replicas, we attribute the delay to the few lost tasks, which rerun at the batch class's 20% share while the rest of the
