@@ -1,8 +1,7 @@
 package io.crossdock.faulttests.statements;
 
+import static io.crossdock.faulttests.SqlAssertions.assertSqlError;
 import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.faulttests.TestCluster;
 import java.io.IOException;
@@ -69,13 +68,7 @@ final class StatementCluster implements BeforeAllCallback, AfterAllCallback {
 
   static AbstractThrowableAssert<?, ?> assertSqlState(
       Connection connection, String sql, String expectedState) {
-    return assertThatThrownBy(() -> executeSql(connection, sql), "%s", sql)
-        .isInstanceOfSatisfying(
-            SQLException.class,
-            error ->
-                assertThat(error.getSQLState())
-                    .as("%s: %s", sql, error.getMessage())
-                    .isEqualTo(expectedState));
+    return assertSqlError(() -> executeSql(connection, sql), expectedState, sql);
   }
 
   @Override

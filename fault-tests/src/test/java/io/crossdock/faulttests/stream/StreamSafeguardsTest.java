@@ -1,7 +1,7 @@
 package io.crossdock.faulttests.stream;
 
+import static io.crossdock.faulttests.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.faulttests.TestCluster;
 import java.net.URI;
@@ -376,9 +376,6 @@ class StreamSafeguardsTest {
   }
 
   private static void assertSqlState(ThrowingCallable call, String expectedCode) {
-    assertThatThrownBy(call)
-        .isInstanceOfSatisfying(
-            SQLException.class,
-            e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(expectedCode));
+    assertSqlError(call, expectedCode, "SQLSTATE " + expectedCode);
   }
 }

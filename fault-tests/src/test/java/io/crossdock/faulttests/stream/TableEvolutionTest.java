@@ -1,7 +1,7 @@
 package io.crossdock.faulttests.stream;
 
+import static io.crossdock.faulttests.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.faulttests.TestCluster;
 import java.nio.file.Files;
@@ -28,13 +28,7 @@ class TableEvolutionTest {
 
   private static void assertSqlState(String expectedState, String... statements) {
     for (String sql : statements) {
-      assertThatThrownBy(() -> fixture.executeSql(sql), "%s", sql)
-          .isInstanceOfSatisfying(
-              SQLException.class,
-              error ->
-                  assertThat(error.getSQLState())
-                      .as("%s: %s", sql, error.getMessage())
-                      .isEqualTo(expectedState));
+      assertSqlError(() -> fixture.executeSql(sql), expectedState, sql);
     }
   }
 
