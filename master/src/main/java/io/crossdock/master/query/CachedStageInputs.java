@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * The cached inputs of one stage. Heartbeats only predict what a worker holds: an attempt that
@@ -32,15 +31,12 @@ final class CachedStageInputs {
         partitionCount = input.stage.partitionCount();
       }
     }
-    Predicate<WorkerSlots> isCandidate =
-        workers.stream().anyMatch(WorkerSlots::isAvailable)
-            ? WorkerSlots::isAvailable
-            : WorkerSlots::isInService;
+
     layout =
         PartitionOwners.assignPartitions(
             partitionCount,
             List.copyOf(outputs.values()),
-            workers.stream().filter(isCandidate).toList(),
+            WorkerSlots.selectLayoutWorkers(workers),
             job.workloadClass() == WorkloadClass.BATCH);
   }
 

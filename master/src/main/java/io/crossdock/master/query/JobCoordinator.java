@@ -530,8 +530,7 @@ final class JobCoordinator {
 
   private void chooseLayout(StageRun stage) {
     List<LiveWorker> available =
-        workers.values().stream()
-            .filter(WorkerSlots::isInService)
+        WorkerSlots.selectLayoutWorkers(workers.values()).stream()
             .map(WorkerSlots::getWorker)
             .toList();
     if (available.isEmpty()) {

@@ -76,7 +76,18 @@ final class WorkerSlots {
     this.isWarmingUp = isWarmingUp;
   }
 
-  /** Returns whether layouts count on the worker, which may still be excluded for a period. */
+  /**
+   * Returns the workers that a new stage's tasks may prefer. Such a task would wait for an excluded
+   * one.
+   */
+  static List<WorkerSlots> selectLayoutWorkers(Collection<WorkerSlots> workers) {
+    List<WorkerSlots> available = workers.stream().filter(WorkerSlots::isAvailable).toList();
+    return available.isEmpty()
+        ? workers.stream().filter(WorkerSlots::isInService).toList()
+        : available;
+  }
+
+  /** Returns whether the worker gets tasks, now or after its exclusion. */
   boolean isInService() {
     return isActive() && !isReservedForStreams && !cpuSlowdown.isAvoided();
   }

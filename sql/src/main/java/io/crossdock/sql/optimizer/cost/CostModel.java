@@ -206,12 +206,12 @@ public final class CostModel {
     }
     // Every worker builds the table on one core, while its other cores wait or run other jobs.
     // A large table also misses the CPU cache, which the partitions of a shuffle do not.
-    boolean isLarge = build.rowCount() > CACHED_BUILD_ROW_COUNT; double cacheFactor = isLarge ? 2 : 1;
-// The network cost of a shuffle counts every core that waits, so that of a long build must too.
-double occupiedCoreCount = settings.coreCount() / (isLarge && settings.hostCount() > 1 ? 1.0 : 4.0);
-    return getBuildCost(build)
-            * cacheFactor
-            * Math.max(settings.workerCount(), occupiedCoreCount)
+    boolean isLarge = build.rowCount() > CACHED_BUILD_ROW_COUNT;
+    double cacheFactor = isLarge ? 2 : 1;
+    // The network cost of a shuffle counts every core that waits, so that of a long build must too.
+    double occupiedCoreCount =
+        settings.coreCount() / (isLarge && settings.hostCount() > 1 ? 1.0 : 4.0);
+    return getBuildCost(build) * cacheFactor * Math.max(settings.workerCount(), occupiedCoreCount)
         + (isScannedLocally ? 0 : settings.workerCount() * getNetworkCost(build));
   }
 
