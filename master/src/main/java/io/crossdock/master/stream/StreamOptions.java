@@ -32,6 +32,10 @@ final class StreamOptions {
   static final String ALLOW_DUPLICATES = "allow_duplicates";
 
   private static final int DEFAULT_PARALLELISM = 8;
+
+  /** Each key group writes about 3 objects per checkpoint; see journal/live-queries.md. */
+  private static final int MAX_DEFAULT_KEY_GROUP_COUNT = 4;
+
   private static final int MAX_PARALLELISM = 256;
   private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MIN_CHECKPOINT_INTERVAL = Duration.ofMillis(100);
@@ -119,7 +123,7 @@ final class StreamOptions {
   static int getKeyGroupCount(
       Map<String, String> viewOptions, @Nullable AggregationPlan aggregation, int workerCount) {
     int parallelism =
-        parseParallelism(viewOptions, Math.clamp(workerCount, 2, DEFAULT_PARALLELISM));
+        parseParallelism(viewOptions, Math.clamp(workerCount, 2, MAX_DEFAULT_KEY_GROUP_COUNT));
     if (aggregation == null) {
       return 0;
     }
