@@ -93,3 +93,10 @@ replacement that succeeded or has an unknown outcome.
   took over 12 s, and the scenario waited 4 to 8 s for each of the two silent faults instead of 80 to 102 s.
   In the whole suite, however, the slowest statement still took 78 s and those waits 86 and 95 s. So the lower load explains much or all of
   that difference, the change has no gain shown by itself, and the margin is unchanged. Tracing the S3 requests of one slow write is the next step.
+
+## An unexplained failure
+
+`MASTER_CRASHES` failed once, on 86220214, at a load average near 300 on 32 cores. A restarted worker sent heartbeats for 2 s,
+stopped, and never rejoined, so the wait for a full cluster timed out. Its process stayed alive. **The cause was not found.**
+A static search found no cycle of locks or of class initializers, and 42 restarts with diagnostics did not reproduce it.
+The suite now takes thread dumps when that wait times out.
