@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -34,6 +35,9 @@ public final class DatasetUploader {
             S3Client.builder()
                 .endpointOverride(URI.create(endpoints[shard.index() % endpoints.length]))
                 .forcePathStyle(true)
+                // A socket write to a stalled server has no timeout of its own.
+                .overrideConfiguration(
+                    options -> options.apiCallAttemptTimeout(Duration.ofMinutes(3)))
                 .region(Region.US_EAST_1)
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .credentialsProvider(
