@@ -78,3 +78,38 @@ server sooner.
 The master runs first seemed to delay streams by over 100 s. That was the clients: a statement that is in progress on a master that loses
 power waits for the socket timeout of 90 s. No read missed an event older than 10 s in the second run, or 17 s in the third. But those
 waits thin the load, and after the power loss of all nodes no stream reader was back for 90 s, so that recovery is not timed.
+
+## With caches and view state in trees
+
+Workers had gained a shared disk cache that survives a restart, cached join inputs, compressed shuffles and new view state.
+`RemoteCheck` joins only small constant tables, so a second client, which is not in the repository, ran beside it on 13 nodes with the same roles
+(workers of 4 cores and 4 GB):
+
+- It repeats five joins and aggregations of 4 million rows with 2 million and 50,000, on plain and bucketed tables, with random filter
+  values. About every 15 s it appends, updates, deletes, overwrites or replaces. Each result must equal its own computation for a version
+  between the last one that was acknowledged or observed and the last one that was sent.
+- It sends about 7,500 events/s to a view of 400,000 keys with `count(DISTINCT)`. Each read must equal a prefix of each partition, and no prefix may decrease.
+
+The *fixed sequence* is: on one worker at a time, power loss, a kill with and without the disk, a pause, and a full and a one-way partition; on
+one master, power loss, a lost disk, a pause and a partition; on one Garage node, power loss, a pause and a partition; power loss on two workers, of
+which one loses its disk; power loss on all 13 nodes.
+
+| Run | Faults | `RemoteCheck` | Second client |
+| --- | --- | --- | --- |
+| 450 s, `e816158` | The fixed sequence | No violation. 2,154 queries, 106 jobs, 1,945 reads of stream outputs | All right: 2,615 queries, 54 changes, 257 reads of 3.7 million events |
+| 380 s, `6f3810e` with the change of `aa4abfd` | 43 random faults, about 4 s apart | **`AVAILABILITY` violated**: streams did not recover. No other violation in 1,496 queries and 3,379 reads of stream outputs, but the final reads did not run | 1,469 queries and 228 reads were right; the view did not catch up |
+
+In the second run, two Garage nodes lost power about 95 and 145 s after their first start. That emptied `data/garage-marker`, which `cluster start`
+had not synced with the metadata directory, and neither started again. Without a quorum, writes failed with 58030, checkpoints stopped, and restarted
+masters could not write their claims. In the first run, a Garage node first lost power 220 s after its start.
+
+In the first run, no fault of workers or of a Garage node failed a statement. Besides conflicts of concurrent writes, the only errors were lost or refused
+connections, 57P03, and three 40001 from a master that had been paused or cut off. After its power loss, one worker counted 2,196 failures of its disk cache,
+and then 1,518 hits of cached partitions and 1,568 of hash tables.
+
+A read missed events of up to 25 s in that run, and of up to 23 s in a run of `a5d35f2` without any fault. That is close to the limit of 30 s, and far above the
+3.2 s of the lighter load above. The cause was not measured.
+
+After a pause or partition, the garbage collector logged five missing manifest lists. The first guess was that it had deleted a pinned version. No client saw
+such an error, and three came from a former leader. They are probably delayed attempts that still held a version that had since been released. A failed
+attempt is repeated.
