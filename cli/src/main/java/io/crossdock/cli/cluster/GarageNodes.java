@@ -91,7 +91,8 @@ final class GarageNodes {
   }
 
   /**
-   * Garage does not fsync its key and layout files, and cannot start if a power loss empties them.
+   * Garage does not fsync its key, layout and marker files, and cannot start if a power loss
+   * empties them.
    */
   private void syncMetadataFiles(Node node) throws IOException {
     Path metadataDirectory = directory.getDataDirectory(node).resolve("metadata");
@@ -99,6 +100,9 @@ final class GarageNodes {
       ClusterDirectory.syncPath(path);
     }
     ClusterDirectory.syncPath(metadataDirectory);
+    Path blockDirectory = directory.getDataDirectory(node).resolve("data");
+    ClusterDirectory.syncPath(blockDirectory.resolve("garage-marker"));
+    ClusterDirectory.syncPath(blockDirectory);
     ClusterDirectory.syncPath(directory.getDataDirectory(node));
   }
 
