@@ -98,6 +98,8 @@ which one loses its disk; power loss on all 13 nodes.
 | --- | --- | --- | --- |
 | 450 s, `e816158` | The fixed sequence | No violation. 2,154 queries, 106 jobs, 1,945 reads of stream outputs | All right: 2,615 queries, 54 changes, 257 reads of 3.7 million events |
 | 380 s, `6f3810e` with the change of `aa4abfd` | 43 random faults, about 4 s apart | **`AVAILABILITY` violated**: streams did not recover. No other violation in 1,496 queries and 3,379 reads of stream outputs, but the final reads did not run | 1,469 queries and 228 reads were right; the view did not catch up |
+| 335 s, `6914347`, which syncs the marker | 39 random faults, about 4 s apart; two Garage nodes lost power about 90 and 140 s after their first start | No violation. 3,799 reads of stream outputs | All right: 1,598 queries, 37 changes, 250 reads of 2.7 million events |
+
 
 In the second run, two Garage nodes lost power about 95 and 145 s after their first start. That emptied `data/garage-marker`, which `cluster start`
 had not synced with the metadata directory, and neither started again. Without a quorum, writes failed with 58030, checkpoints stopped, and restarted
