@@ -57,7 +57,7 @@ The first full-size runs did not count, because the producer fell behind its 400
 | --- | --- |
 | One Kafka client; brokers fsync each append | About 200,000 events/s |
 | Several clients on a machine of 4 cores | CPU-bound, and up to 49 s behind |
-| 8 clients and a thread per 100,000 events/s, on 8 cores; brokers replicate without fsync | At most 3.2 s behind in the first run |
+| 8 clients and a thread per 100,000 events/s, on 8 cores; brokers replicate without fsync | At most 3.2, 17.7 and 16.5 s behind in three runs. The cause of the longer delays was not traced |
 
 Garage keeps the blocks of a dropped table for 10 minutes, which these disks could not hold beside a nightly join that runs back to
 back. A script deleted unreferenced blocks early whenever a disk had less than 5 GB free.
