@@ -170,3 +170,24 @@ processor, with seed 1 and with other benchmarks on the remaining cores. They gi
 | TPC-H SF10 | DuckDB 7.8; Trino 27; Spark 83 |
 | Nightly join, scale 20 | DuckDB 12; Spark 32; Trino 49 |
 | Three views | Flink: 82,000 events per CPU-second, and 10 s from a kill to the next checkpoint when tuned |
+
+## The targets at that time
+
+| Measure | Target | Measured | Result |
+| --- | --- | --- | --- |
+| p95, reference run with the kill | At most DuckDB's alone, 0.87 | 0.31 | Met |
+| p99, the same | At most DuckDB's alone, 1.05 | 0.63 | Met |
+| p95 of each class against an idle cluster, with the kill | At most 2 times | Reference: short 2.9, medium 1.7, heavy 1.9. Large: 6.8 to 15 | Missed for short queries and in the large run |
+| The same without the kill | At most 1.5 times | | Not measured |
+| Slowest query in the 60 s after the kill | At most 3 above its idle time | Reference 0.4; large 8.1 | Met in the reference run only |
+| Nightly join under load | At most 2 times its time alone | Reference 1.1; large 2.5 | Met in the reference run only |
+| Freight templates, scale 20 | Half of DuckDB's time | 0.33 times | Met |
+| TPC-H SF10 | Half of DuckDB's time | 0.28 times | Met |
+| Both without the column cache | At most DuckDB's time | 0.45 and 0.71 times, at scale 5 and SF1 on 8 cores of a shared machine | Met at those sizes |
+| Short queries, scale 5, idle | At most DuckDB's time | 0.17 to 0.81 times, on 4 cores of a shared machine. At scale 20 on 16 cores, q06 takes 2.3 times | Met at scale 5 |
+| Nightly join, scale 20 | At most DuckDB's time | 0.73 times, on `baseline` | Met |
+| The same with a tenth of the memory it needs | At most twice our own time | 2.1 times, at scale 10 on a shared machine | Missed |
+| Three views, events per CPU-second | 8 times Flink's | 206,000 to 312,000 on a shared machine: 2.5 to 3.8 times Flink's figure from another sitting | Missed |
+| Freshness, p99 | 5 | Reference 2.6; large 14.6 | Met in the reference run only |
+| Kill to the next checkpoint | 5 | Reference 1.7; large 4.6 | Met |
+| Freeze to the next checkpoint | 10 | 6.3, streams alone | Met |
