@@ -24,3 +24,7 @@ of every 20 ms. Avoidance was on in every run, so its gain by itself has not bee
 On cc8dc4ac, p95 was 1.11 s, against 0.37 s with no slow worker, and p95 of the short queries was 1.06 s. That is the locality
 wait of 1 s: the worker had been excluded after a stall, but scans still preferred it as the owner of their cached files and
 waited for it. Since 5fef3922, an excluded worker is no preferred location.
+
+On 42b183e5, p95 was 0.435 s, against 0.29 to 0.30 s with no slow worker, and p95 of the short queries was 0.117 s. That is 1.5 times,
+and the target is 1.3; the remainder was not traced. Every answer was right and each event was counted once, but two checks failed: the
+producer fell 14 s behind, and the first nightly join found the table of a warm-up that had not ended.
