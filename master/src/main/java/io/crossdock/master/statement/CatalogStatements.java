@@ -24,6 +24,7 @@ import io.crossdock.sql.Statement.ObjectKind;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -193,15 +194,12 @@ final class CatalogStatements {
 
   /** Drops tables or views. */
   static void dropRelations(Statement.Drop drop, StatementScope scope) {
+    // After a drop, a repeated name would resolve to the next relation on the search path.
+    Set<Relation> relations = new LinkedHashSet<>();
     for (QualifiedName name : drop.names()) {
       Relations.findRelation(scope.transaction(), scope.resolveSchema(name), name.name())
           .ifPresentOrElse(
-              relation -> {
-                relation.checkKind(toRelationKind(drop.kind()));
-                relation.checkNotMaintained();
-                SinkTargets.checkNoSink(scope.transaction(), relation);
-                Relations.dropRelation(scope.transaction(), relation);
-              },
+              relations::add,
               () ->
                   reportProblem(
                       drop.ifExists(),
@@ -209,6 +207,13 @@ final class CatalogStatements {
                       "%s \"%s\" does not exist"
                           .formatted(drop.kind().name().toLowerCase(Locale.ROOT), name),
                       scope));
+    }
+    for (Relation relation : relations) {
+      scope.getAccessControl().checkOwner(relation);
+      relation.checkKind(toRelationKind(drop.kind()));
+      relation.checkNotMaintained();
+      SinkTargets.checkNoSink(scope.transaction(), relation);
+      Relations.dropRelation(scope.transaction(), relation);
     }
   }
 
