@@ -13,16 +13,19 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 
-/** Opens the cluster directory that {@code formats/create-version-1.sh} wrote with 6420d16. */
+/** Opens the cluster directories that the scripts in {@code formats} wrote with the releases. */
 @Timeout(900)
 class StoredFormatTest {
-  /** The stored metadata has absolute paths and fixed ports. */
-  private static final Path DIRECTORY = Path.of("/tmp/crossdock-format-1");
+  /** The stored metadata has absolute paths, and all archives have the same fixed ports. */
+  private static final Path LOCK_FILE = Path.of("/tmp/crossdock-format-1.lock");
 
   /** The events of the archive, and those that the test sends, which also update old windows. */
   private static final String CREATE_EVENTS =
@@ -35,25 +38,119 @@ class StoredFormatTest {
       """;
 
   @Test
-  void opensTheDataOfTheFirstFormatVersion() throws Exception {
+  void opensTheDataOfTheFirstFormatVersion() throws Throwable {
+    checkArchive(
+        "1",
+        fixture -> {
+          checkTables(fixture);
+          checkRoles(fixture.getCluster());
+          checkJobs(fixture);
+          checkStreams(fixture);
+        });
+  }
+
+  @Test
+  void opensTheDataOfTheSecondFormatVersion() throws Throwable {
+    checkArchive(
+        "2",
+        fixture -> {
+          checkTables(fixture);
+          checkRoles(fixture.getCluster());
+          checkJobs(fixture);
+          checkCatalog(fixture);
+          checkTableHistory(fixture);
+          checkUnfinishedRuns(fixture);
+          checkFailedBackfill(fixture);
+          checkStoppedStreams(fixture);
+        });
+  }
+
+  private static void checkArchive(String version, ThrowingConsumer<StreamFixture> check)
+      throws Throwable {
+    Path directory = Path.of("/tmp/crossdock-format-" + version);
     try (FileChannel lockChannel =
-        FileChannel.open(
-            Path.of(DIRECTORY + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       lockChannel.lock();
-      LocalCluster.deleteDirectory(DIRECTORY);
+      LocalCluster.deleteDirectory(directory);
       CommandResult.readOutput(
           List.of(
               "tar",
               "--extract",
-              "--file=src/test/resources/formats/version-1.tar.gz",
-              "--directory=" + Files.createDirectories(DIRECTORY)));
-      try (StreamFixture fixture = new StreamFixture(TestCluster.startIn(DIRECTORY, List.of()))) {
-        checkTables(fixture);
-        checkRoles(fixture.getCluster());
-        checkJobs(fixture);
-        checkStreams(fixture);
+              "--file=src/test/resources/formats/version-%s.tar.gz".formatted(version),
+              "--directory=" + Files.createDirectories(directory)));
+      try (StreamFixture fixture = new StreamFixture(TestCluster.startIn(directory, List.of()))) {
+        check.accept(fixture);
       }
     }
+  }
+
+  private static void checkCatalog(StreamFixture fixture) throws SQLException {
+    fixture.assertRows("SELECT ts AT TIME ZONE 'UTC' FROM midnight", "2026-03-14 15:00:00");
+    fixture.assertRows("SELECT sum(id) FROM adopted", "15");
+    fixture.assertRows("SELECT rolconnlimit FROM pg_roles WHERE rolname = 'ana'", "5");
+    fixture.assertRows(
+        "SELECT table_name FROM information_schema.table_privileges WHERE grantee = 'analysts'",
+        "even_hubs",
+        "replaced");
+  }
+
+  private static void checkTableHistory(StreamFixture fixture) throws SQLException {
+    List<String> snapshotIds =
+        fixture.queryRows(
+            "SELECT snapshot_id FROM \"replaced$snapshots\" WHERE row_count > 0 ORDER BY valid_from");
+    List<String> lastRows = new ArrayList<>();
+    for (String snapshotId : snapshotIds) {
+      lastRows.addAll(
+          fixture.queryRows(
+              "SELECT * FROM replaced FOR VERSION AS OF %s ORDER BY id DESC LIMIT 1"
+                  .formatted(snapshotId)));
+    }
+    assertThat(lastRows).containsExactly("1", "2", "3|second", "4|second", "6|t", "5|t");
+    fixture.executeSql(
+        "CALL system.rollback_to_snapshot('replaced', %s)".formatted(snapshotIds.get(2)));
+    fixture.assertRows("SELECT * FROM replaced", "1|second", "2|second", "3|second");
+  }
+
+  private static void checkUnfinishedRuns(StreamFixture fixture) throws SQLException {
+    fixture.executeSql(
+        "WAIT FOR JOB unfinished_append",
+        "WAIT FOR JOB unfinished_update",
+        "WAIT FOR JOB unfinished_replace");
+    fixture.assertRows("SELECT count(*), sum(id) FROM appended", "8|21");
+    fixture.assertRows("SELECT id FROM updated", "1", "20", "30");
+    fixture.assertRows("SELECT round(mean, 3), round(deviation, 3) FROM recreated", "3.000|2.160");
+  }
+
+  private static void checkFailedBackfill(StreamFixture fixture) throws SQLException {
+    assertSqlState(() -> fixture.executeSql("WAIT FOR JOB backfilled"), "22012");
+    fixture.executeSql(
+        "EXECUTE JOB backfilled FOR TIMESTAMP '2026-03-01'", "WAIT FOR JOB backfilled");
+    fixture.assertRows("SELECT quotient FROM quotients", "3", "3");
+  }
+
+  /** Continues a paused view and a dropped sink, and checks them with the other outputs. */
+  private static void checkStoppedStreams(StreamFixture fixture) throws Exception {
+    fixture.assertRows("SELECT name FROM system.streams WHERE state <> 'running'", "paused");
+    String createSink = "CREATE SINK resumed INTO resumed_history %s AS SELECT ts, code FROM scans";
+    assertSqlState(() -> fixture.executeSql(createSink.formatted("")), "55000");
+    fixture.executeSql(createSink.formatted("WITH (startup_mode = 'resume')"), "RESUME JOB paused");
+    checkStreams(fixture);
+    fixture.waitUntilCommitted("resumed", "paused", "even_totals");
+    checkEqualRows(fixture, "SELECT * FROM resumed_history", "SELECT ts, code FROM events");
+    checkEqualRows(
+        fixture, "SELECT * FROM paused", "SELECT hub_id, count(*) FROM events GROUP BY 1");
+    checkEqualRows(
+        fixture,
+        "SELECT * FROM freight.even_totals",
+        "SELECT hub_id, count(*) FROM events WHERE hub_id % 2 = 0 GROUP BY 1");
+    checkEqualRows(fixture, "SELECT code FROM recent_scans", "SELECT code FROM events");
+  }
+
+  private static void assertSqlState(ThrowingCallable statement, String expectedSqlState) {
+    assertThatThrownBy(statement)
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            error -> assertThat(error.getSQLState()).isEqualTo(expectedSqlState));
   }
 
   private static void checkTables(StreamFixture fixture) throws SQLException {
@@ -81,9 +178,7 @@ class StoredFormatTest {
             () -> DriverManager.getConnection(cluster.getJdbcUrl() + "&user=ana&password=ana"))) {
       assertThat(client.mapRows("SELECT * FROM mart.even_hubs ORDER BY 1", TestCluster::formatRow))
           .containsExactly("0|region 0", "2|region 0", "4|region 0", "6|region 0");
-      assertThatThrownBy(() -> client.executeSql("SELECT * FROM hubs"))
-          .isInstanceOfSatisfying(
-              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("42501"));
+      assertSqlState(() -> client.executeSql("SELECT * FROM hubs"), "42501");
     }
   }
 
