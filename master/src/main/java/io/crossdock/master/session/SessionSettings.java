@@ -115,16 +115,21 @@ public record SessionSettings(Map<String, String> values) {
             String[] assignment =
                 word.replaceAll("\\\\(.)", "$1").replaceFirst("^(--|-c)", "").split("=", 2);
             if (assignment.length == 2) {
-              settings = settings.withValue(assignment[0].replace('-', '_'), assignment[1]);
+              settings = settings.withStartupValue(assignment[0].replace('-', '_'), assignment[1]);
             } else if (!assignment[0].isEmpty()) {
               throw QueryException.createUnsupported("the startup option \"%s\"".formatted(word));
             }
           }
         }
-        default -> settings = settings.withValue(parameter.getKey(), parameter.getValue());
+        default -> settings = settings.withStartupValue(parameter.getKey(), parameter.getValue());
       }
     }
     return settings;
+  }
+
+  private SessionSettings withStartupValue(String name, String value) {
+    return withValue(
+        name, name.equalsIgnoreCase("search_path") ? SearchPaths.foldUnquotedNames(value) : value);
   }
 
   public SessionSettings withValue(String name, String value) {
@@ -258,8 +263,7 @@ public record SessionSettings(Map<String, String> values) {
   }
 
   public List<String> getSearchPath(String userName) {
-    return Arrays.stream(getValue("search_path").split(","))
-        .map(element -> element.strip().replaceAll("^\"|\"$", ""))
+    return SearchPaths.parseNames(getValue("search_path")).stream()
         .map(schemaName -> schemaName.equals("$user") ? userName : schemaName)
         .toList();
   }

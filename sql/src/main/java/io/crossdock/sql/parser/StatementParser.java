@@ -343,8 +343,18 @@ final class StatementParser {
     }
     boolean isDefault =
         cursor.acceptTokens("default") || (isTimeZone && cursor.acceptTokens("local"));
-    return new Statement.SetVariable(
-        name, isDefault ? null : String.join(", ", cursor.parseList(this::parseValue)), isLocal);
+    if (isDefault) {
+      return new Statement.SetVariable(name, null, isLocal);
+    }
+    List<String> values = cursor.parseList(this::parseValue);
+    if (name.equals("search_path")) {
+      values = values.stream().map(StatementParser::quoteSchemaName).toList();
+    }
+    return new Statement.SetVariable(name, String.join(", ", values), isLocal);
+  }
+
+  private static String quoteSchemaName(String name) {
+    return name.matches("[a-z_][a-z0-9_]*") ? name : QualifiedName.quoteIdentifier(name);
   }
 
   private String parseVariableName() throws ParseException {

@@ -73,7 +73,7 @@ class SqlParserTest {
     assertThat(parseStatement("SET LOCAL TIME ZONE 'Europe/Berlin'"))
         .isEqualTo(new Statement.SetVariable("timezone", "Europe/Berlin", true));
     assertThat(parseStatement("SET search_path TO a, \"B\""))
-        .isEqualTo(new Statement.SetVariable("search_path", "a, B", false));
+        .isEqualTo(new Statement.SetVariable("search_path", "a, \"B\"", false));
     assertThat(parseStatement("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY"))
         .isEqualTo(
             new Statement.Begin(
