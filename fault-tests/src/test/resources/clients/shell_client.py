@@ -48,6 +48,7 @@ shell.send_keys("SELECT sum(x % 7) FROM generate_series(1, 1000000000000) g(x);\
 shell.send_keys(CONTROL_C, "cancel.*crossdock> ")
 shell.send_keys("SELECT completed_c\t FROM completed_t\t;\r", "42042.*crossdock> ")
 shell.send_keys("CREATE SECRET typed AS 'hunter2';\r", "Time:.*crossdock> ")
+shell.send_keys("CREATE SOURCE typed (id int) WITH (sasl_password = 'hunter2');\r", "Time:.*crossdock> ")
 shell.exit_shell()
 
 shell = Shell()

@@ -7,6 +7,7 @@ import io.crossdock.cli.node.MasterCommand;
 import io.crossdock.cli.node.WorkerCommand;
 import io.crossdock.cli.shell.SqlCommand;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -57,7 +58,14 @@ public final class Main {
     if (arguments.length > 0 && arguments[0].equals("cluster")) {
       System.setProperty("crossdock.kafkaNetworkLogLevel", "ERROR");
     }
-    System.exit(createCommandLine().execute(arguments));
+    // Unlike picocli's default writer, this one reports the errors of System.out.
+    PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+    int exitCode = createCommandLine().setOut(output).execute(arguments);
+    if (output.checkError() && exitCode == 0) {
+      System.err.println("crossdock: cannot write to standard output");
+      exitCode = 1;
+    }
+    System.exit(exitCode);
   }
 
   static CommandLine createCommandLine() {

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -24,8 +25,16 @@ record ConnectionSettings(String jdbcUrl, Map<String, String> driverProperties) 
           "PGPASSWORD", "password",
           "PGSSLMODE", "sslmode",
           "PGSSLROOTCERT", "sslrootcert");
+  private static final Pattern SSL_PARAMETER = Pattern.compile("[?&]ssl(=(?i:true)?)?(&|$)");
 
   static ConnectionSettings fromVariables(Map<String, String> variables) {
+    Map<String, String> driverProperties = new HashMap<>();
+    driverProperties.put("user", System.getProperty("user.name"));
+    PROPERTY_NAMES_BY_VARIABLE.forEach((variable, propertyName) -> {
+      if (variables.containsKey(variable)) {
+        driverProperties.put(propertyName, variables.get(variable));
+      }
+    });
     String hostList = variables.get("PGHOST");
     if (hostList == null) {
       String jdbcUrl = variables.get("CROSSDOCK_JDBC_URL");
@@ -33,7 +42,11 @@ record ConnectionSettings(String jdbcUrl, Map<String, String> driverProperties) 
         throw new CommandException(
             "no cluster is given: pass --directory, or set PGHOST or CROSSDOCK_JDBC_URL");
       }
-      return new ConnectionSettings(jdbcUrl, Map.of());
+      // The URL's parameters override properties, except that any sslmode overrides ssl=true.
+      if (SSL_PARAMETER.matcher(jdbcUrl).find()) {
+        driverProperties.remove("sslmode");
+      }
+      return new ConnectionSettings(jdbcUrl, driverProperties);
     }
     String[] hosts = hostList.split(",");
     String[] ports = variables.getOrDefault("PGPORT", "5432").split(",");
@@ -45,13 +58,6 @@ record ConnectionSettings(String jdbcUrl, Map<String, String> driverProperties) 
         IntStream.range(0, hosts.length)
             .mapToObj(index -> hosts[index] + ":" + ports[ports.length == 1 ? 0 : index])
             .collect(Collectors.joining(","));
-    Map<String, String> driverProperties = new HashMap<>();
-    driverProperties.put("user", System.getProperty("user.name"));
-    PROPERTY_NAMES_BY_VARIABLE.forEach((variable, propertyName) -> {
-      if (variables.containsKey(variable)) {
-        driverProperties.put(propertyName, variables.get(variable));
-      }
-    });
     String database = variables.getOrDefault("PGDATABASE", SessionFactory.DATABASE_NAME);
     return new ConnectionSettings(
         "jdbc:postgresql://" + addresses + "/" + URLEncoder.encode(database, UTF_8),

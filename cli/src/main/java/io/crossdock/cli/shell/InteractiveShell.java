@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads statements from a terminal, with line editing, history and completion. */
 final class InteractiveShell {
   private static final Set<String> EXIT_COMMANDS = Set.of("\\q", "quit", "exit");
-  private static final Pattern SECRET_PATTERN = Pattern.compile("(?i)\\b(password|secret)\\b");
+  private static final Pattern SECRET_PATTERN = Pattern.compile("(?i)password|secret");
   private static final String NAMES_QUERY =
       "SELECT table_schema, table_name, column_name FROM information_schema.columns";
   private static final List<String> KEYWORDS =
@@ -74,6 +74,7 @@ final class InteractiveShell {
       for (String input = readInput(reader); !isExitCommand(input); input = readInput(reader)) {
         List<String> statements = StatementSplitter.splitScript(input).statements();
         if (!statements.isEmpty()) {
+          SqlCommand.checkDecoded(input);
           addToHistory(reader, input);
           long startNanos = System.nanoTime();
           runner.runStatements(statements);

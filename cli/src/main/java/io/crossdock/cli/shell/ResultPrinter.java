@@ -1,5 +1,6 @@
 package io.crossdock.cli.shell;
 
+import io.crossdock.cli.command.CommandException;
 import java.io.PrintWriter;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -56,23 +57,32 @@ final class ResultPrinter {
     } else {
       printTable(rows, isRightAligned);
     }
-    output.flush();
+    flushOutput();
   }
 
   void printUpdateCount(long rowCount) {
     if (format == Format.TABLE) {
       output.println(rowCount > 0 ? "OK " + formatRowCount(rowCount) : "OK");
-      output.flush();
+      flushOutput();
     }
   }
 
-  /** As in PostgreSQL, NULL is an empty field and an empty string is quoted. */
+  /** Stops a script whose output is lost, before a later statement can delete the exported rows. */
+  private void flushOutput() {
+    if (output.checkError()) {
+      throw new CommandException("cannot write the result to standard output");
+    }
+  }
+
+  /** As in psql, NULL is an empty field, and an empty string and COPY's end marker are quoted. */
   static String quoteCsvField(@Nullable String value) {
     if (value == null) {
       return "";
     }
     boolean needsQuotes =
-        value.isEmpty() || value.chars().anyMatch(character -> ",\"\r\n".indexOf(character) >= 0);
+        value.isEmpty()
+            || value.equals("\\.")
+            || value.chars().anyMatch(character -> ",\"\r\n".indexOf(character) >= 0);
     return needsQuotes ? '"' + value.replace("\"", "\"\"") + '"' : value;
   }
 

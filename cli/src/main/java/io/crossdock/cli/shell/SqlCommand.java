@@ -6,11 +6,15 @@ import io.crossdock.cli.cluster.ClusterEnvironment;
 import io.crossdock.cli.command.CommandException;
 import java.io.Console;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -60,11 +64,11 @@ public final class SqlCommand implements Callable<Integer> {
     if (commandText != null && scriptFile != null) {
       throw new ParameterException(commandLine, "--command and --file exclude each other");
     }
-    ConnectionSettings settings =
-        ConnectionSettings.fromVariables(
-            clusterDirectory == null
-                ? System.getenv()
-                : ClusterEnvironment.readVariables(clusterDirectory));
+    Map<String, String> variables = new HashMap<>(System.getenv());
+    if (clusterDirectory != null) {
+      variables.putAll(ClusterEnvironment.readVariables(clusterDirectory));
+    }
+    ConnectionSettings settings = ConnectionSettings.fromVariables(variables);
     Console console = System.console();
     boolean isTerminal = console != null && console.isTerminal();
     try (StatementRunner runner =
@@ -90,12 +94,26 @@ public final class SqlCommand implements Callable<Integer> {
 
   private String readScript() throws IOException {
     if (commandText != null) {
+      checkDecoded(commandText);
       return commandText;
     }
-    String text =
-        scriptFile == null
-            ? new String(System.in.readAllBytes(), UTF_8)
-            : Files.readString(scriptFile);
-    return text.replaceFirst("^\uFEFF", "");
+    byte[] bytes = scriptFile == null ? System.in.readAllBytes() : Files.readAllBytes(scriptFile);
+    try {
+      return UTF_8
+          .newDecoder()
+          .decode(ByteBuffer.wrap(bytes))
+          .toString()
+          .replaceFirst("^\uFEFF", "");
+    } catch (CharacterCodingException exception) {
+      throw new CommandException("the script is not valid UTF-8", exception);
+    }
+  }
+
+  /** The JVM and the terminal decode a byte that is invalid in the locale as U+FFFD. */
+  static void checkDecoded(String sql) {
+    if (sql.indexOf('\uFFFD') >= 0) {
+      throw new CommandException(
+          "the SQL text has bytes that are invalid in the locale; use UTF-8, and write U+FFFD as chr(65533)");
+    }
   }
 }

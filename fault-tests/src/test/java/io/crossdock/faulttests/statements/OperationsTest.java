@@ -13,6 +13,7 @@ import io.crossdock.faulttests.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -119,5 +120,51 @@ class OperationsTest {
                 LocalCluster.getLauncher(),
                 directory.resolve("history").toString());
     assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+  }
+
+  /** Runs {@code script} with bash, in which {@code $0} is the launcher. */
+  private static CommandResult runShellScript(String script) {
+    return CLUSTER.getCluster().runClient("", "bash", "-c", script, LocalCluster.getLauncher());
+  }
+
+  @Test
+  void sqlCommandStoresNoReplacementCharacter() throws Exception {
+    String insert = "$'INSERT INTO hubs VALUES ($$M%snchen$$)'";
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(connection, "CREATE TABLE hubs (name text)");
+      CommandResult valid =
+          runShellScript("LC_ALL=C \"$0\" sql -c " + insert.formatted("\\xc3\\xbc"));
+      CommandResult argument = runShellScript("\"$0\" sql -c " + insert.formatted("\\xfc"));
+      CommandResult input = runShellScript("\"$0\" sql <<< " + insert.formatted("\\xfc"));
+      assertThat(queryRows(connection, "SELECT * FROM hubs")).containsExactly("München");
+      assertThat(valid.exitCode()).isZero();
+      assertThat(List.of(argument, input))
+          .allSatisfy(result -> {
+            assertThat(result.exitCode()).isOne();
+            assertThat(result.errorOutput()).contains("UTF-8");
+          });
+    }
+  }
+
+  @Test
+  void scriptStopsWhenItsOutputCannotBeWritten() throws Exception {
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(connection, "CREATE TABLE exports AS SELECT 1 AS id");
+      CommandResult result =
+          runShellScript(
+              "\"$0\" sql --format csv -c 'TABLE exports; TRUNCATE exports' > /dev/full");
+      assertThat(result.exitCode()).isOne();
+      assertThat(result.errorOutput()).contains("standard output");
+      assertThat(queryRows(connection, "TABLE exports")).containsExactly("1");
+    }
+    assertThat(runShellScript("\"$0\" --version > /dev/full").exitCode()).isOne();
+  }
+
+  @Test
+  void sslModeAppliesToJdbcUrl() {
+    CommandResult result =
+        runShellScript("unset PGHOST; PGSSLMODE=verify-full \"$0\" sql -c 'SELECT 1'");
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.errorOutput()).contains("SSL");
   }
 }
