@@ -1,6 +1,8 @@
 package io.crossdock.catalog;
 
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.time.Instant;
 import java.util.Map;
 
@@ -24,7 +26,17 @@ public sealed interface TableEdit {
   record AddFiles(ParquetFileSet files) implements TableEdit {}
 
   /** Restores the rows of {@code target}. Unless forced, fails if a stream has added rows since. */
-  record RollBack(RestorePoint target, boolean isForced) implements TableEdit {}
+  record RollBack(RestorePoint target, boolean isForced) implements TableEdit {
+    /** Throws 55006 if {@code hasLaterStreamCommit} is true and the rollback is not forced. */
+    public void checkStreamCommits(boolean hasLaterStreamCommit) {
+      if (hasLaterStreamCommit && !isForced) {
+        throw new QueryException(
+            SqlState.OBJECT_IN_USE,
+            "a rollback to snapshot %s would discard the rows that a sink has appended since; copy rows back with INSERT and FOR VERSION AS OF, or pass true as the third argument"
+                .formatted(target.snapshotId()));
+      }
+    }
+  }
 
   /** An edit that changes neither rows nor columns. */
   sealed interface Maintenance extends TableEdit {}

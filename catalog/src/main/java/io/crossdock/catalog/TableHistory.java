@@ -37,6 +37,12 @@ public final class TableHistory {
 
   private static final String LAST_EQUAL_PROPERTY = PROPERTY_PREFIX + "last-equal-version";
 
+  /**
+   * The stored snapshot id, the snapshot id and the start of the version that the last edit wrote.
+   * It applies only while that stored snapshot is current.
+   */
+  private static final String CURRENT_VERSION_PROPERTY = PROPERTY_PREFIX + "current-version";
+
   private final TableMetadata metadata;
 
   TableHistory(TableMetadata metadata) {
@@ -56,11 +62,16 @@ public final class TableHistory {
     return Stream.concat(listReplacedVersions().stream(), findCurrentVersion().stream()).toList();
   }
 
-  /** Returns when the retention of the oldest replaced version ends. */
-  public Optional<Instant> findNextExpiry() {
-    return listReplacedVersions().stream()
-        .map(point -> getEnd(point).plus(getRetention()))
-        .min(Comparator.naturalOrder());
+  /** Returns when the oldest replaced version was replaced. */
+  public Optional<Instant> findEarliestEnd() {
+    return listReplacedVersions().stream().map(TableHistory::getEnd).min(Comparator.naturalOrder());
+  }
+
+  /** Returns the oldest retained version that includes or follows the last commit of a stream. */
+  public Optional<RestorePoint> findVersionAfterStreamCommits() {
+    return metadata.properties().containsKey(STREAM_VERSION_PROPERTY)
+        ? listVersions().stream().filter(point -> !hasStreamCommitAfter(point)).findFirst()
+        : Optional.empty();
   }
 
   /**
@@ -93,6 +104,13 @@ public final class TableHistory {
         Long.toString(getVersion() + 1));
   }
 
+  /** Returns the properties that give a next version these components of {@link RestorePoint}. */
+  static Map<String, String> recordCurrentVersion(
+      long snapshotId, long storedSnapshotId, Instant validFrom) {
+    return Map.of(
+        CURRENT_VERSION_PROPERTY, "%s,%s,%s".formatted(storedSnapshotId, snapshotId, validFrom));
+  }
+
   List<RestorePoint> listReplacedVersions() {
     return Splitter.on(';')
         .omitEmptyStrings()
@@ -101,6 +119,8 @@ public final class TableHistory {
         .map(parts ->
             new RestorePoint(
                 getMetadataDirectory() + parts.get(0),
+                // Earlier releases stored five parts, with one id.
+                Long.parseLong(parts.get(parts.size() > 5 ? 5 : 1)),
                 Long.parseLong(parts.get(1)),
                 Instant.parse(parts.get(2)),
                 Instant.parse(parts.get(3)),
@@ -113,31 +133,48 @@ public final class TableHistory {
         POINTS_PROPERTY,
         points.stream()
             .map(point ->
-                "%s,%s,%s,%s,%s"
+                "%s,%s,%s,%s,%s,%s"
                     .formatted(
                         point.metadataLocation().substring(getMetadataDirectory().length()),
-                        point.snapshotId(),
+                        point.storedSnapshotId(),
                         point.validFrom(),
                         point.validUntil(),
-                        point.replacedBy()))
+                        point.replacedBy(),
+                        point.snapshotId()))
             .collect(Collectors.joining(";")));
   }
 
   /**
-   * Returns the replaced versions once {@code operation} has replaced the current one.
+   * Returns the replaced versions once {@code operation} has replaced the current one at {@code
+   * end}.
    *
    * @param isCommitted false if an earlier statement of the transaction wrote the current version,
    *     which no other transaction ever sees
    */
-  List<RestorePoint> addCurrentVersion(
-      TableEdit.Operation operation, Instant now, boolean isCommitted) {
+  public List<RestorePoint> listVersionsUntil(
+      TableEdit.Operation operation, Instant end, boolean isCommitted) {
     List<RestorePoint> points = new ArrayList<>(listReplacedVersions());
+    Optional<RestorePoint> current = findCurrentVersion();
     if (isCommitted) {
-      findCurrentVersion().ifPresent(current -> points.add(current.withEnd(now, operation)));
-    } else if (!points.isEmpty() && points.getLast().replacedBy() == TableEdit.Operation.APPEND) {
+      current.ifPresent(point -> points.add(point.withEnd(end, operation)));
+    } else if (!points.isEmpty()
+        && current
+            .filter(point -> point.validFrom().equals(getEnd(points.getLast())))
+            .isPresent()) {
+      // The last committed version stays current until the transaction's last write.
       RestorePoint last = points.removeLast();
-      points.add(last.withEnd(getEnd(last), operation));
+      TableEdit.Operation firstOperation = requireNonNull(last.replacedBy());
+      points.add(
+          last.withEnd(
+              end, firstOperation == TableEdit.Operation.APPEND ? operation : firstOperation));
     }
+    return points;
+  }
+
+  /** Like {@link #listVersionsUntil}, but returns at most {@link #MAX_POINT_COUNT} versions. */
+  List<RestorePoint> addCurrentVersion(
+      TableEdit.Operation operation, Instant end, boolean isCommitted) {
+    List<RestorePoint> points = listVersionsUntil(operation, end, isCommitted);
     if (points.size() > MAX_POINT_COUNT) {
       points.remove(findLeastUsefulIndex(points));
     }
@@ -159,26 +196,34 @@ public final class TableHistory {
         .orElseThrow();
   }
 
-  private Optional<RestorePoint> findCurrentVersion() {
+  /** Returns nothing for a table without a snapshot. */
+  public Optional<RestorePoint> findCurrentVersion() {
     Snapshot snapshot = metadata.currentSnapshot();
     if (snapshot == null) {
       return Optional.empty();
     }
+    List<String> parts =
+        Splitter.on(',').splitToList(metadata.property(CURRENT_VERSION_PROPERTY, ""));
+    boolean isRecorded = parts.getFirst().equals(Long.toString(snapshot.snapshotId()));
+    return Optional.of(
+        new RestorePoint(
+            metadata.metadataFileLocation(),
+            isRecorded ? Long.parseLong(parts.get(1)) : snapshot.snapshotId(),
+            snapshot.snapshotId(),
+            isRecorded ? Instant.parse(parts.get(2)) : computeSnapshotStart(snapshot),
+            null,
+            null));
+  }
+
+  private Instant computeSnapshotStart(Snapshot snapshot) {
     // After a rollback, the log has the time at which the snapshot became current again.
     Instant start =
         Instant.ofEpochMilli(
             metadata.snapshotLog().isEmpty()
                 ? snapshot.timestampMillis()
                 : metadata.snapshotLog().getLast().timestampMillis());
-    return Optional.of(
-        new RestorePoint(
-            metadata.metadataFileLocation(),
-            snapshot.snapshotId(),
-            listReplacedVersions().stream()
-                .map(TableHistory::getEnd)
-                .reduce(start, Comparators::max),
-            null,
-            null));
+    List<RestorePoint> points = listReplacedVersions();
+    return points.isEmpty() ? start : Comparators.max(start, getEnd(points.getLast()));
   }
 
   static Instant getEnd(RestorePoint point) {

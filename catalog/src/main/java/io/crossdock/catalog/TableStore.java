@@ -13,6 +13,7 @@ import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -135,11 +136,18 @@ public final class TableStore implements ScanPlanner {
    * data file that the base does not have.
    *
    * @param isBaseCommitted false if the base has rows or columns that only its transaction sees
+   * @param replacedAt when another table took this table's name; null if it has the name
    */
-  public PreparedVersion prepareEdit(String baseLocation, TableEdit edit, boolean isBaseCommitted) {
+  public PreparedVersion prepareEdit(
+      String baseLocation, TableEdit edit, boolean isBaseCommitted, @Nullable Instant replacedAt) {
     return edit instanceof TableEdit.WriteFiles(TableChange change) && change.isEmpty()
         ? new PreparedVersion(baseLocation, List.of(), List.of())
-        : startVersion(baseLocation).writeEdit(edit, isBaseCommitted);
+        : startVersion(baseLocation).writeEdit(edit, isBaseCommitted, replacedAt);
+  }
+
+  /** Prepares an edit of a table that has not been replaced. */
+  public PreparedVersion prepareEdit(String baseLocation, TableEdit edit, boolean isBaseCommitted) {
+    return prepareEdit(baseLocation, edit, isBaseCommitted, null);
   }
 
   /**

@@ -1,18 +1,18 @@
 package io.crossdock.catalog;
 
 import com.google.common.collect.Maps;
-import io.crossdock.vector.QueryException;
-import io.crossdock.vector.SqlState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.util.SnapshotUtil;
@@ -68,21 +68,32 @@ final class VersionWriter {
 
   /** Writes the version with only its restore points and its newest snapshots. */
   TableStore.PreparedVersion writeAndExpire(int retainedSnapshotCount) {
+    ManifestClustering.clusterManifests(staged);
     // Each retained snapshot had a version of its own, and perhaps one more from an expiry.
     return writeVersion(
         retainedSnapshotCount, listVersionsBefore(getBaseVersion() - 2L * retainedSnapshotCount));
   }
 
   /** See {@link TableStore#prepareEdit}. */
-  TableStore.PreparedVersion writeEdit(TableEdit edit, boolean isBaseCommitted) {
+  TableStore.PreparedVersion writeEdit(
+      TableEdit edit, boolean isBaseCommitted, @Nullable Instant replacedAt) {
     TableEdit.Operation operation = stageEdit(edit);
+    ManifestClustering.clusterManifests(staged);
     Instant now = Instant.now().truncatedTo(ChronoUnit.MICROS);
     if (operation == null) {
       staged.setProperties(base.getHistory().recordEqualVersion());
-    } else {
+    } else if (replacedAt == null) {
       restorePoints = base.getHistory().addCurrentVersion(operation, now, isBaseCommitted);
+    } else {
+      restorePoints =
+          base.getHistory()
+              .addCurrentVersion(TableEdit.Operation.REPLACE, replacedAt, isBaseCommitted);
     }
-    expirePoints(now.minus(new TableHistory(staged.current()).getRetention()));
+    recordCurrentVersion(edit, now);
+    // A table that stays replaced has the retention of its successor.
+    if (operation != null || replacedAt == null) {
+      expirePoints(now.minus(new TableHistory(staged.current()).getRetention()));
+    }
     staged.setProperties(base.getHistory().formatReplacedVersions(restorePoints));
     // Other edits list nothing, which keeps the interval short in which a commit can conflict.
     return writeVersion(
@@ -94,6 +105,27 @@ final class VersionWriter {
                     .map(TableMetadata.MetadataLogEntry::file)
                     .filter(staged::ownsFile)
                     .toList()));
+  }
+
+  /** An edit that writes no rows keeps their snapshot id, even if it has rewritten manifests. */
+  private void recordCurrentVersion(TableEdit edit, Instant now) {
+    Snapshot snapshot = staged.current().currentSnapshot();
+    if (snapshot == null) {
+      return;
+    }
+    Optional<RestorePoint> previous = base.getHistory().findCurrentVersion();
+    long snapshotId =
+        switch (edit) {
+          case TableEdit.WriteFiles _, TableEdit.AddFiles _ -> snapshot.snapshotId();
+          case TableEdit.RollBack rollback -> rollback.target().snapshotId();
+          case TableEdit.ColumnEdit _, TableEdit.Maintenance _ ->
+              previous.orElseThrow().snapshotId();
+        };
+    staged.setProperties(
+        TableHistory.recordCurrentVersion(
+            snapshotId,
+            snapshot.snapshotId(),
+            edit instanceof TableEdit.Maintenance ? previous.orElseThrow().validFrom() : now));
   }
 
   /** Returns null for {@link TableEdit.Maintenance}. */
@@ -139,16 +171,11 @@ final class VersionWriter {
 
   private void stageRollback(TableEdit.RollBack rollback) {
     RestorePoint target = rollback.target();
-    if (!rollback.isForced() && base.getHistory().hasStreamCommitAfter(target)) {
-      throw new QueryException(
-          SqlState.OBJECT_IN_USE,
-          "a rollback to snapshot %s would discard the rows that a sink has appended since; copy rows back with INSERT and FOR VERSION AS OF, or pass true as the third argument"
-              .formatted(target.snapshotId()));
-    }
+    rollback.checkStreamCommits(base.getHistory().hasStreamCommitAfter(target));
     staged.commit(
         staged.current(),
         TableMetadata.buildFrom(staged.current())
-            .setBranchSnapshot(target.snapshotId(), SnapshotRef.MAIN_BRANCH)
+            .setBranchSnapshot(target.storedSnapshotId(), SnapshotRef.MAIN_BRANCH)
             .build());
     staged.removeProperties(VersionWriter::isRowProperty);
     staged.setProperties(
@@ -188,12 +215,11 @@ final class VersionWriter {
 
   private TableStore.PreparedVersion writeVersion(
       int retainedSnapshotCount, CompletableFuture<List<String>> oldVersions) {
-    ManifestClustering.clusterManifests(staged);
     Set<Long> retainedIds = new HashSet<>();
     SnapshotUtil.currentAncestorIds(staged.getTable()).stream()
         .limit(retainedSnapshotCount)
         .forEach(retainedIds::add);
-    restorePoints.forEach(point -> retainedIds.add(point.snapshotId()));
+    restorePoints.forEach(point -> retainedIds.add(point.storedSnapshotId()));
     Set<String> unreferencedFiles = SnapshotExpiry.expireSnapshots(staged, retainedIds);
     TableStore.PreparedVersion written = staged.writeVersion();
     unreferencedFiles.addAll(oldVersions.join());

@@ -92,15 +92,18 @@ class TableEvolutionTest {
   void restoresAReplacedTableAndDeletesItsPredecessorsWithIt() throws Exception {
     List<Path> directories =
         fixture.createTables(
-            "CREATE TABLE nightly AS SELECT 1 AS id; CREATE OR REPLACE TABLE nightly AS SELECT 'bad' AS code");
+            "BEGIN; CREATE TABLE nightly AS SELECT 1 AS id; COMMIT; CREATE OR REPLACE TABLE nightly AS SELECT 'bad' AS code");
     String snapshotId = findSnapshotId("nightly", "replace");
     fixture.assertRows("SELECT id FROM nightly FOR VERSION AS OF " + snapshotId, "1");
     fixture.executeSql(
         "ALTER TABLE nightly RENAME TO daily",
         "CALL system.rollback_to_snapshot('daily', %s)".formatted(snapshotId));
     fixture.assertRows("SELECT id FROM daily", "1");
-    fixture.assertRows(
-        "SELECT code FROM daily FOR VERSION AS OF " + findSnapshotId("daily", "replace"), "bad");
+    List<String> snapshotIds =
+        fixture.queryRows(
+            "SELECT snapshot_id FROM \"daily$snapshots\" WHERE replaced_by = 'replace' ORDER BY valid_from");
+    assertThat(snapshotIds).hasSize(2).startsWith(snapshotId);
+    fixture.assertRows("SELECT code FROM daily FOR VERSION AS OF " + snapshotIds.getLast(), "bad");
     waitForDataFileCount(directories, 2);
     fixture.executeSql("DROP TABLE daily");
     waitForDeletion(directories);
@@ -159,6 +162,33 @@ class TableEvolutionTest {
     fixture.sendEvents("scans", 0, "{'ts': '2026-03-15 10:00:00', 'id': 100}");
     fixture.waitUntilCommitted("ingest");
     fixture.assertRows("TABLE scanned", "-1", "100");
+  }
+
+  @Test
+  void protectsASinksRowsFromARollbackToAReplacedTable() throws Exception {
+    fixture.createSource("arrivals", 1, "id INTEGER");
+    fixture.executeSql(
+        "CREATE TABLE arrived AS SELECT 1 AS id",
+        "CREATE OR REPLACE TABLE arrived AS TABLE arrived",
+        "CREATE SINK arrive INTO arrived AS SELECT id FROM arrivals");
+    String firstId = findSnapshotId("arrived", "replace");
+    fixture.sendEvents("arrivals", 0, "{'ts': '2026-03-15 10:00:00', 'id': 7}");
+    fixture.waitUntilCommitted("arrive");
+    fixture.executeSql("DROP SINK arrive");
+    String sinkId =
+        fixture
+            .queryRows("SELECT snapshot_id FROM \"arrived$snapshots\" WHERE valid_until IS NULL")
+            .getFirst();
+    String rollback = "CALL system.rollback_to_snapshot('arrived', %s)";
+
+    assertSqlState("55006", rollback.formatted(firstId));
+    fixture.executeSql("CREATE OR REPLACE TABLE arrived AS SELECT id + 1 AS id FROM arrived");
+    assertSqlState("55006", rollback.formatted(firstId));
+    fixture.executeSql(rollback.formatted(sinkId));
+    fixture.assertRows("TABLE arrived", "1", "7");
+    assertSqlState("55006", rollback.formatted(firstId));
+    fixture.executeSql(rollback.formatted(firstId + ", true"));
+    fixture.assertRows("TABLE arrived", "1");
   }
 
   @Test

@@ -3,12 +3,15 @@ package io.crossdock.master.catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.metadata.Keyspace;
+import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.metadata.MetadataView;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The predecessors of a table under CREATE OR REPLACE, the oldest first. Their directories stay for
@@ -21,8 +24,47 @@ public record ReplacedTables(List<Entry> entries) {
 
   private static final int MAX_ENTRY_COUNT = 20;
 
-  /** A table as it was when it was replaced. */
-  public record Entry(Relation table, Instant replacedAt) {}
+  /**
+   * A table as it was when it was replaced.
+   *
+   * @param committedLocation its last version before the transaction that replaced it, which can
+   *     have written it first; null in the entries of earlier releases
+   */
+  public record Entry(Relation table, Instant replacedAt, @Nullable String committedLocation) {
+    public String getCommittedLocation() {
+      return committedLocation == null
+          ? requireNonNull(table.metadataLocation())
+          : committedLocation;
+    }
+  }
+
+  /**
+   * The last version of a table that other transactions have seen.
+   *
+   * @param replacedAt null if the table is not a predecessor
+   */
+  public record CommittedVersion(String location, @Nullable Instant replacedAt) {}
+
+  /**
+   * Returns nothing if {@code snapshot} has {@code table} neither as a relation nor as a
+   * predecessor.
+   */
+  public static Optional<CommittedVersion> findCommittedVersion(
+      MetadataSnapshot snapshot, Relation table) {
+    Predicate<Relation> isSameTable = relation -> relation.id().equals(table.id());
+    return Relations.findRelation(snapshot, table.schemaName(), table.name())
+        .filter(isSameTable)
+        .or(() ->
+            snapshot.list(Relations.KEYSPACE).values().stream().filter(isSameTable).findFirst())
+        .map(relation -> new CommittedVersion(requireNonNull(relation.metadataLocation()), null))
+        .or(() ->
+            snapshot.list(KEYSPACE).values().stream()
+                .flatMap(tables -> tables.entries().stream())
+                .filter(entry -> isSameTable.test(entry.table()))
+                .findFirst()
+                .map(entry ->
+                    new CommittedVersion(entry.getCommittedLocation(), entry.replacedAt())));
+  }
 
   public static List<Entry> listEntries(MetadataView view, Relation table) {
     return view.get(KEYSPACE, table.id()).map(ReplacedTables::entries).orElse(List.of());
@@ -30,17 +72,54 @@ public record ReplacedTables(List<Entry> entries) {
 
   /**
    * Makes {@code replaced} and its predecessors those of {@code successor}, which can be one of
-   * them.
+   * them. If the transaction has created {@code replaced}, it is deleted instead.
    */
   public static void addPredecessor(
       MetadataTransaction transaction, Relation replaced, Relation successor, Instant now) {
     List<Entry> entries = new ArrayList<>(listEntries(transaction, replaced));
     entries.removeIf(entry -> entry.table().id().equals(successor.id()));
-    entries.add(new Entry(replaced, now));
+    CommittedVersion committed =
+        findCommittedVersion(transaction.getSnapshot(), replaced).orElse(null);
+    if (committed == null) {
+      Garbage.addDirectory(transaction, requireNonNull(replaced.directory()));
+    } else if (committed.replacedAt() == null) {
+      entries.add(new Entry(replaced, now, committed.location()));
+    } else {
+      // Only this transaction has seen it restored, so it keeps its time and its position.
+      Entry restored = new Entry(replaced, committed.replacedAt(), committed.location());
+      int index = Math.max(0, entries.size() - 1);
+      while (index > 0 && entries.get(index - 1).replacedAt().isAfter(restored.replacedAt())) {
+        index--;
+      }
+      entries.add(index, restored);
+    }
     transaction.remove(KEYSPACE, replaced.id());
-    transaction.put(KEYSPACE, successor.id(), new ReplacedTables(entries));
+    if (!entries.isEmpty()) {
+      transaction.put(KEYSPACE, successor.id(), new ReplacedTables(entries));
+    }
     removeEntries(
         transaction, successor, entry -> entries.indexOf(entry) < entries.size() - MAX_ENTRY_COUNT);
+  }
+
+  /** Sets the time at which {@code table} replaced its last predecessor, if it has one. */
+  public static void setReplacementTime(
+      MetadataTransaction transaction, Relation table, Instant time) {
+    List<Entry> entries = listEntries(transaction, table);
+    if (!entries.isEmpty()) {
+      Entry last = entries.getLast();
+      putEntry(transaction, table, new Entry(last.table(), time, last.committedLocation()));
+    }
+  }
+
+  /** Replaces the entry of {@code table} that has the same predecessor as {@code updated}. */
+  public static void putEntry(MetadataTransaction transaction, Relation table, Entry updated) {
+    transaction.put(
+        KEYSPACE,
+        table.id(),
+        new ReplacedTables(
+            listEntries(transaction, table).stream()
+                .map(entry -> entry.table().id().equals(updated.table().id()) ? updated : entry)
+                .toList()));
   }
 
   /** Schedules the deletion of the predecessors that were replaced before {@code cutoff}. */

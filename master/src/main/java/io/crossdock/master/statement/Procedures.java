@@ -19,7 +19,9 @@ import io.crossdock.vector.text.TimeZones;
 import io.crossdock.vector.text.ValueText;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -112,22 +114,21 @@ final class Procedures {
     transaction.stageDiscardCheck(scope.getWritableTable(name));
     RestorePoint target =
         new TableVersions(scope.getWritableTable(name), scope).getBySnapshotId(snapshotId).point();
+    TableEdit.RollBack rollback = new TableEdit.RollBack(target, isForced);
     TableCommit commit =
-        new TableCommit(
-            transaction,
-            scope.services().context().tableStore(),
-            new TableEdit.RollBack(target, isForced));
+        new TableCommit(transaction, scope.services().context().tableStore(), rollback);
     transaction.stageChange(view -> {
       Relation table = scope.withTransaction(view).getWritableTable(name);
       // An expiry can have committed since the statement found its target.
-      Relation source =
-          new TableVersions(table, scope.withTransaction(view)).getByLocation(target).table();
-      commit.applyTo(
-          view,
-          source.id().equals(table.id())
-              ? table
-              : TableReplacement.replaceTable(
-                  view, table, source.withName(table.name()).withOwnerName(scope.userName())));
+      TableVersions versions = new TableVersions(table, scope.withTransaction(view));
+      TableVersions.Version source = versions.getByLocation(target);
+      if (!source.table().id().equals(table.id())) {
+        rollback.checkStreamCommits(versions.hasStreamCommitAfter(source.point()));
+        table =
+            TableReplacement.replaceTable(
+                view, table, source.table().withName(table.name()).withOwnerName(scope.userName()));
+      }
+      commit.applyTo(view, table);
     });
   }
 
@@ -136,11 +137,10 @@ final class Procedures {
    */
   private static void expireSnapshots(
       QualifiedName name, Instant cutoff, StatementScope scope, SqlTransaction transaction) {
-    TableCommit commit =
-        new TableCommit(
-            transaction,
-            scope.services().context().tableStore(),
-            new TableEdit.ExpireSnapshots(cutoff));
+    TableStore store = scope.services().context().tableStore();
+    TableEdit edit = new TableEdit.ExpireSnapshots(cutoff);
+    TableCommit commit = new TableCommit(transaction, store, edit);
+    Map<String, TableCommit> predecessorCommits = new HashMap<>();
     transaction.stageChange(view -> {
       Relation table =
           Relations.getRelation(view, scope.withTransaction(view).resolveSchema(name), name.name());
@@ -148,6 +148,14 @@ final class Procedures {
         table.checkKind(Relation.Kind.TABLE);
       }
       ReplacedTables.expireEntries(view, table, cutoff);
+      for (ReplacedTables.Entry entry : ReplacedTables.listEntries(view, table)) {
+        if (scope.loadTable(entry.table()).getHistory().listVersions().stream()
+            .anyMatch(point -> !point.validFrom().isAfter(cutoff))) {
+          predecessorCommits
+              .computeIfAbsent(entry.table().id(), _ -> new TableCommit(transaction, store, edit))
+              .applyToPredecessor(view, table, entry);
+        }
+      }
       commit.applyTo(view, table);
     });
   }

@@ -11,6 +11,7 @@ import io.crossdock.master.catalog.ReplacedTables;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.cluster.PeriodicTask;
 import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.vector.QueryException;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +28,11 @@ public final class SnapshotExpirer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotExpirer.class);
   private static final Duration INTERVAL = Duration.ofSeconds(5);
 
-  private record Schedule(Duration retention, Instant nextExpiry) {}
+  private record Schedule(Duration retention, Instant earliestEnd) {}
+
+  private interface ExpiryChange {
+    void applyChange(MetadataTransaction view, Relation current, TableCommit commit);
+  }
 
   private final MasterContext context;
   private final PeriodicTask task = new PeriodicTask();
@@ -55,27 +61,34 @@ public final class SnapshotExpirer implements AutoCloseable {
               .toList();
       schedules
           .keySet()
-          .retainAll(tables.stream().map(Relation::metadataLocation).collect(Collectors.toSet()));
+          .retainAll(
+              tables.stream()
+                  .flatMap(table ->
+                      Stream.concat(
+                          Stream.of(table),
+                          ReplacedTables.listEntries(snapshot, table).stream()
+                              .map(ReplacedTables.Entry::table)))
+                  .map(Relation::metadataLocation)
+                  .collect(Collectors.toSet()));
       for (Relation table : tables) {
-        try {
-          if (isExpiryDue(snapshot, table)) {
-            expireTable(table);
-          }
-        } catch (QueryException e) {
-          LOGGER.warn(
-              "The expiry of {} failed and will be repeated: {}",
-              table.getQualifiedName(),
-              e.getMessage());
+        runAndLogFailure(table, () -> expireTable(snapshot, table));
+        for (ReplacedTables.Entry entry : ReplacedTables.listEntries(snapshot, table)) {
+          runAndLogFailure(table, () -> expirePredecessor(table, entry));
         }
       }
     }
   }
 
-  private boolean isExpiryDue(MetadataSnapshot snapshot, Relation table) {
-    Instant cutoff = getCutoff(table);
-    return getSchedule(table).nextExpiry().isBefore(Instant.now())
-        || ReplacedTables.listEntries(snapshot, table).stream()
-            .anyMatch(entry -> entry.replacedAt().isBefore(cutoff));
+  /** A table with damaged metadata must not stop the expiry of the others. */
+  private static void runAndLogFailure(Relation table, Runnable expiry) {
+    try {
+      expiry.run();
+    } catch (RuntimeException e) {
+      LOGGER.warn(
+          "The expiry of {} failed and will be repeated: {}",
+          table.getQualifiedName(),
+          e.toString());
+    }
   }
 
   private Instant getCutoff(Relation table) {
@@ -87,23 +100,51 @@ public final class SnapshotExpirer implements AutoCloseable {
         requireNonNull(table.metadataLocation()),
         location -> {
           TableHistory history = context.tableStore().loadTable(location).getHistory();
-          return new Schedule(history.getRetention(), history.findNextExpiry().orElse(Instant.MAX));
+          return new Schedule(
+              history.getRetention(), history.findEarliestEnd().orElse(Instant.MAX));
         });
   }
 
-  private void expireTable(Relation table) {
+  private void expireTable(MetadataSnapshot snapshot, Relation table) {
+    Instant cutoff = getCutoff(table);
+    if (getSchedule(table).earliestEnd().isBefore(cutoff)
+        || ReplacedTables.listEntries(snapshot, table).stream()
+            .anyMatch(entry -> entry.replacedAt().isBefore(cutoff))) {
+      commitExpiry(
+          table,
+          new TableEdit.ApplyRetention(),
+          (view, current, commit) -> {
+            ReplacedTables.expireEntries(view, current, getCutoff(current));
+            commit.applyTo(view, current);
+          });
+    }
+  }
+
+  private void expirePredecessor(Relation table, ReplacedTables.Entry entry) {
+    Instant cutoff = getCutoff(table);
+    if (getSchedule(entry.table()).earliestEnd().isBefore(cutoff)) {
+      commitExpiry(
+          table,
+          new TableEdit.ExpireSnapshots(cutoff),
+          (view, current, commit) -> {
+            // Another transaction can have changed the entry or extended the retention.
+            if (ReplacedTables.listEntries(view, current).contains(entry)
+                && !getCutoff(current).isBefore(cutoff)) {
+              commit.applyToPredecessor(view, current, entry);
+            }
+          });
+    }
+  }
+
+  private void commitExpiry(Relation table, TableEdit edit, ExpiryChange change) {
     SqlTransaction transaction = new SqlTransaction(context, Instant.now(), null);
-    TableCommit commit =
-        new TableCommit(transaction, context.tableStore(), new TableEdit.ApplyRetention());
+    TableCommit commit = new TableCommit(transaction, context.tableStore(), edit);
     try {
       transaction.refreshView();
       transaction.stageChange(view ->
           Relations.findRelation(view, table.schemaName(), table.name())
               .filter(current -> current.id().equals(table.id()))
-              .ifPresent(current -> {
-                ReplacedTables.expireEntries(view, current, getCutoff(current));
-                commit.applyTo(view, current);
-              }));
+              .ifPresent(current -> change.applyChange(view, current, commit)));
       transaction.commit();
     } catch (QueryException e) {
       transaction.rollBack(e);

@@ -2,18 +2,22 @@ package io.crossdock.master.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.catalog.RestorePoint;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
-import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.master.catalog.ReplacedTables;
+import io.crossdock.master.catalog.ReplacedTables.CommittedVersion;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.sql.QualifiedName;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +26,19 @@ import org.jspecify.annotations.Nullable;
  * table has changed since the previous attempt.
  */
 final class TableCommit {
+  /**
+   * A version that was written for one base.
+   *
+   * @param committed null if the transaction has created the table
+   * @param replacementTime the start of the version, if the transaction gives the table its name
+   */
   private record Prepared(
-      String baseLocation, String location, List<String> addedFiles, List<Garbage> garbage) {}
+      String baseLocation,
+      @Nullable CommittedVersion committed,
+      String location,
+      @Nullable Instant replacementTime,
+      List<String> addedFiles,
+      List<Garbage> garbage) {}
 
   private final SqlTransaction owner;
 
@@ -50,45 +65,77 @@ final class TableCommit {
 
   /** Swaps the metadata location of {@code table}, which {@code transaction} has read. */
   void applyTo(MetadataTransaction transaction, Relation table) {
-    String baseLocation = requireNonNull(table.metadataLocation());
-    if (prepared == null || !prepared.baseLocation().equals(baseLocation)) {
-      if (prepared != null) {
-        filesOfLostAttempts.addAll(prepared.addedFiles());
-        filesOfLostAttempts.addAll(Garbage.listStoredLocations(prepared.garbage()));
-      }
-      TableStore.PreparedVersion version =
-          tableStore.prepareEdit(
-              baseLocation, edit, hasCommittedContent(transaction.getSnapshot(), table));
-      owner.addPreparedFiles(version.writtenFiles());
-      List<String> files =
-          Stream.concat(version.unreferencedFiles().stream(), filesOfLostAttempts.stream())
-              .toList();
-      prepared =
-          new Prepared(
-              baseLocation,
-              version.metadataLocation(),
-              version.writtenFiles(),
-              files.isEmpty()
-                  ? List.of()
-                  : owner.prepareGarbage(new Garbage(files, List.of(), List.of()), table));
-    }
+    Prepared version = stageVersion(transaction, table);
     if (edit instanceof TableEdit.RollBack
         || (edit instanceof TableEdit.WriteFiles write && write.change().replacesAllFiles())) {
       transaction.put(Relations.LAST_REWRITES, table.id(), rewrite);
     }
-    Relations.putRelation(transaction, table.withMetadataLocation(prepared.location()));
-    prepared.garbage().forEach(garbage -> garbage.addTo(transaction));
+    if (version.replacementTime() != null) {
+      ReplacedTables.setReplacementTime(transaction, table, version.replacementTime());
+    }
+    Relations.putRelation(transaction, table.withMetadataLocation(version.location()));
   }
 
-  /** Returns false if the transaction has created the table or changed its rows or columns. */
-  private boolean hasCommittedContent(MetadataSnapshot snapshot, Relation table) {
-    Predicate<Relation> isSameTable = relation -> relation.id().equals(table.id());
-    return Relations.findRelation(snapshot, table.schemaName(), table.name())
-        .filter(isSameTable)
-        .or(() ->
-            snapshot.list(Relations.KEYSPACE).values().stream().filter(isSameTable).findFirst())
-        .map(Relation::metadataLocation)
-        .filter(committed -> tableStore.hasSameContent(committed, table.metadataLocation()))
-        .isPresent();
+  /** Swaps the metadata location of the predecessor of {@code table} that {@code entry} has. */
+  void applyToPredecessor(
+      MetadataTransaction transaction, Relation table, ReplacedTables.Entry entry) {
+    ReplacedTables.putEntry(
+        transaction,
+        table,
+        new ReplacedTables.Entry(
+            entry.table().withMetadataLocation(stageVersion(transaction, entry.table()).location()),
+            entry.replacedAt(),
+            entry.committedLocation()));
+  }
+
+  /** Returns the next version of {@code table}, and adds its garbage to {@code transaction}. */
+  private Prepared stageVersion(MetadataTransaction transaction, Relation table) {
+    Supplier<@Nullable CommittedVersion> committed =
+        () -> ReplacedTables.findCommittedVersion(transaction.getSnapshot(), table).orElse(null);
+    // The base of a rollback stays the same if another transaction replaces its table.
+    if (prepared == null
+        || !prepared.baseLocation().equals(table.metadataLocation())
+        || (edit instanceof TableEdit.RollBack
+            && !Objects.equals(prepared.committed(), committed.get()))) {
+      if (prepared != null) {
+        filesOfLostAttempts.addAll(prepared.addedFiles());
+        filesOfLostAttempts.addAll(Garbage.listStoredLocations(prepared.garbage()));
+      }
+      prepared = prepareVersion(table, committed.get());
+    }
+    Prepared version = prepared;
+    version.garbage().forEach(garbage -> garbage.addTo(transaction));
+    return version;
+  }
+
+  private Prepared prepareVersion(Relation table, @Nullable CommittedVersion committed) {
+    String baseLocation = requireNonNull(table.metadataLocation());
+    TableStore.PreparedVersion version =
+        tableStore.prepareEdit(
+            baseLocation,
+            edit,
+            committed != null && tableStore.hasSameContent(committed.location(), baseLocation),
+            committed == null ? null : committed.replacedAt());
+    owner.addPreparedFiles(version.writtenFiles());
+    List<String> files =
+        Stream.concat(version.unreferencedFiles().stream(), filesOfLostAttempts.stream()).toList();
+    Instant replacementTime =
+        committed != null && committed.replacedAt() == null
+            ? null
+            : tableStore
+                .loadTable(version.metadataLocation())
+                .getHistory()
+                .findCurrentVersion()
+                .map(RestorePoint::validFrom)
+                .orElse(null);
+    return new Prepared(
+        baseLocation,
+        committed,
+        version.metadataLocation(),
+        replacementTime,
+        version.writtenFiles(),
+        files.isEmpty()
+            ? List.of()
+            : owner.prepareGarbage(new Garbage(files, List.of(), List.of()), table));
   }
 }

@@ -4,6 +4,8 @@ import io.crossdock.catalog.ConcurrentCalls;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.RestorePoint;
 import io.crossdock.catalog.TableEdit;
+import io.crossdock.catalog.TableHistory;
+import io.crossdock.catalog.TableStore;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.ReplacedTables;
 import io.crossdock.plan.PlanNode;
@@ -42,6 +44,7 @@ final class TableVersions {
   private final Relation table;
   private final StatementScope scope;
   private final List<Version> versions = new ArrayList<>();
+  private final List<RestorePoint> pointsAfterStreamCommits = new ArrayList<>();
 
   TableVersions(Relation table, StatementScope scope) {
     if (table.metadataLocation() == null) {
@@ -49,34 +52,49 @@ final class TableVersions {
     }
     this.table = table;
     this.scope = scope;
+    TableStore store = scope.services().context().tableStore();
     Instant start = Instant.MIN;
     for (ReplacedTables.Entry entry : ReplacedTables.listEntries(scope.transaction(), table)) {
-      addVersions(entry.table(), start, entry.replacedAt());
+      addVersions(
+          entry.table(),
+          start,
+          entry.replacedAt(),
+          store.hasSameContent(entry.getCommittedLocation(), entry.table().metadataLocation()));
       start = entry.replacedAt();
     }
-    addVersions(table, start, null);
+    addVersions(table, start, null, true);
   }
 
-  /** Adds the versions of a table that has had the name from {@code start} until {@code end}. */
-  private void addVersions(Relation source, Instant start, @Nullable Instant end) {
-    for (RestorePoint stored : scope.loadTable(source).getHistory().listVersions()) {
-      // The version that a rollback to a predecessor found was not current in between.
-      RestorePoint point =
-          stored.isValidAt(start)
-              ? new RestorePoint(
-                  stored.metadataLocation(),
-                  stored.snapshotId(),
-                  start,
-                  stored.validUntil(),
-                  stored.replacedBy())
-              : stored;
-      versions.add(
-          new Version(
-              source,
-              end != null && point.validUntil() == null
-                  ? point.withEnd(end, TableEdit.Operation.REPLACE)
-                  : point));
-    }
+  /**
+   * Adds the versions of a table that has last had the name from {@code start} until {@code end}.
+   *
+   * @param isLastVisible false if the transaction that replaced the table wrote its last version
+   */
+  private void addVersions(
+      Relation source, Instant start, @Nullable Instant end, boolean isLastVisible) {
+    TableHistory history = scope.loadTable(source).getHistory();
+    List<RestorePoint> points =
+        end == null
+            ? history.listVersions()
+            : history.listVersionsUntil(TableEdit.Operation.REPLACE, end, isLastVisible);
+    // Earlier releases did not record when a rollback made a predecessor's last version current.
+    points.forEach(point ->
+        versions.add(new Version(source, point.isValidAt(start) ? point.withStart(start) : point)));
+    history
+        .findVersionAfterStreamCommits()
+        .map(point ->
+            end != null && point.validUntil() == null
+                ? point.withEnd(end, TableEdit.Operation.REPLACE)
+                : point)
+        .ifPresent(pointsAfterStreamCommits::add);
+  }
+
+  /**
+   * Returns whether a stream has added rows to any of the tables since {@code target} was replaced.
+   */
+  boolean hasStreamCommitAfter(RestorePoint target) {
+    Instant end = target.validUntil();
+    return end != null && pointsAfterStreamCommits.stream().anyMatch(point -> point.endsAfter(end));
   }
 
   /** Several versions can share a snapshot. The first has the columns with which it was written. */

@@ -1,0 +1,206 @@
+package io.crossdock.master.statement;
+
+import static io.crossdock.master.InProcessCluster.assertSqlState;
+import static io.crossdock.master.InProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.InProcessCluster;
+import io.crossdock.master.session.Session;
+import io.crossdock.storage.BlobStores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A table has one history of committed versions, also across CREATE OR REPLACE TABLE. */
+@Timeout(300)
+class TimeTravelTest {
+  private record Commit(String snapshotId, String time, List<String> rows) {}
+
+  @TempDir static Path directory;
+  private static InProcessCluster cluster;
+  private Session session;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new InProcessCluster(directory, 1, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void openSession() {
+    session = cluster.openSession("master-1");
+    runSql("DROP TABLE IF EXISTS t");
+  }
+
+  @AfterEach
+  void closeSession() {
+    session.close();
+  }
+
+  private List<String> runSql(String sql) {
+    return InProcessCluster.runSql(session, sql);
+  }
+
+  private Commit commitSql(String sql) {
+    runSql(sql);
+    return new Commit(
+        runSql("SELECT snapshot_id FROM \"t$snapshots\" WHERE valid_until IS NULL").getFirst(),
+        runSql("SELECT now()").getFirst(),
+        readRows(""));
+  }
+
+  private List<String> readRows(String versionClause) {
+    return runSql("SELECT id FROM t %s ORDER BY id".formatted(versionClause));
+  }
+
+  private static String formatRollback(Commit target) {
+    return "CALL system.rollback_to_snapshot('t', %s)".formatted(target.snapshotId());
+  }
+
+  private void assertRetained(Commit commit) {
+    assertThat(readRows("FOR VERSION AS OF " + commit.snapshotId())).isEqualTo(commit.rows());
+    assertThat(readRows("FOR TIMESTAMP AS OF '%s'".formatted(commit.time())))
+        .isEqualTo(commit.rows());
+  }
+
+  /** Asserts that exactly {@code commits} are retained, without a gap or an overlap in time. */
+  private void assertHistory(List<Commit> commits) {
+    assertThat(runSql("SELECT snapshot_id FROM \"t$snapshots\" ORDER BY valid_from"))
+        .isEqualTo(commits.stream().map(Commit::snapshotId).toList());
+    assertThat(runSql("SELECT valid_until FROM \"t$snapshots\" ORDER BY valid_from"))
+        .isEqualTo(
+            runSql(
+                "SELECT lead(valid_from) OVER (ORDER BY valid_from) FROM \"t$snapshots\" ORDER BY valid_from"));
+    commits.forEach(this::assertRetained);
+  }
+
+  private static List<Path> listFiles(String suffix) throws IOException {
+    return BlobStores.create(null).list(directory.resolve("warehouse").toString()).stream()
+        .filter(blob -> blob.location().endsWith(suffix))
+        .map(blob -> Path.of(blob.location()))
+        .toList();
+  }
+
+  /** Returns the files with {@code suffix} that {@code sql} adds to the warehouse. */
+  private List<Path> writeFiles(String suffix, String sql) throws IOException {
+    List<Path> earlierFiles = listFiles(suffix);
+    runSql(sql);
+    List<Path> files = new ArrayList<>(listFiles(suffix));
+    files.removeAll(earlierFiles);
+    assertThat(files).isNotEmpty();
+    return files;
+  }
+
+  @Test
+  void keepsTheLastSnapshotOfAReplacedTableThroughARollback() {
+    Commit first = commitSql("CREATE TABLE t AS SELECT 1 AS id");
+    Commit second = commitSql("INSERT INTO t VALUES (2)");
+    assertHistory(
+        List.of(
+            first,
+            second,
+            commitSql("CREATE OR REPLACE TABLE t AS SELECT 9 AS id"),
+            commitSql(formatRollback(first)),
+            commitSql(formatRollback(second))));
+    assertThat(readRows("")).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t; INSERT INTO t VALUES (2)",
+        "UPDATE t SET id = 2; CREATE OR REPLACE TABLE t AS SELECT id + 1 AS id FROM t",
+        "CREATE OR REPLACE TABLE t AS SELECT 2 AS id; CREATE OR REPLACE TABLE t AS SELECT 3 AS id",
+        "CREATE OR REPLACE TABLE t AS SELECT 2 AS id; INSERT INTO t VALUES (3)"
+      })
+  void recordsOneVersionForATransaction(String statements) {
+    Commit first = commitSql("CREATE TABLE t AS SELECT 1 AS id");
+    Commit second = commitSql("BEGIN; %s; COMMIT".formatted(statements));
+    assertHistory(List.of(first, second));
+    assertHistory(List.of(first, second, commitSql(formatRollback(first))));
+  }
+
+  @Test
+  void keepsTheCurrentSnapshotIdThroughAnExpiry() {
+    Commit first = commitSql("CREATE TABLE t AS SELECT generate_series(1, 2) AS id");
+    Commit second = commitSql("UPDATE t SET id = 3 WHERE id = 2");
+    runSql("CALL system.expire_snapshots('t', '2020-01-01')");
+    assertHistory(
+        List.of(first, second, commitSql("DELETE FROM t"), commitSql(formatRollback(second))));
+    assertThat(readRows("")).containsExactly("1", "3");
+  }
+
+  @Test
+  void expiresTheSnapshotsOfAReplacedTableUpToTheCutoff() throws IOException {
+    List<Path> erasedFiles =
+        writeFiles(".parquet", "CREATE TABLE t AS SELECT generate_series(41, 42) AS id");
+    Commit erased = commitSql("SELECT 1");
+    Commit deletion = commitSql("DELETE FROM t WHERE id = 42");
+    Commit replacement = commitSql("CREATE OR REPLACE TABLE t AS TABLE t");
+    runSql("CALL system.expire_snapshots('t', '%s')".formatted(deletion.time()));
+
+    assertSqlState(session, "SELECT * FROM t FOR VERSION AS OF " + erased.snapshotId(), "42704");
+    waitUntil(() -> erasedFiles.stream().noneMatch(Files::exists));
+    assertHistory(List.of(deletion, replacement));
+  }
+
+  @Test
+  @Timeout(120)
+  void appliesTheRetentionBesideADamagedTable() throws IOException {
+    List<Path> manifests = writeFiles(".avro", "CREATE TABLE damaged AS SELECT 1 AS id");
+    runSql("INSERT OVERWRITE damaged VALUES (2)");
+    List<Path> overwrittenFiles = writeFiles(".parquet", "CREATE TABLE t AS SELECT 1 AS id");
+    runSql("ALTER TABLE damaged SET (snapshot_retention = '2 seconds')");
+    session.close();
+    cluster.close();
+    for (Path manifest : manifests) {
+      Files.write(manifest, new byte[0]);
+    }
+    cluster.restartNodes();
+    session = cluster.openSession("master-1");
+
+    runSql("ALTER TABLE t SET (snapshot_retention = '2 seconds'); TRUNCATE t");
+    waitUntil(() -> overwrittenFiles.stream().noneMatch(Files::exists));
+    runSql("DROP TABLE damaged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void retainsEveryCommitOfRandomTransactions(int seed) {
+    Random random = new Random(seed);
+    List<Commit> commits = new ArrayList<>(List.of(commitSql("CREATE TABLE t AS SELECT 0 AS id")));
+    for (int step = 1; step <= 16; step++) {
+      runSql("BEGIN ISOLATION LEVEL " + (step % 2 == 0 ? "REPEATABLE READ" : "READ COMMITTED"));
+      for (int remainingCount = random.nextInt(3); remainingCount >= 0; remainingCount--) {
+        runSql(
+            switch (random.nextInt(6)) {
+              case 0 -> "INSERT INTO t VALUES (%d)".formatted(step);
+              case 1 -> "UPDATE t SET id = id + 100";
+              case 2, 3 -> "CREATE OR REPLACE TABLE t AS SELECT id + 1000 AS id FROM t";
+              default -> formatRollback(commits.get(random.nextInt(commits.size())));
+            });
+        if (random.nextInt(4) == 0) {
+          runSql("CALL system.expire_snapshots('t', '%s')".formatted(commits.getFirst().time()));
+        }
+      }
+      commits.add(commitSql("COMMIT"));
+      assertHistory(commits);
+    }
+  }
+}
