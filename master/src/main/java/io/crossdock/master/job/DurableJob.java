@@ -11,12 +11,14 @@ import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.query.StageLayout;
 import io.crossdock.master.session.SessionSettings;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,7 @@ public record DurableJob(
   static final Keyspace<StageLayout> LAYOUTS = new Keyspace<>("stage_layouts", StageLayout.class);
 
   private static final int RETAINED_RUN_COUNT = 100;
+  private static final int MAX_FAILED_BACKFILL_COUNT = 1_000;
 
   @Override
   public String id() {
@@ -70,8 +73,8 @@ public record DurableJob(
   }
 
   /**
-   * Returns the oldest runs of a backfill that failed, and whose scheduled time no later run has
-   * succeeded for. The job counts as failed while there is one.
+   * Returns the runs of a backfill that failed, and whose scheduled time no later run has succeeded
+   * for. The job counts as failed while there is one.
    */
   public List<JobRun> listFailedBackfills() {
     Map<Instant, JobRun> failedByTime = new LinkedHashMap<>();
@@ -82,7 +85,7 @@ public record DurableJob(
         failedByTime.put(run.scheduledTime(), run);
       }
     }
-    return failedByTime.values().stream().limit(RETAINED_RUN_COUNT).toList();
+    return List.copyOf(failedByTime.values());
   }
 
   /** Returns the run whose outcome is the job's, given that {@code latest} has ended. */
@@ -97,8 +100,21 @@ public record DurableJob(
     return withRuns(nextDueTime, runs.stream().map(JobRun::withoutBackfill).toList());
   }
 
-  /** Returns this job with one more queued run. */
+  /**
+   * Returns this job with one more queued run.
+   *
+   * @throws QueryException for a new backfill while too many failed ones must be retained
+   */
   public DurableJob withNewRun(Instant scheduledTime, boolean isBackfill, Instant now) {
+    Set<JobRun> failedBackfills = Set.copyOf(listFailedBackfills());
+    if (isBackfill
+        && failedBackfills.size() >= MAX_FAILED_BACKFILL_COUNT
+        && failedBackfills.stream().noneMatch(run -> run.scheduledTime().equals(scheduledTime))) {
+      throw new QueryException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "job \"%s\" has %d failed backfills; repeat them, or discard them with CANCEL JOB"
+              .formatted(name, failedBackfills.size()));
+    }
     List<JobRun> next = new ArrayList<>(runs);
     next.add(
         new JobRun(
@@ -114,7 +130,6 @@ public record DurableJob(
             null,
             JobCounters.ZERO,
             isBackfill));
-    List<JobRun> failedBackfills = listFailedBackfills();
     next.subList(0, Math.max(0, next.size() - RETAINED_RUN_COUNT))
         .removeIf(run -> run.state().isTerminal() && !failedBackfills.contains(run));
     return withRuns(nextDueTime, next);
