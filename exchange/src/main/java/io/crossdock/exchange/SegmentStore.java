@@ -352,28 +352,36 @@ public final class SegmentStore implements AutoCloseable {
    * Applies {@link #deleteSegment} to a job's segments whose name starts with {@code namePrefix}.
    */
   public void deleteSegments(String jobId, String namePrefix) {
-    List<StoredSegment> selected;
+    deleteAll(selectSegments(jobId, namePrefix));
+  }
+
+  /** Deletes a job's segments on this worker, and leaves their replicas to their holders. */
+  public void deleteLocalCopies(String jobId) {
+    selectSegments(jobId, "").forEach(this::deleteLocalCopy);
+  }
+
+  private synchronized List<StoredSegment> selectSegments(String jobId, String namePrefix) {
+    return segments.getOrDefault(jobId, Map.of()).values().stream()
+        .filter(segment -> segment.getId().name().startsWith(namePrefix))
+        .toList();
+  }
+
+  private void deleteLocalCopy(StoredSegment segment) {
+    SegmentId id = segment.getId();
     synchronized (this) {
-      selected =
-          segments.getOrDefault(jobId, Map.of()).values().stream()
-              .filter(segment -> segment.getId().name().startsWith(namePrefix))
-              .toList();
+      segments.computeIfPresent(
+          id.jobId(), (_, job) -> job.remove(id.name(), segment) && job.isEmpty() ? null : job);
     }
-    deleteAll(selected);
+    segment.discard(new SegmentDeletedException(id));
   }
 
   private void deleteAll(List<StoredSegment> selected) {
     Map<NodeAddress, List<SegmentId>> replicasByPeer = new HashMap<>();
     for (StoredSegment segment : selected) {
-      SegmentId id = segment.getId();
-      synchronized (this) {
-        segments.computeIfPresent(
-            id.jobId(), (_, job) -> job.remove(id.name(), segment) && job.isEmpty() ? null : job);
-      }
-      segment.discard(new SegmentDeletedException(id));
+      deleteLocalCopy(segment);
       NodeAddress holder = segment.getReplicaHolder();
       if (holder != null && segment.getWrittenFuture().state() == Future.State.SUCCESS) {
-        replicasByPeer.computeIfAbsent(holder, _ -> new ArrayList<>()).add(id);
+        replicasByPeer.computeIfAbsent(holder, _ -> new ArrayList<>()).add(segment.getId());
       }
     }
     replicasByPeer.forEach(replicator::deleteReplicas);

@@ -244,15 +244,27 @@ final class TaskManager {
   }
 
   synchronized void releaseJob(String jobId, long epoch) {
-    if (isFenced(jobId, epoch)) {
-      return;
+    if (!isFenced(jobId, epoch)) {
+      stopJob(jobId);
+      store.deleteSegments(jobId, "");
     }
+  }
+
+  /**
+   * Releases a job without a message from its coordinator, which may have lost only this worker and
+   * then needs the replicas on the peers.
+   */
+  private void releaseJobLocally(String jobId) {
+    stopJob(jobId);
+    store.deleteLocalCopies(jobId);
+  }
+
+  private void stopJob(String jobId) {
     Job job = jobs.remove(jobId);
     if (job != null) {
       stopStages(job, _ -> true);
       worker.cpuScheduler().releaseJob(jobId);
     }
-    store.deleteSegments(jobId, "");
   }
 
   synchronized JobInventory adoptJob(AdoptJob message, Connection master) {
@@ -276,7 +288,7 @@ final class TaskManager {
             job.master = null;
             stopStages(job, _ -> true);
           } else if (job.master == master) {
-            releaseJob(jobId, job.epoch);
+            releaseJobLocally(jobId);
           }
         });
   }
@@ -297,7 +309,7 @@ final class TaskManager {
   /** Releases a job that no master knows, unless one has deployed a stage since. */
   synchronized void releaseEndedJob(String jobId) {
     if (!isCoordinated(jobId)) {
-      releaseJob(jobId, Long.MAX_VALUE);
+      releaseJobLocally(jobId);
     }
   }
 

@@ -253,6 +253,20 @@ class WorkerServerTest {
   }
 
   @Test
+  void workerThatLostItsMasterKeepsTheReplicasOnItsPeers() throws Exception {
+    TestWorker producer = startWorker();
+    TestWorker peer = startWorker();
+    TaskFinished produced = runProducer(producer, 0, Replication.AWAITED);
+    producer.connection().close();
+    TestWorker rejoined = new TestWorker(producer.server(), master.takeRegistration());
+    // This replica follows any request for a deletion on the connection to the peer.
+    runProducer(rejoined, 1, Replication.AWAITED);
+
+    assertThat(peer.server().getContext().segmentStore().listSegments(JOB_ID))
+        .contains(produced.output().id());
+  }
+
+  @Test
   void adoptionKeepsOutputAndFencesOlderEpoch() throws Exception {
     TestWorker worker = startWorker();
     TaskFinished produced = runProducer(worker, 1, Replication.NONE);
