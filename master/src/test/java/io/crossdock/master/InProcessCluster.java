@@ -57,25 +57,32 @@ public final class InProcessCluster implements AutoCloseable {
           MasterServer.start(TestConfigs.buildConfig(name, masterAddresses, directory, mode)));
     }
     for (int i = 1; i <= workerCount; i++) {
-      String name = "worker-" + i;
-      WorkerConfig config =
-          new WorkerConfig(
-              name,
-              new NodeAddress("127.0.0.1", 0),
-              List.copyOf(masterAddresses.values()),
-              directory.resolve(name),
-              "test-secret",
-              2,
-              256 << 20,
-              4L << 30,
-              name,
-              null,
-              true);
-      workers.put(name, WorkerServer.start(config, Duration.ZERO));
+      startWorker("worker-" + i);
     }
     waitUntil(() ->
         masters.values().stream()
             .allMatch(master -> master.isReady() && master.getLiveWorkerCount() == workerCount));
+  }
+
+  public void startWorker(String name) throws IOException {
+    WorkerConfig config =
+        new WorkerConfig(
+            name,
+            new NodeAddress("127.0.0.1", 0),
+            List.copyOf(masterAddresses.values()),
+            directory.resolve(name),
+            "test-secret",
+            2,
+            256 << 20,
+            4L << 30,
+            name,
+            null,
+            true);
+    workers.put(name, WorkerServer.start(config, Duration.ZERO));
+  }
+
+  public WorkerServer getWorker(String name) {
+    return workers.get(name);
   }
 
   public void restartNodes() throws IOException {

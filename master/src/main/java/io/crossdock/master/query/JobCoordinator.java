@@ -431,7 +431,7 @@ final class JobCoordinator {
     return outputRequest;
   }
 
-  /** The client could not read the first row of {@code segment}. */
+  /** The client could not read {@code segment}. */
   void handleOutputLost(SegmentId segment) {
     // With an outdated reference, the client may have missed a copy that exists.
     if (root.tasks.get(deliveredTaskCount).output == lastDeliveredOutput) {

@@ -30,7 +30,7 @@ public interface RunningJob {
   /** Completes when the job first has no task to run until its client reads more of the result. */
   CompletableFuture<?> getFirstClientWait();
 
-  /** Has a result segment recomputed. No row of it may have been passed on. */
+  /** Makes the next request return other holders of a result segment, or a recomputed one. */
   void reportOutputLost(SegmentId segment);
 
   JobPlan getPlan();

@@ -34,7 +34,12 @@ final class QueryResult implements StatementResult {
   private final SegmentClient segments;
   private final Cancellation cancellation;
   private @Nullable SegmentReader reader;
-  private boolean hasReturnedRowsOfSegment;
+  private @Nullable SegmentLostException segmentFailure;
+  private long readerBatchCount;
+
+  /** The batches of the current segment that were returned, also from its earlier readers. */
+  private long returnedBatchCount;
+
   private boolean hasReadSegment;
   private boolean isFinished;
   private int lostSegmentCount;
@@ -116,13 +121,13 @@ final class QueryResult implements StatementResult {
     }
   }
 
-  /** Returns null at the end of the segment, or if it must be recomputed. */
+  /** Returns null at the end of the segment, or if it must be requested again. */
   private @Nullable RowBatch readSegment(SegmentReader current) {
     try {
       while (!current.isFinished()) {
         RowBatch batch = current.pollBatch();
-        if (batch != null) {
-          hasReturnedRowsOfSegment = true;
+        if (batch != null && ++readerBatchCount > returnedBatchCount) {
+          returnedBatchCount++;
           return batch;
         }
         CompletableFuture<?> blocked = current.getBlockingFuture();
@@ -131,11 +136,12 @@ final class QueryResult implements StatementResult {
         }
       }
       hasReadSegment = true;
+      returnedBatchCount = 0;
     } catch (SegmentLostException e) {
-      // A rerun can order its rows differently, so it cannot continue a partly returned segment.
-      if (hasReturnedRowsOfSegment || ++lostSegmentCount > MAX_LOST_SEGMENTS) {
+      if (++lostSegmentCount > MAX_LOST_SEGMENTS) {
         throw e;
       }
+      segmentFailure = e;
       job.reportOutputLost(e.getSegmentId());
     }
     return null;
@@ -145,7 +151,13 @@ final class QueryResult implements StatementResult {
     closeReader();
     Optional<SegmentRef> next = cancellation.waitFor(job.requestNextOutput(hasReadSegment));
     hasReadSegment = false;
-    hasReturnedRowsOfSegment = false;
+    readerBatchCount = 0;
+    // Only a copy can continue a partly returned segment: a rerun can order its rows differently.
+    if (returnedBatchCount > 0
+        && segmentFailure != null
+        && !next.map(SegmentRef::id).equals(Optional.of(segmentFailure.getSegmentId()))) {
+      throw segmentFailure;
+    }
     if (next.isPresent()) {
       reader =
           segments.openReader(List.of(next.get()), types, ReadOptions.forAllInOrder(IoClass.QUERY));
