@@ -62,9 +62,7 @@ final class ClusterLauncher {
   private void launchNodes(List<Node> nodes) throws IOException, InterruptedException {
     KafkaBrokers brokers = new KafkaBrokers(directory, spec, processes);
     EngineNodes engineNodes = new EngineNodes(directory, spec, processes);
-    for (Node node : selectNodes(nodes, NodeRole.BROKER)) {
-      brokers.startBroker(node);
-    }
+    brokers.startBrokers(selectNodes(nodes, NodeRole.BROKER));
     // Masters and workers need the S3 key, which exists once Garage runs.
     List<Node> garageNodes = selectNodes(nodes, NodeRole.BLOB_STORE);
     if (!garageNodes.isEmpty()) {

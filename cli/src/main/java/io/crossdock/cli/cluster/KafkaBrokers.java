@@ -1,12 +1,16 @@
 package io.crossdock.cli.cluster;
 
+import io.crossdock.cli.command.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.common.Uuid;
@@ -35,7 +39,50 @@ final class KafkaBrokers {
     return Files.readString(clusterIdFile);
   }
 
-  void startBroker(Node node) throws IOException, InterruptedException {
+  /**
+   * Starts {@code nodes}. One that has lost its directory starts after the others have taken over
+   * its partitions. Kafka could otherwise make it their leader, and truncate the intact replicas.
+   */
+  void startBrokers(List<Node> nodes) throws IOException, InterruptedException {
+    List<Node> intactNodes =
+        spec.listNodes(NodeRole.BROKER).stream()
+            .filter(
+                node -> Files.exists(directory.getDataDirectory(node).resolve("meta.properties")))
+            .toList();
+    List<Node> emptyNodes = new ArrayList<>();
+    for (Node node : nodes) {
+      if (intactNodes.contains(node)) {
+        startBroker(node);
+      } else {
+        emptyNodes.add(node);
+      }
+    }
+    if (!emptyNodes.isEmpty() && intactNodes.size() > spec.brokerCount() / 2) {
+      waitForTakeover(emptyNodes.getFirst(), processes.listRunningNodes(intactNodes));
+    }
+    for (Node node : emptyNodes) {
+      startBroker(node);
+    }
+  }
+
+  private void waitForTakeover(Node emptyNode, List<Node> runningNodes)
+      throws IOException, InterruptedException {
+    if (runningNodes.size() <= spec.brokerCount() / 2) {
+      throw new CommandException(
+          "%s has no data and must copy it; start the other brokers first, or in the same command"
+              .formatted(emptyNode.getName()));
+    }
+    Set<Integer> runningIds = runningNodes.stream().map(Node::number).collect(Collectors.toSet());
+    try (Admin admin = createAdmin(runningNodes.getFirst())) {
+      processes.waitUntil(
+          "the other brokers lead the partitions of " + emptyNode.getName(),
+          () ->
+              Set.copyOf(listBrokerIds(admin)).equals(runningIds)
+                  && PartitionLeaders.electMissingLeaders(admin, runningIds));
+    }
+  }
+
+  private void startBroker(Node node) throws IOException, InterruptedException {
     ClusterDirectory.writeProperties(directory.getConfigFile(node), buildConfig(node));
     processes.startProcess(
         node,
@@ -99,18 +146,21 @@ final class KafkaBrokers {
     if (expectedIds.size() <= spec.brokerCount() / 2) {
       return; // The controllers have no quorum until further brokers are started.
     }
-    Map<String, Object> config =
+    try (Admin admin = createAdmin(node)) {
+      processes.waitUntil(
+          node.getName() + " is ready", () -> listBrokerIds(admin).containsAll(expectedIds));
+    }
+  }
+
+  private Admin createAdmin(Node node) {
+    return Admin.create(
         Map.of(
             "bootstrap.servers",
             spec.getAddress(Endpoint.KAFKA, node),
             "reconnect.backoff.max.ms",
             100,
             "enable.metrics.push",
-            false);
-    try (Admin admin = Admin.create(config)) {
-      processes.waitUntil(
-          node.getName() + " is ready", () -> listBrokerIds(admin).containsAll(expectedIds));
-    }
+            false));
   }
 
   private static List<Integer> listBrokerIds(Admin admin) throws InterruptedException {
