@@ -232,12 +232,15 @@ public final class MasterGroup implements AutoCloseable {
         peer.clearSuspicion();
       }
       if (log.isLeader() && peer.isSuspected()) {
-        LOGGER.warn(
-            "Fencing incarnation {} of master {}, which does not answer",
-            master.incarnation(),
-            master.name());
         log.update(transaction -> {
-          if (MasterRegistration.isCurrent(transaction, master.name(), master.incarnation())) {
+          // A leader that was cut off suspects all peers, and gets here once its links are back.
+          if (MasterRegistration.isCurrent(transaction, master.name(), master.incarnation())
+              && !isReachable(master.name(), peer)
+              && log.isLeader()) {
+            LOGGER.warn(
+                "Fencing incarnation {} of master {}, which does not answer",
+                master.incarnation(),
+                master.name());
             transaction.put(
                 MasterRegistration.KEYSPACE,
                 master.name(),
@@ -246,6 +249,19 @@ public final class MasterGroup implements AutoCloseable {
         });
       }
     }
+  }
+
+  /** Sends one more probe, which may take as long as {@code peer} may still be silent. */
+  private boolean isReachable(String masterName, Peer peer) {
+    int roundCount = Math.max(1, MAX_SILENT_ROUNDS - peer.silentRounds.get());
+    return getConnection(masterName)
+        .request(
+            Lane.CONTROL,
+            new GetMasterStatus(),
+            MasterStatus.class,
+            PROBE_INTERVAL.multipliedBy(roundCount))
+        .handle((_, failure) -> failure == null || !peer.isSuspected())
+        .join();
   }
 
   @Override
