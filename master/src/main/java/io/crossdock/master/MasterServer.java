@@ -65,6 +65,7 @@ public final class MasterServer implements AutoCloseable {
   private static final Duration ELECTION_WAIT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration ELECTION_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration CLAIM_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(500);
   private static final int EVENT_LOOP_COUNT = 4;
   private static final int SNAPSHOT_INTERVAL = 1_000;
 
@@ -182,11 +183,13 @@ public final class MasterServer implements AutoCloseable {
     OverloadController overload = new OverloadController(masters, streams, admission, scheduler);
     PeriodicTask warehouseClaim = new PeriodicTask();
     PeriodicTask supervisor = new PeriodicTask();
+    PeriodicTask initializer = new PeriodicTask();
     PeriodicTask schedulerTimer = new PeriodicTask();
     resources.addAll(
         List.of(
             warehouseClaim,
             supervisor,
+            initializer,
             schedulerTimer,
             overload,
             durableJobs,
@@ -227,17 +230,18 @@ public final class MasterServer implements AutoCloseable {
         });
     supervisor.start(
         "master-supervisor",
-        Duration.ofMillis(500),
+        SUPERVISION_INTERVAL,
+        () -> log.findFailure().ifPresent(failure::complete));
+    initializer.start(
+        "catalog-initializer",
+        SUPERVISION_INTERVAL,
         () -> {
-          if (!log.isRunning()) {
-            failure.complete(
-                new IOException(
-                    "the metadata log in %s has stopped".formatted(config.dataDirectory())));
-          } else if (!initialization.isDone() && masters.getFirstRegistration().isDone()) {
+          if (masters.getFirstRegistration().isDone()) {
             initializeCatalog();
+            initializer.close();
           }
         });
-    masters.getFirstRegistration().thenRun(supervisor::requestRun);
+    masters.getFirstRegistration().thenRun(initializer::requestRun);
   }
 
   private boolean tryClaimWarehouse(WarehouseOwnership warehouse) {
@@ -320,9 +324,11 @@ public final class MasterServer implements AutoCloseable {
     return sessionFactory;
   }
 
-  /** Returns whether this master has joined the others and knows a leader. */
+  /** Returns whether this master has joined the others, can write its log and knows a leader. */
   public boolean isReady() {
-    return initialization.isDone() && log.findLeaderName().isPresent();
+    return initialization.isDone()
+        && log.findFailure().isEmpty()
+        && log.findLeaderName().isPresent();
   }
 
   /**

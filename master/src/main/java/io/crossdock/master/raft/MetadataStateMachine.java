@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -28,22 +29,35 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Applies Ratis's log to a {@link MetadataStore}, and saves and loads its snapshot files. */
 final class MetadataStateMachine extends BaseStateMachine {
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final MetadataStore store;
+  private final Consumer<Throwable> failureListener;
 
-  MetadataStateMachine(MetadataStore store) {
+  /**
+   * Passes failed writes, after which Ratis keeps the replica running, to {@code failureListener}.
+   */
+  MetadataStateMachine(MetadataStore store, Consumer<Throwable> failureListener) {
     this.store = store;
+    this.failureListener = failureListener;
   }
 
   @Override
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, groupId, raftStorage);
+    StorageVerifier.verifyDigestFiles(raftStorage);
     storage.init(raftStorage);
     loadSnapshot();
+    StorageVerifier.verifyLogFollowsSnapshot(raftStorage, getLastAppliedTermIndex().getIndex());
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+    failureListener.accept(cause);
   }
 
   @Override
@@ -80,6 +94,15 @@ final class MetadataStateMachine extends BaseStateMachine {
 
   @Override
   public long takeSnapshot() throws IOException {
+    try {
+      return writeSnapshot();
+    } catch (IOException e) {
+      failureListener.accept(e);
+      throw e;
+    }
+  }
+
+  private long writeSnapshot() throws IOException {
     TermIndex last = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     Path temporary = file.toPath().resolveSibling("partial-image");

@@ -16,6 +16,13 @@ public sealed interface RaftMessage {
   /** A Ratis call. The payloads of the request and of the reply are its protocol buffers. */
   record RaftCall(Method method) implements RaftMessage {}
 
+  /**
+   * The bytes of a large {@link RaftCall} from {@code offset}. Each part has its own timeout, and
+   * the reply to the last is that of the call.
+   */
+  record RaftCallPart(RaftCall call, long callId, int offset, boolean isLast)
+      implements RaftMessage {}
+
   /** Asks for the receiver's {@link LogPosition}. */
   record GetLogPosition() implements RaftMessage {}
 

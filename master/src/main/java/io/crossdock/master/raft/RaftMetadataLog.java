@@ -17,6 +17,7 @@ import io.crossdock.master.raft.RaftMessage.GetReadState;
 import io.crossdock.master.raft.RaftMessage.LeaderReply;
 import io.crossdock.master.raft.RaftMessage.LeaderState;
 import io.crossdock.master.raft.RaftMessage.RaftCall;
+import io.crossdock.master.raft.RaftMessage.RaftCallPart;
 import io.crossdock.master.raft.RaftMessage.ReadState;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
@@ -46,6 +47,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
@@ -67,6 +69,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,6 +96,8 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   private final Map<String, BatchedRequest<ReadState>> peerStateRequests = new TreeMap<>();
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final CallAssembler callAssembler = new CallAssembler();
+  private final AtomicReference<@Nullable Throwable> writeFailure = new AtomicReference<>();
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -152,9 +157,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     executor.execute(this::openGuard);
   }
 
-  /**
-   * A log that fails its checksums is a lost disk, which the guard and the other masters repair.
-   */
+  /** A damaged or incomplete log is a lost disk, which the guard and the other masters repair. */
   private RaftServer startOrDiscardLog(RaftServer.Builder builder, Path directory)
       throws IOException {
     try {
@@ -180,7 +183,11 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   }
 
   private RaftServer startServer(RaftServer.Builder builder) throws IOException {
-    RaftServer started = builder.setStateMachine(new MetadataStateMachine(store)).build();
+    RaftServer started =
+        builder
+            .setStateMachine(
+                new MetadataStateMachine(store, cause -> writeFailure.compareAndSet(null, cause)))
+            .build();
     try {
       started.start();
       return started;
@@ -275,18 +282,24 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
       case AppendCommand _ ->
           executor.execute(() -> sendReply(appendLocally(context.getPayload()), context));
       case GetLogPosition _ -> executor.execute(() -> context.reply(getLogPosition()));
-      case RaftCall call ->
-          executor.execute(() -> {
-            try {
-              context.reply(
-                  call,
-                  ByteBuffer.wrap(
-                      serverRpc.serveCall(server, call.method(), context.getPayload())));
-            } catch (IOException | RuntimeException e) {
-              context.replyFailure(e);
-            }
-          });
+      case RaftCall call -> serveCall(call, context.getPayload(), context);
+      case RaftCallPart part ->
+          callAssembler
+              .addPart(context.getConnection().getRemoteAddress(), part, context.getPayload())
+              .ifPresentOrElse(
+                  payload -> serveCall(part.call(), payload, context),
+                  () -> context.reply(part.call()));
     }
+  }
+
+  private void serveCall(RaftCall call, byte[] payload, MessageContext context) {
+    executor.execute(() -> {
+      try {
+        context.reply(call, ByteBuffer.wrap(serverRpc.serveCall(server, call.method(), payload)));
+      } catch (IOException | RuntimeException e) {
+        context.replyFailure(e);
+      }
+    });
   }
 
   private static void sendReply(CompletableFuture<?> result, MessageContext context) {
@@ -471,9 +484,17 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
   }
 
-  /** Returns false once Ratis has stopped the replica, as it does after a disk error. */
-  public boolean isRunning() {
-    return division.getInfo().isAlive();
+  /** Returns why this replica can no longer write or apply its log. Only a restart repairs that. */
+  public Optional<IOException> findFailure() {
+    Throwable cause = writeFailure.get();
+    if (cause == null && division.getInfo().isAlive()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new IOException(
+            "the metadata log in %s has stopped%s"
+                .formatted(config.dataDirectory(), cause == null ? "" : ": " + cause),
+            cause));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.crossdock.master.raft;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
 
 /**
  * Makes durable what Ratis does not: directory entries, and the snapshots that it receives.
@@ -17,6 +19,7 @@ import java.util.stream.Stream;
 final class StorageSynchronizer {
   private final Path logDirectory;
   private final Path snapshotDirectory;
+  private final Path transferDirectory;
   private final List<Path> directories;
   private Set<Path> syncedFiles = Set.of();
   private long syncedTerm;
@@ -25,6 +28,7 @@ final class StorageSynchronizer {
     Path groupDirectory = raftDirectory.resolve(RaftMetadataLog.GROUP_ID.getUuid().toString());
     logDirectory = groupDirectory.resolve("current");
     snapshotDirectory = groupDirectory.resolve("sm");
+    transferDirectory = groupDirectory.resolve("tmp");
     directories =
         List.of(
             logDirectory,
@@ -58,6 +62,18 @@ final class StorageSynchronizer {
     syncDirectories();
     syncedFiles = files;
     syncedTerm = Math.max(syncedTerm, term);
+  }
+
+  /** Deletes the partial snapshots that Ratis keeps, except that of {@code requestId}. */
+  void deleteOtherTransfers(String requestId) throws IOException {
+    try (DirectoryStream<Path> transfers =
+        Files.newDirectoryStream(transferDirectory, "snapshot-*")) {
+      for (Path transfer : transfers) {
+        if (!transfer.endsWith("snapshot-" + requestId)) {
+          FileUtils.deleteFully(transfer);
+        }
+      }
+    }
   }
 
   /** Call this before sending a vote, which Ratis stores by a rename onto an existing name. */

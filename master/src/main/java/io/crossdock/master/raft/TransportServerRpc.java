@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.raft.RaftMessage.Method;
 import io.crossdock.master.raft.RaftMessage.RaftCall;
+import io.crossdock.master.raft.RaftMessage.RaftCallPart;
+import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
@@ -16,10 +18,12 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -39,11 +43,14 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
  */
 final class TransportServerRpc implements RaftServerRpc {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(2);
+  private static final int MAX_PART_BYTES = 256 << 10;
 
   private record Acknowledgement(long term, long nextIndex) {}
 
   private final Map<String, Acknowledgement> acknowledgements = new ConcurrentHashMap<>();
   private final Object appendLock = new Object();
+  private final Object snapshotLock = new Object();
   private final Transport transport;
   private final Map<String, NodeAddress> masters;
   private final RecoveryGuard guard;
@@ -84,9 +91,14 @@ final class TransportServerRpc implements RaftServerRpc {
           case INSTALL_SNAPSHOT -> {
             InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
             checkLeader(request.getLeaderTerm());
-            InstallSnapshotReplyProto result = server.installSnapshot(request);
-            storage.syncChanges(request.getLeaderTerm());
-            yield result;
+            synchronized (snapshotLock) {
+              InstallSnapshotReplyProto result = server.installSnapshot(request);
+              if (result.getResult() == InstallSnapshotResult.SUCCESS) {
+                storage.deleteOtherTransfers(request.getSnapshotChunk().getRequestId());
+              }
+              storage.syncChanges(request.getLeaderTerm());
+              yield result;
+            }
           }
           case START_LEADER_ELECTION ->
               server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload));
@@ -148,8 +160,18 @@ final class TransportServerRpc implements RaftServerRpc {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(
-        sendCall(Method.INSTALL_SNAPSHOT, request.getServerRequest(), request));
+    try {
+      return InstallSnapshotReplyProto.parseFrom(
+          sendCall(Method.INSTALL_SNAPSHOT, request.getServerRequest(), request));
+    } catch (IOException e) {
+      // Ratis logs the failure, and repeats the transfer without a delay.
+      try {
+        Thread.sleep(SNAPSHOT_RETRY_DELAY);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+      throw e;
+    }
   }
 
   @Override
@@ -187,16 +209,27 @@ final class TransportServerRpc implements RaftServerRpc {
       throws IOException {
     NodeAddress address = requireNonNull(masters.get(header.getReplyId().toStringUtf8()));
     try {
-      return transport
-          .getConnection(address)
-          .request(
-              Lane.CONTROL,
-              new RaftCall(method),
-              RaftCall.class,
-              CALL_TIMEOUT,
-              ByteBuffer.wrap(request.toByteArray()))
-          .get()
-          .payload();
+      Connection connection = transport.getConnection(address);
+      RaftCall call = new RaftCall(method);
+      long callId = ThreadLocalRandom.current().nextLong();
+      byte[] payload = request.toByteArray();
+      for (int offset = 0; ; offset += MAX_PART_BYTES) {
+        int length = Math.min(MAX_PART_BYTES, payload.length - offset);
+        boolean isLast = offset + length == payload.length;
+        byte[] reply =
+            connection
+                .request(
+                    Lane.CONTROL,
+                    offset == 0 && isLast ? call : new RaftCallPart(call, callId, offset, isLast),
+                    RaftCall.class,
+                    CALL_TIMEOUT,
+                    ByteBuffer.wrap(payload, offset, length))
+                .get()
+                .payload();
+        if (isLast) {
+          return reply;
+        }
+      }
     } catch (ExecutionException e) {
       throw new IOException("%s to %s failed".formatted(method, address), e.getCause());
     } catch (InterruptedException e) {

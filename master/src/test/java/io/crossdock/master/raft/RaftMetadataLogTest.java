@@ -1,5 +1,6 @@
 package io.crossdock.master.raft;
 
+import static io.crossdock.master.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -11,6 +12,7 @@ import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.TransportConfig;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -26,11 +29,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class RaftMetadataLogTest {
   record Counter(int value) {}
 
+  record Padding(String text) {}
+
+  private static final Keyspace<Padding> PADDINGS = new Keyspace<>("paddings", Padding.class);
   private static final Keyspace<Counter> COUNTERS = new Keyspace<>("counters", Counter.class);
   private static final List<String> NAMES = List.of("a", "b", "c");
 
@@ -141,11 +149,116 @@ class RaftMetadataLogTest {
     NAMES.forEach(name -> assertThat(readCounter(name)).isEqualTo(15));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"unreadable digest", "missing snapshot"})
+  void logWithoutItsSnapshotIsCopiedFromThePeers(String damage) throws IOException {
+    writeLargeEntries("a", 3);
+    incrementCounter("a", 80);
+    assertThat(readCounter("c")).isEqualTo(80);
+    waitUntil(() -> listFiles("c", "current", "log_0-.*").isEmpty());
+    stopMaster("c");
+    for (File file : listFiles("c", "sm", "snapshot.*")) {
+      if (damage.equals("missing snapshot")) {
+        Files.delete(file.toPath());
+      } else if (file.getName().endsWith(".md5")) {
+        Files.writeString(file.toPath(), "!" + Files.readString(file.toPath()).substring(1));
+      }
+    }
+
+    startMaster("c", StartupMode.JOIN);
+    assertThat(readCounter("c")).isEqualTo(80);
+  }
+
+  @Test
+  void failedLogWriteIsReported() throws IOException {
+    String follower = selectFollower();
+    for (int index = 1; index < 100; index++) {
+      // A dangling link makes the creation of the next segment fail.
+      Path segment = getGroupDirectory(follower).resolve("current/log_inprogress_" + index);
+      if (!Files.exists(segment)) {
+        Files.createSymbolicLink(segment, directory.resolve("missing/segment"));
+      }
+    }
+    writeLargeEntries(selectOtherMaster(follower), 3);
+
+    waitUntil(() -> logs.get(follower).findFailure().isPresent());
+    assertThat(logs.get(follower).findFailure().orElseThrow())
+        .hasMessageContaining("the metadata log in");
+  }
+
+  @Test
+  void failedSnapshotIsReported() throws IOException {
+    String follower = selectFollower();
+    Files.createDirectories(getGroupDirectory(follower).resolve("sm/partial-image/child"));
+    incrementCounter(selectOtherMaster(follower), 40);
+
+    waitUntil(() -> logs.get(follower).findFailure().isPresent());
+    assertThat(logs.get(follower).findFailure().orElseThrow())
+        .hasMessageContaining("partial-image");
+  }
+
+  @Test
+  void followerCatchesUpOverLinkThatIsSlowerThanTheCallTimeout() throws IOException {
+    String follower = selectFollower();
+    stopMaster(follower);
+    writeLargeEntries(selectOtherMaster(follower), 1);
+    incrementCounter(selectOtherMaster(follower), 1);
+
+    startMaster(follower, StartupMode.JOIN, new NodeAddress("127.0.0.1", 0));
+    try (ThrottlingProxy _ =
+        new ThrottlingProxy(
+            addresses.get(follower).port(),
+            transports.get(follower).getLocalAddress().port(),
+            1_250_000)) {
+      waitUntil(() ->
+          logs.get(follower)
+              .getLocalSnapshot()
+              .get(COUNTERS, "key")
+              .equals(Optional.of(new Counter(2))));
+      assertThat(readCounter(follower)).isEqualTo(2);
+    }
+  }
+
+  /** Increments the counter, and returns a follower that has applied that. */
+  private String selectFollower() {
+    incrementCounter("a", 1);
+    NAMES.forEach(this::readCounter);
+    return NAMES.stream().filter(name -> !logs.get(name).isLeader()).findFirst().orElseThrow();
+  }
+
+  private static String selectOtherMaster(String masterName) {
+    return NAMES.get((NAMES.indexOf(masterName) + 1) % NAMES.size());
+  }
+
+  /** Three such entries do not fit in one log segment. */
+  private void writeLargeEntries(String masterName, int count) {
+    for (int i = 0; i < count; i++) {
+      Padding padding = new Padding(String.valueOf(i).repeat(5_800_000));
+      logs.get(masterName).update(transaction -> transaction.put(PADDINGS, "key", padding));
+    }
+  }
+
+  private Path getGroupDirectory(String masterName) {
+    return directory.resolve(masterName, "raft", RaftMetadataLog.GROUP_ID.getUuid().toString());
+  }
+
+  private List<File> listFiles(String masterName, String subdirectory, String namePattern) {
+    return List.of(
+        getGroupDirectory(masterName)
+            .resolve(subdirectory)
+            .toFile()
+            .listFiles((_, name) -> name.matches(namePattern)));
+  }
+
   private void startMaster(String name, StartupMode mode) throws IOException {
+    startMaster(name, mode, addresses.get(name));
+  }
+
+  private void startMaster(String name, StartupMode mode, NodeAddress bindAddress)
+      throws IOException {
     MasterConfig config = TestConfigs.buildConfig(name, addresses, directory, mode);
     transports.put(
-        name,
-        NettyTransport.bind(new TransportConfig(config.getLocalAddress(), config.nodeSecret(), 1)));
+        name, NettyTransport.bind(new TransportConfig(bindAddress, config.nodeSecret(), 1)));
     logs.put(name, new RaftMetadataLog(config, transports.get(name), 32));
     transports.get(name).startAccepting();
   }
