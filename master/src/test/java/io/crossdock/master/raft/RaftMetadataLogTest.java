@@ -201,7 +201,7 @@ class RaftMetadataLogTest {
   void followerCatchesUpOverLinkThatIsSlowerThanTheCallTimeout() throws IOException {
     String follower = selectFollower();
     stopMaster(follower);
-    writeLargeEntries(selectOtherMaster(follower), 1);
+    writeLargeEntries(selectOtherMaster(follower), 2);
     incrementCounter(selectOtherMaster(follower), 1);
 
     startMaster(follower, StartupMode.JOIN, new NodeAddress("127.0.0.1", 0));
