@@ -47,6 +47,7 @@ public final class IcebergTable {
   private final Supplier<List<FileProjection.FieldMapping>> nameMapping;
   private final Supplier<Map<String, DeleteFile>> deletionVectors =
       Suppliers.memoize(this::indexDeletionVectors);
+  private final Supplier<Map<Long, String>> recentImports;
   private final Supplier<TableStatistics> statistics = Suppliers.memoize(this::computeStatistics);
 
   IcebergTable(TableMetadata metadata, StagedFileIo fileIo) {
@@ -55,6 +56,9 @@ public final class IcebergTable {
     this.manifests =
         Suppliers.memoize(
             () -> Manifest.listManifests(metadata, metadata.currentSnapshot(), fileIo));
+    // A file's sequence number can be null, which a TreeMap refuses.
+    this.recentImports =
+        Suppliers.memoize(() -> new HashMap<>(ImportedFiles.readRecentImports(metadata)));
     this.nameMapping = Suppliers.memoize(() -> NameMappings.createScanMapping(metadata));
   }
 
@@ -226,14 +230,20 @@ public final class IcebergTable {
 
   /**
    * Returns the version under which workers cache the contents of {@code file}. The path of a file
-   * outside the table's directory can be reused, so its version differs for each import. It is not
-   * negative, so readers do not compare it with the blob store's version.
+   * outside the table's directory can be reused, so its version differs for each import, also for
+   * one that gets the sequence number of a rolled-back import. It is not negative, so readers do
+   * not compare it with the blob store's version.
    */
   long getCacheVersion(DataFile file) {
     return file.location().startsWith(getRootDirectory())
         ? 0
         : Hashing.murmur3_128()
-                .hashUnencodedChars(getRootDirectory() + "@" + file.fileSequenceNumber())
+                .hashUnencodedChars(
+                    getRootDirectory()
+                        + "@"
+                        + file.fileSequenceNumber()
+                        + "@"
+                        + recentImports.get().get(file.fileSequenceNumber()))
                 .asLong()
             & Long.MAX_VALUE;
   }

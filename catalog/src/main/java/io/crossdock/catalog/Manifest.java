@@ -28,10 +28,12 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,10 +78,30 @@ final class Manifest {
       TableMetadata metadata, @Nullable Snapshot snapshot, StagedFileIo fileIo) {
     return snapshot == null
         ? List.of()
-        : snapshot.allManifests(fileIo).reversed().stream()
+        : readManifestList(snapshot, fileIo).reversed().stream()
             .map(
                 file -> new Manifest(file, metadata.specsById(), fileIo, fileIo.getManifestCache()))
             .toList();
+  }
+
+  private static List<ManifestFile> readManifestList(Snapshot snapshot, FileIO fileIo) {
+    List<ManifestFile> files;
+    try {
+      files = snapshot.allManifests(fileIo);
+    } catch (QueryException | HeapLimitException failure) {
+      throw failure;
+    } catch (RuntimeException failure) {
+      throw MetadataIntegrity.createCorruption(snapshot.manifestListLocation(), failure.toString());
+    }
+    // A list without a checksum that ends after its header is a valid Avro file.
+    if (files.isEmpty()
+        && snapshot.summary() != null
+        && PropertyUtil.propertyAsLong(snapshot.summary(), SnapshotSummary.TOTAL_DATA_FILES_PROP, 0)
+            > 0) {
+      throw MetadataIntegrity.createCorruption(
+          snapshot.manifestListLocation(), "it lists no manifest, but its snapshot has data files");
+    }
+    return files;
   }
 
   /** Loads {@code manifests} concurrently, and holds only the few that have not been consumed. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.iceberg.ManifestFile;
 
 /** Reads and writes immutable metadata files through a cache of their bytes. Thread-safe. */
 final class MetadataFiles {
@@ -52,7 +53,20 @@ final class MetadataFiles {
             "could not read table metadata %s: %s".formatted(location, failure),
             failure);
       }
+      MetadataIntegrity.checkFile(location, bytes);
       cache.put(location, bytes);
+    }
+    return bytes;
+  }
+
+  byte[] readManifest(ManifestFile manifest) {
+    byte[] bytes = readFile(manifest.path());
+    try {
+      MetadataIntegrity.checkManifest(manifest, bytes);
+    } catch (QueryException failure) {
+      // The next read must find a restored file.
+      invalidateFile(manifest.path());
+      throw failure;
     }
     return bytes;
   }

@@ -83,7 +83,13 @@ final class PartitionBounds {
       min =
           new LongValue(
               resolution.between(EPOCH, EPOCH.plus(first <= 0 ? first - 1 : first, unit)));
-      max = new LongValue(resolution.between(EPOCH, EPOCH.plus(last + 1, unit)) - 1);
+      // Before 1970, Iceberg puts the time 0.999999 s after a partition's start into the previous
+      // one.
+      LocalDateTime end =
+          EPOCH
+              .plus(last + 1, unit)
+              .plusSeconds(last < 0 && resolution == ChronoUnit.MICROS ? 1 : 0);
+      max = new LongValue(resolution.between(EPOCH, end) - 1);
     }
     return new ColumnBounds(min, max, range.containsNull(), true);
   }

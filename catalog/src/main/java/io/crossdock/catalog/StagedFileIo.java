@@ -5,6 +5,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -28,6 +29,17 @@ final class StagedFileIo implements FileIO {
     byte[] staged = stagedFiles.get(location);
     return new InMemoryInputFile(
         location, staged == null ? metadataFiles.readFile(location) : staged);
+  }
+
+  @Override
+  public InputFile newInputFile(ManifestFile manifest) {
+    return stagedFiles.containsKey(manifest.path())
+        ? newInputFile(manifest.path())
+        : new InMemoryInputFile(manifest.path(), metadataFiles.readManifest(manifest));
+  }
+
+  void stageFile(String location, byte[] bytes) {
+    stagedFiles.put(location, bytes);
   }
 
   @Override
@@ -99,7 +111,10 @@ final class StagedFileIo implements FileIO {
     @Override
     public void close() {
       HeapGuard.checkAllocation(bytes.size());
-      stagedFiles.put(location, bytes.toByteArray());
+      byte[] content = bytes.toByteArray();
+      stageFile(
+          location,
+          location.endsWith(".avro") ? MetadataIntegrity.addAvroChecksum(content) : content);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -80,10 +81,16 @@ final class StagedTable implements TableOperations {
 
   /** Makes the staged files and the new metadata durable. */
   TableStore.PreparedVersion writeVersion() {
+    byte[] bytes = TableMetadataParser.toJson(metadata).getBytes(StandardCharsets.UTF_8);
     String location =
         metadataFileLocation(
-            String.format(Locale.ROOT, "%05d-%s.metadata.json", version, UUID.randomUUID()));
-    TableMetadataParser.write(metadata, fileIo.newOutputFile(location));
+            String.format(
+                Locale.ROOT,
+                "%05d-%s%s.metadata.json",
+                version,
+                UUID.randomUUID(),
+                MetadataIntegrity.formatChecksum(bytes)));
+    fileIo.stageFile(location, bytes);
     return new TableStore.PreparedVersion(location, fileIo.flushFiles(), List.of());
   }
 

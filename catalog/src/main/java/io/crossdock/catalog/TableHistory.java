@@ -3,7 +3,6 @@ package io.crossdock.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -223,7 +222,7 @@ public final class TableHistory {
                 ? snapshot.timestampMillis()
                 : metadata.snapshotLog().getLast().timestampMillis());
     List<RestorePoint> points = listReplacedVersions();
-    return points.isEmpty() ? start : Comparators.max(start, getEnd(points.getLast()));
+    return points.isEmpty() ? start : ClockSkew.orderAfter(getEnd(points.getLast()), start);
   }
 
   static Instant getEnd(RestorePoint point) {

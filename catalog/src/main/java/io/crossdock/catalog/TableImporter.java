@@ -37,7 +37,8 @@ final class TableImporter {
       String rootDirectory,
       MetadataFiles metadataFiles,
       BlobStore blobStore) {
-    TableMetadata metadata = foreign.getMetadata();
+    TableMetadata metadata = ClockSkew.limitTimestamps(foreign.getMetadata());
+    Set<String> fileLocations = new HashSet<>();
 
     foreign
         .streamDataFiles()
@@ -45,6 +46,12 @@ final class TableImporter {
           if (file.format() != FileFormat.PARQUET) {
             throw QueryException.createUnsupported(
                 "Iceberg data files in the format " + file.format());
+          }
+          // Row changes and deletion vectors identify a file by its location.
+          if (!fileLocations.add(file.location())) {
+            throw QueryException.createUnsupported(
+                "an Iceberg table that lists the file %s more than once"
+                    .formatted(file.location()));
           }
         });
     checkFieldIds(foreign, blobStore);

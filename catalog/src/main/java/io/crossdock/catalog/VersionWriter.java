@@ -39,7 +39,7 @@ final class VersionWriter {
     this.store = store;
     this.metadataFiles = metadataFiles;
     base = store.loadTable(baseLocation);
-    staged = new StagedTable(metadataFiles, base.getMetadata());
+    staged = new StagedTable(metadataFiles, ClockSkew.limitTimestamps(base.getMetadata()));
     staged.setProperties(
         Maps.difference(TableOptions.MAINTENANCE_PROPERTIES, base.getMetadata().properties())
             .entriesOnlyOnLeft());
@@ -77,9 +77,14 @@ final class VersionWriter {
   /** See {@link TableStore#prepareEdit}. */
   TableStore.PreparedVersion writeEdit(
       TableEdit edit, boolean isBaseCommitted, @Nullable Instant replacedAt) {
-    TableEdit.Operation operation = stageEdit(edit);
+    TableEdit.Operation operation = stageEdit(edit, isBaseCommitted);
     ManifestClustering.clusterManifests(staged);
-    Instant now = Instant.now().truncatedTo(ChronoUnit.MICROS);
+    Instant clockTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
+    Instant now =
+        base.getHistory()
+            .findCurrentVersion()
+            .map(point -> ClockSkew.orderAfter(point.validFrom(), clockTime))
+            .orElse(clockTime);
     if (operation == null) {
       staged.setProperties(base.getHistory().recordEqualVersion());
     } else if (replacedAt == null) {
@@ -129,7 +134,7 @@ final class VersionWriter {
   }
 
   /** Returns null for {@link TableEdit.Maintenance}. */
-  private TableEdit.@Nullable Operation stageEdit(TableEdit edit) {
+  private TableEdit.@Nullable Operation stageEdit(TableEdit edit, boolean isBaseCommitted) {
     switch (edit) {
       case TableEdit.WriteFiles(TableChange change) -> {
         stageChange(change);
@@ -141,6 +146,7 @@ final class VersionWriter {
       }
       case TableEdit.AddFiles(ParquetFileSet files) -> {
         TableImporter.stageAddFiles(base, files, staged);
+        staged.setProperties(ImportedFiles.recordImport(staged.current(), isBaseCommitted));
         return TableEdit.Operation.APPEND;
       }
       case TableEdit.ColumnEdit columnEdit -> {
@@ -163,6 +169,10 @@ final class VersionWriter {
   }
 
   private void stageChange(TableChange change) {
+    if (!change.replacesAllFiles()) {
+      // Verifies the manifest list, which Iceberg copies into the next snapshot.
+      var _ = base.getDataManifests();
+    }
     new SnapshotWriter(base).applyChange(staged, change);
     staged.setProperties(
         DistinctCounts.mergeSketches(base.getMetadata().properties(), base.getColumns(), change));

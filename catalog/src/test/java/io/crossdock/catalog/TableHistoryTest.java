@@ -9,7 +9,9 @@ import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.vector.DataType;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,5 +137,43 @@ class TableHistoryTest {
     assertThat(listVersions()).extracting(RestorePoint::metadataLocation).contains(overwritten);
     assertThat(store.loadTable(location).getMetadata().snapshots())
         .hasSize(TableHistory.MAX_POINT_COUNT + 1);
+  }
+
+  /** Writes the current version again as a master whose clock is an hour ahead would have. */
+  private void advanceTimestamps() throws IOException {
+    Duration offset = Duration.ofHours(1);
+    Instant start = listVersions().getLast().validFrom();
+    String json =
+        Pattern.compile("(?<=\"(?:last-updated|timestamp)-ms\":)\\d+")
+            .matcher(Files.readString(Path.of(location)))
+            .replaceAll(time -> Long.toString(Long.parseLong(time.group()) + offset.toMillis()))
+            .replace(start.toString(), start.plus(offset).toString());
+    location =
+        "%s/metadata/%d-ahead.metadata.json"
+            .formatted(directory, StagedTable.parseVersion(location));
+    Files.writeString(Path.of(location), json);
+  }
+
+  @Test
+  void commitsAfterAVersionFromAClockThatIsAhead() throws IOException {
+    commitEdit(new TableEdit.WriteFiles(createChange(List.of(), false)));
+    for (TableEdit edit :
+        List.of(
+            new TableEdit.WriteFiles(createChange(List.of(), false)),
+            new TableEdit.AddColumn(TableColumn.of("note", DataType.TEXT)),
+            new TableEdit.WriteFiles(createChange(List.of(), true)),
+            new TableEdit.RollBack(listVersions().getFirst(), false))) {
+      advanceTimestamps();
+      commitEdit(edit);
+      assertThat(listVersions().getLast().validFrom()).isBeforeOrEqualTo(Instant.now());
+    }
+    advanceTimestamps();
+    assertThat(
+            store.loadTable(store.registerTable(directory + "/registered", location)).countRows())
+        .isEqualTo(1);
+    commitVersion(store.prepareCommitAndExpire(location, createChange(List.of(), false), 1));
+    assertThat(listVersions()).hasSize(5);
+    assertThat(listVersions().getLast().validFrom()).isBeforeOrEqualTo(Instant.now());
+    assertThat(new TableStore(blobStore).loadTable(location).countRows()).isEqualTo(2);
   }
 }

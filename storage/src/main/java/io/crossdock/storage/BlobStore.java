@@ -25,6 +25,14 @@ public interface BlobStore extends AutoCloseable {
   BlobWriter createWriter(String location) throws IOException;
 
   /**
+   * Like {@link #createWriter}, for a location that is written more than once. Unless the object is
+   * empty, a delayed duplicate of a request of this writer cannot replace a later object.
+   */
+  default BlobWriter createReplacingWriter(String location) throws IOException {
+    return createWriter(location);
+  }
+
+  /**
    * Returns the objects below {@code directory}, recursively, sorted by location; none if it is
    * missing.
    */
@@ -38,7 +46,16 @@ public interface BlobStore extends AutoCloseable {
   byte[] readAll(String location) throws IOException;
 
   default void writeAll(String location, byte[] bytes) throws IOException {
-    try (BlobWriter writer = createWriter(location)) {
+    commitBytes(createWriter(location), bytes);
+  }
+
+  /** Writes {@code bytes} with {@link #createReplacingWriter}. */
+  default void replaceAll(String location, byte[] bytes) throws IOException {
+    commitBytes(createReplacingWriter(location), bytes);
+  }
+
+  private static void commitBytes(BlobWriter writer, byte[] bytes) throws IOException {
+    try (writer) {
       writer.write(bytes);
       writer.commit();
     }

@@ -48,6 +48,11 @@ public final class BlobStores {
     }
 
     @Override
+    public BlobWriter createReplacingWriter(String location) throws IOException {
+      return selectStore(location).createReplacingWriter(location);
+    }
+
+    @Override
     public List<BlobInfo> list(String directory) throws IOException {
       return selectStore(directory).list(directory);
     }

@@ -1,5 +1,7 @@
 package io.crossdock.storage;
 
+import static io.crossdock.storage.S3Requests.requireInReply;
+
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,8 +15,11 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
@@ -87,15 +92,22 @@ final class S3BlobStore implements BlobStore {
     S3ObjectName name = S3ObjectName.parse(location);
     return requests.sendRead(
         location,
-        client ->
-            client
-                .getObjectAsBytes(request -> request.bucket(name.bucket()).key(name.key()))
-                .asByteArrayUnsafe());
+        client -> {
+          ResponseBytes<GetObjectResponse> reply =
+              client.getObjectAsBytes(request -> request.bucket(name.bucket()).key(name.key()));
+          requireInReply(reply.response().eTag(), "ETag");
+          return reply.asByteArrayUnsafe();
+        });
   }
 
   @Override
   public BlobWriter createWriter(String location) {
-    return new S3Upload(this, requests, location);
+    return new S3Upload(this, requests, location, false);
+  }
+
+  @Override
+  public BlobWriter createReplacingWriter(String location) {
+    return new S3Upload(this, requests, location, true);
   }
 
   @Override
@@ -109,9 +121,15 @@ final class S3BlobStore implements BlobStore {
       ListObjectsV2Response page =
           requests.sendRead(
               directory,
-              client ->
-                  client.listObjectsV2(request ->
-                      request.bucket(name.bucket()).prefix(name.key()).continuationToken(token)));
+              client -> {
+                ListObjectsV2Response reply =
+                    client.listObjectsV2(request ->
+                        request.bucket(name.bucket()).prefix(name.key()).continuationToken(token));
+                if (requireInReply(reply.isTruncated(), "IsTruncated")) {
+                  requireInReply(reply.nextContinuationToken(), "NextContinuationToken");
+                }
+                return reply;
+              });
       for (S3Object object : page.contents()) {
         blobs.add(
             BlobInfo.of(
@@ -127,17 +145,23 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public Optional<BlobInfo> findInfo(String location) throws IOException {
+    return findHead(location).map(head -> BlobInfo.of(location, head.contentLength(), head.eTag()));
+  }
+
+  Optional<HeadObjectResponse> findHead(String location) throws IOException {
     S3ObjectName name = S3ObjectName.parse(location);
     if (name.key().isEmpty()) {
       return Optional.empty();
     }
     try {
-      HeadObjectResponse head =
-          requests.sendRead(
-              location,
-              client ->
-                  client.headObject(request -> request.bucket(name.bucket()).key(name.key())));
-      return Optional.of(BlobInfo.of(location, head.contentLength(), String.valueOf(head.eTag())));
+      return requests.sendRead(
+          location,
+          client -> {
+            HeadObjectResponse head =
+                client.headObject(request -> request.bucket(name.bucket()).key(name.key()));
+            requireInReply(head.eTag(), "ETag");
+            return Optional.of(head);
+          });
     } catch (NoSuchFileException e) {
       return Optional.empty();
     }
@@ -188,15 +212,22 @@ final class S3BlobStore implements BlobStore {
     DeleteObjectsRequest request =
         DeleteObjectsRequest.builder()
             .bucket(names.getFirst().bucket())
-            .delete(deletion -> deletion.objects(keys).quiet(true))
+            .delete(deletion -> deletion.objects(keys))
             // The API requires Content-MD5, which the SDK no longer sends by default.
             .overrideConfiguration(override -> override.addPlugin(LegacyMd5Plugin.create()))
             .build();
+    DeleteObjectsResponse results =
+        requests.sendWrite(
+            names.getFirst().toString(),
+            0,
+            client -> {
+              DeleteObjectsResponse reply = client.deleteObjects(request);
+              return requireInReply(
+                  reply.deleted().isEmpty() && reply.errors().isEmpty() ? null : reply,
+                  "result for any key");
+            });
     // A reply with status 200 lists the keys that were not deleted.
-    for (S3Error error :
-        requests
-            .sendWrite(names.getFirst().toString(), 0, client -> client.deleteObjects(request))
-            .errors()) {
+    for (S3Error error : results.errors()) {
       if (!"NoSuchKey".equals(error.code())) {
         throw new IOException(
             "could not delete key %s of bucket %s: %s"

@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -59,6 +60,18 @@ final class S3Requests implements AutoCloseable {
         name.toString(),
         reads.acquirePermit(length),
         endpoint -> endpoint.reader.readRange(name, contentVersion, position, length, consumer));
+  }
+
+  /**
+   * Returns {@code value}, which every successful reply has. S3 can fail after it has sent status
+   * 200, and the SDK then returns a response without values. A {@link Request} that throws is
+   * repeated.
+   */
+  static <T> T requireInReply(@Nullable T value, String name) throws IOException {
+    if (value == null) {
+      throw new IOException("the reply has a successful status, but no " + name);
+    }
+    return value;
   }
 
   /** Sends a request whose reply is small, or of an unknown size. */

@@ -1,5 +1,7 @@
 package io.crossdock.storage;
 
+import static io.crossdock.storage.S3Requests.requireInReply;
+
 import io.crossdock.storage.RequestQueue.Permit;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -7,12 +9,16 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /**
@@ -27,12 +33,17 @@ final class S3Upload extends BlobWriter {
 
   private static final Counter WRITTEN_BYTES = Counter.forName("store_written_bytes");
 
+  /** The user metadata by which a multipart upload recognizes its object. */
+  private static final String WRITE_TOKEN_KEY = "crossdock-write-token";
+
   private record RunningPart(Thread thread, Future<CompletedPart> result) {}
 
-  private final BlobStore store;
+  private final S3BlobStore store;
   private final S3Requests requests;
   private final String location;
   private final S3ObjectName name;
+  private final boolean isReplacing;
+  private final String writeToken = UUID.randomUUID().toString();
   private final List<CompletedPart> completedParts = new ArrayList<>();
   private final Queue<RunningPart> runningParts = new ArrayDeque<>();
   private UploadBuffer buffer = new UploadBuffer();
@@ -40,7 +51,13 @@ final class S3Upload extends BlobWriter {
   private long position;
   private @Nullable String uploadId;
 
-  S3Upload(BlobStore store, S3Requests requests, String location) {
+  /**
+   * With {@code isReplacing}, a small object is a multipart upload too. That completes at most
+   * once, whereas each duplicate of a PutObject writes the object again. Garage refuses an empty
+   * part.
+   */
+  S3Upload(S3BlobStore store, S3Requests requests, String location, boolean isReplacing) {
+    this.isReplacing = isReplacing;
     this.store = store;
     this.requests = requests;
     this.location = location;
@@ -79,14 +96,19 @@ final class S3Upload extends BlobWriter {
   private void startPart() throws IOException {
     if (uploadId == null) {
       uploadId =
-          requests
-              .sendWrite(
-                  location,
-                  0,
-                  client ->
-                      client.createMultipartUpload(
-                          request -> request.bucket(name.bucket()).key(name.key())))
-              .uploadId();
+          requests.sendWrite(
+              location,
+              0,
+              client ->
+                  requireInReply(
+                      client
+                          .createMultipartUpload(request ->
+                              request
+                                  .bucket(name.bucket())
+                                  .key(name.key())
+                                  .metadata(Map.of(WRITE_TOKEN_KEY, writeToken)))
+                          .uploadId(),
+                      "UploadId"));
     }
     while (!runningParts.isEmpty() && runningParts.element().result().isDone()) {
       awaitOldestPart();
@@ -107,12 +129,12 @@ final class S3Upload extends BlobWriter {
         new FutureTask<>(() ->
             CompletedPart.builder()
                 .eTag(
-                    requests
-                        .send(
-                            location,
-                            permit,
-                            client -> client.uploadPart(request, body.createBody()))
-                        .eTag())
+                    requests.send(
+                        location,
+                        permit,
+                        client ->
+                            requireInReply(
+                                client.uploadPart(request, body.createBody()).eTag(), "ETag")))
                 .partNumber(request.partNumber())
                 .build());
     runningParts.add(new RunningPart(RemoteOperation.getCurrent().startThread(task), task));
@@ -136,40 +158,42 @@ final class S3Upload extends BlobWriter {
 
   @Override
   public void commit() throws IOException {
-    if (uploadId == null) {
-      String md5 = buffer.computeMd5();
+    if (uploadId == null && (!isReplacing || position == 0)) {
+      PutObjectRequest request =
+          PutObjectRequest.builder()
+              .bucket(name.bucket())
+              .key(name.key())
+              .contentMD5(buffer.computeMd5())
+              .overrideConfiguration(buffer::setTimeout)
+              .build();
       requests.sendWrite(
           location,
           buffer.getSizeBytes(),
-          client ->
-              client.putObject(
-                  request ->
-                      request
-                          .bucket(name.bucket())
-                          .key(name.key())
-                          .contentMD5(md5)
-                          .overrideConfiguration(buffer::setTimeout),
-                  buffer.createBody()));
+          client -> requireInReply(client.putObject(request, buffer.createBody()).eTag(), "ETag"));
       return;
     }
     startPart();
     while (!runningParts.isEmpty()) {
       awaitOldestPart();
     }
+    CompleteMultipartUploadRequest request =
+        CompleteMultipartUploadRequest.builder()
+            .bucket(name.bucket())
+            .key(name.key())
+            .uploadId(uploadId)
+            .multipartUpload(upload -> upload.parts(completedParts))
+            .build();
     try {
       requests.sendWrite(
           location,
           0,
-          client ->
-              client.completeMultipartUpload(request ->
-                  request
-                      .bucket(name.bucket())
-                      .key(name.key())
-                      .uploadId(uploadId)
-                      .multipartUpload(upload -> upload.parts(completedParts))));
+          client -> requireInReply(client.completeMultipartUpload(request).eTag(), "ETag"));
     } catch (NoSuchFileException unknownUpload) {
       // A retry reports an unknown upload if the first attempt completed it and lost the reply.
-      if (store.findInfo(location).filter(info -> info.sizeBytes() == position).isEmpty()) {
+      if (store
+          .findHead(location)
+          .filter(head -> writeToken.equals(head.metadata().get(WRITE_TOKEN_KEY)))
+          .isEmpty()) {
         throw unknownUpload;
       }
     }

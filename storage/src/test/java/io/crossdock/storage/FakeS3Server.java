@@ -30,6 +30,7 @@ import software.amazon.awssdk.utils.Md5Utils;
  */
 final class FakeS3Server implements AutoCloseable {
   private static final String PATH_PREFIX = "/bucket";
+  private static final String WRITE_TOKEN_HEADER = "x-amz-meta-crossdock-write-token";
   private static final String TOKEN_NAME = "X-Amz-Security-Token";
 
   record ErrorReply(int status, String code) {}
@@ -46,6 +47,21 @@ final class FakeS3Server implements AutoCloseable {
 
   final Queue<String> sessionTokens = new ConcurrentLinkedQueue<>();
   final Semaphore throttledReplies = new Semaphore(0);
+
+  /**
+   * The next request whose method and query start with such a text receives status 200 and no body.
+   */
+  final Set<String> emptyReplyPrefixes = ConcurrentHashMap.newKeySet();
+
+  /** Repeats each PutObject so far, as a delayed duplicate of the request does. */
+  final Queue<Runnable> putReplays = new ConcurrentLinkedQueue<>();
+
+  /** So many completions take effect, but receive status 500. */
+  final AtomicInteger lostCompletionReplyCount = new AtomicInteger();
+
+  private final Map<String, String> uploadTokens = new HashMap<>();
+  private final Map<String, String> objectTokens = new HashMap<>();
+  final Queue<ErrorReply> errorRepliesToCompletions = new ConcurrentLinkedQueue<>();
   final AtomicInteger failingCompletionCount = new AtomicInteger();
   final AtomicInteger batchDeletionCount = new AtomicInteger();
   private final HttpServer server =
@@ -73,9 +89,17 @@ final class FakeS3Server implements AutoCloseable {
     sessionTokens.add(
         Objects.requireNonNullElse(
             exchange.getRequestHeaders().getFirst(TOKEN_NAME), query.getOrDefault(TOKEN_NAME, "")));
-    ErrorReply error = errorReplies.poll();
+    boolean isCompletion =
+        exchange.getRequestMethod().equals("POST") && query.containsKey("uploadId");
+    ErrorReply error =
+        isCompletion && errorReplies.isEmpty()
+            ? errorRepliesToCompletions.poll()
+            : errorReplies.poll();
     if (error != null) {
       sendXml(exchange, error.status(), "<Error><Code>%s</Code></Error>".formatted(error.code()));
+    } else if (emptyReplyPrefixes.removeIf(
+        (exchange.getRequestMethod() + " " + exchange.getRequestURI().getQuery())::startsWith)) {
+      exchange.sendResponseHeaders(200, -1);
     } else if (throttledKeys.contains(key) && exchange.getRequestMethod().matches("PUT|GET")) {
       sendXml(exchange, 503, "<Error><Code>SlowDown</Code></Error>");
       throttledReplies.release();
@@ -101,6 +125,7 @@ final class FakeS3Server implements AutoCloseable {
                       "", "<ListMultipartUploadsResult>", "</ListMultipartUploadsResult>")));
     } else if (query.containsKey("uploads")) {
       uploads.put(key, new TreeMap<>());
+      uploadTokens.put(key, exchange.getRequestHeaders().getFirst(WRITE_TOKEN_HEADER));
       sendXml(
           exchange,
           200,
@@ -129,8 +154,9 @@ final class FakeS3Server implements AutoCloseable {
             .collect(Collectors.joining());
     String next =
         keys.size() > 2
-            ? "<NextContinuationToken>%s</NextContinuationToken>".formatted(keys.get(2))
-            : "";
+            ? "<IsTruncated>true</IsTruncated><NextContinuationToken>%s</NextContinuationToken>"
+                .formatted(keys.get(2))
+            : "<IsTruncated>false</IsTruncated>";
     sendXml(exchange, 200, "<ListBucketResult>" + contents + next + "</ListBucketResult>");
   }
 
@@ -152,7 +178,12 @@ final class FakeS3Server implements AutoCloseable {
         keys.contains("protected")
             ? "<Error><Key>protected</Key><Code>AccessDenied</Code></Error>"
             : "";
-    sendXml(exchange, 200, "<DeleteResult>" + errors + "</DeleteResult>");
+    String deletions =
+        keys.stream()
+            .filter(key -> !key.equals("protected"))
+            .map("<Deleted><Key>%s</Key></Deleted>"::formatted)
+            .collect(Collectors.joining());
+    sendXml(exchange, 200, "<DeleteResult>" + deletions + errors + "</DeleteResult>");
   }
 
   private void continueUpload(
@@ -160,6 +191,7 @@ final class FakeS3Server implements AutoCloseable {
       throws IOException {
     if (exchange.getRequestMethod().equals("PUT")) {
       uploads.get(key).put(Integer.valueOf(query.get("partNumber")), body);
+      exchange.getResponseHeaders().set("ETag", String.valueOf(Arrays.hashCode(body)));
       exchange.sendResponseHeaders(200, -1);
       return;
     }
@@ -171,23 +203,34 @@ final class FakeS3Server implements AutoCloseable {
     uploads.remove(key).values().forEach(object::writeBytes);
     if (exchange.getRequestMethod().equals("POST")) {
       objects.put(key, object.toByteArray());
+      objectTokens.put(key, uploadTokens.get(key));
     }
-    sendXml(exchange, 200, "<CompleteMultipartUploadResult/>");
+    sendXml(
+        exchange,
+        lostCompletionReplyCount.getAndDecrement() > 0 ? 500 : 200,
+        "<CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>");
   }
 
   private void accessObject(HttpExchange exchange, String key, byte[] body) throws IOException {
     String method = exchange.getRequestMethod();
     byte[] object = objects.get(key);
     String range = exchange.getRequestHeaders().getFirst("Range");
+    exchange
+        .getResponseHeaders()
+        .set("ETag", String.valueOf(Arrays.hashCode(method.equals("PUT") ? body : object)));
     if (method.equals("PUT") || method.equals("DELETE")) {
       objects.compute(key, (_, _) -> method.equals("PUT") ? body : null);
+      objectTokens.remove(key);
+      if (method.equals("PUT")) {
+        putReplays.add(() -> objects.put(key, body));
+      }
       exchange.sendResponseHeaders(200, -1);
     } else if (object == null) {
       exchange.sendResponseHeaders(404, -1);
     } else if (method.equals("HEAD")) {
       exchange.getResponseHeaders().set("Content-Length", String.valueOf(object.length));
       exchange.getResponseHeaders().set("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT");
-      exchange.getResponseHeaders().set("ETag", String.valueOf(Arrays.hashCode(object)));
+      exchange.getResponseHeaders().set(WRITE_TOKEN_HEADER, String.valueOf(objectTokens.get(key)));
       exchange.sendResponseHeaders(200, -1);
     } else if (range == null) {
       sendBytes(exchange, 200, object);

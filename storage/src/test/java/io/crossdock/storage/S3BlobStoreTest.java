@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 
@@ -158,6 +160,63 @@ class S3BlobStoreTest {
     store.writeAll("s3://bucket/large", new byte[6 << 20]);
     assertThat(server.failingCompletionCount).hasValue(-1);
     assertThat(server.objects).containsOnlyKeys("small", "large");
+  }
+
+  @Test
+  void repeatsPutThatReceivesAnErrorWithStatus200() throws IOException {
+    server.errorReplies.add(new FakeS3Server.ErrorReply(200, "InternalError"));
+    store.writeAll("s3://bucket/a", new byte[] {1});
+    assertThat(server.objects).containsOnlyKeys("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PUT null",
+        "POST uploads",
+        "PUT partNumber",
+        "POST uploadId",
+        "GET null",
+        "HEAD",
+        "GET list-type",
+        "POST delete"
+      })
+  void repeatsRequestThatReceivesAnEmptyReplyWithStatus200(String requestPrefix)
+      throws IOException {
+    server.emptyReplyPrefixes.add(requestPrefix);
+    store.writeAll("s3://bucket/d/small", new byte[] {1});
+    store.writeAll("s3://bucket/d/large", new byte[6 << 20]);
+    assertThat(store.readAll("s3://bucket/d/small")).containsExactly(1);
+    assertThat(store.findInfo("s3://bucket/d/small").orElseThrow().sizeBytes()).isEqualTo(1);
+    assertThat(store.list("s3://bucket/d"))
+        .extracting(BlobInfo::sizeBytes)
+        .containsExactly(6L << 20, 1L);
+    store.deleteDirectory("s3://bucket/d");
+    assertThat(server.objects).isEmpty();
+    assertThat(server.emptyReplyPrefixes).isEmpty();
+  }
+
+  @Test
+  void acceptsAnUnknownUploadOnlyIfItHasWrittenTheObject() throws IOException {
+    server.lostCompletionReplyCount.set(1);
+    store.writeAll("s3://bucket/large", new byte[6 << 20]);
+    assertThat(server.objects).containsOnlyKeys("large");
+
+    server.errorRepliesToCompletions.add(new FakeS3Server.ErrorReply(404, "NoSuchUpload"));
+    assertThatThrownBy(() -> store.writeAll("s3://bucket/large", new byte[6 << 20]))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void delayedRequestDoesNotUndoALaterReplacement() throws IOException {
+    store.replaceAll("s3://bucket/export", new byte[] {1});
+    List<Runnable> delayedRequests = List.copyOf(server.putReplays);
+    store.replaceAll("s3://bucket/export", new byte[] {2});
+    delayedRequests.forEach(Runnable::run);
+    assertThat(store.readAll("s3://bucket/export")).containsExactly(2);
+
+    store.replaceAll("s3://bucket/export", new byte[0]);
+    assertThat(store.readAll("s3://bucket/export")).isEmpty();
   }
 
   @Test

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
@@ -18,6 +22,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,6 +126,47 @@ class ImportedFileTest {
       assertThat(readTable(addFiles(createTable("id"), file)))
           .containsExactly(List.of(new LongValue(id)));
     }
+  }
+
+  @Test
+  void doesNotServeRolledBackImportFromCache() throws SQLException {
+    String committedLocation = createTable("id");
+    for (int id = 1; id <= 2; id++) {
+      Path file = writeFile("a.parquet", "SELECT %d AS id".formatted(id));
+      assertThat(readTable(addFiles(committedLocation, file)))
+          .containsExactly(List.of(new LongValue(id)));
+    }
+  }
+
+  /** Iceberg puts this time into the previous hour, day, month or year. */
+  @ParameterizedTest
+  @CsvSource({"hour", "day", "month", "year"})
+  void findsRowInTheFirstSecondOfAPartitionBefore1970(String transform) throws SQLException {
+    String location =
+        addFiles(
+            store.createTable(
+                createRootDirectory(),
+                List.of(TableColumn.of("ts", DataType.TIMESTAMP)),
+                Map.of("partitioning", transform + "(ts)")),
+            writeFile("a.parquet", "SELECT TIMESTAMP '1969-01-01 00:00:00.999999' AS ts"));
+    Column column = new Column(0, "ts", DataType.TIMESTAMP);
+    Expression filter =
+        new Expression.Comparison(
+            ComparisonOperator.EQUAL,
+            column,
+            Expression.Literal.ofLong(DataType.TIMESTAMP, TimeUnit.DAYS.toMicros(-365) + 999_999));
+    var columns =
+        List.of(new PlanNode.ScanColumn(column, store.loadTable(location).getColumns().getFirst()));
+    assertThat(
+            store.planSplits(
+                new PlanNode.TableScan(
+                    0,
+                    new ScanSource.IcebergTable("t", location),
+                    columns,
+                    filter,
+                    List.of(),
+                    false)))
+        .hasSize(1);
   }
 
   @Test

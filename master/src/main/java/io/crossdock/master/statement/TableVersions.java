@@ -99,11 +99,13 @@ final class TableVersions {
 
   /** Several versions can share a snapshot. The first has the columns with which it was written. */
   Version getBySnapshotId(long snapshotId) {
-    return getFirst(point -> point.snapshotId() == snapshotId, "with the id " + snapshotId);
+    return getFirst(
+        versions, point -> point.snapshotId() == snapshotId, "with the id " + snapshotId);
   }
 
   Version getByLocation(RestorePoint expected) {
     return getFirst(
+        versions,
         point -> point.metadataLocation().equals(expected.metadataLocation()),
         "with the id " + expected.snapshotId());
   }
@@ -123,7 +125,9 @@ final class TableVersions {
       return getBySnapshotId(value);
     }
     Instant time = Instant.EPOCH.plus(value, ChronoUnit.MICROS);
-    return getFirst(point -> point.isValidAt(time), "that was current at " + time);
+    // Versions overlap after a commit by a clock that was ahead; the later one was current.
+    return getFirst(
+        versions.reversed(), point -> point.isValidAt(time), "that was current at " + time);
   }
 
   Rows buildListing() {
@@ -151,8 +155,9 @@ final class TableVersions {
         : new LongValue(ChronoUnit.MICROS.between(Instant.EPOCH, time));
   }
 
-  private Version getFirst(Predicate<RestorePoint> filter, String description) {
-    return versions.stream()
+  private Version getFirst(
+      List<Version> candidates, Predicate<RestorePoint> filter, String description) {
+    return candidates.stream()
         .filter(version -> filter.test(version.point()))
         .findFirst()
         .orElseThrow(() ->
