@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.stream;
 
+import static io.crossdock.faulttests.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.faulttests.TestCluster;
@@ -101,6 +102,29 @@ final class StreamFixture implements AutoCloseable {
             .formatted(topic, columns, cluster.getBootstrapServers(), topic));
   }
 
+  /**
+   * Returns the statement for a source without a watermark. Each option is {@code name = value}.
+   */
+  String formatCreateSource(String name, String topic, String columns, String... options) {
+    return "CREATE SOURCE %s (%s) WITH (connector = 'kafka', bootstrap_servers = '%s', topic = '%s', checkpoint_interval = '300 milliseconds'%s)"
+        .formatted(
+            name,
+            columns,
+            cluster.getBootstrapServers(),
+            topic,
+            Stream.of(options).map(", "::concat).collect(Collectors.joining()));
+  }
+
+  /** Appends one event to partition 0 for each of {@code values}, as its field {@code v}. */
+  void sendValues(String topic, int... values) throws Exception {
+    sendEvents(
+        topic,
+        0,
+        IntStream.of(values)
+            .mapToObj("{'ts': '2026-01-01 00:00:00', 'v': %d}"::formatted)
+            .toArray(String[]::new));
+  }
+
   /** Appends events and waits for the broker. Single quotes in them stand for double quotes. */
   void sendEvents(String topic, int partition, @Nullable String... events) throws Exception {
     List<Future<?>> results = new ArrayList<>();
@@ -160,6 +184,10 @@ final class StreamFixture implements AutoCloseable {
 
   void assertRows(String sql, String... expectedRows) throws SQLException {
     assertThat(queryRows(sql)).as(sql).containsExactlyInAnyOrder(expectedRows);
+  }
+
+  void assertRefused(String sql, String expectedCode) {
+    assertSqlError(() -> executeSql(sql), expectedCode, sql);
   }
 
   void deleteRecordsBefore(String topic, int partition, long offset) throws Exception {

@@ -50,6 +50,7 @@ public final class StatementExecutor {
   private final StatementServices services;
   private final SqlTransaction transaction;
   private final @Nullable CopyChannel copyChannel;
+  private final CopiedTables copiedTables;
   private @Nullable DescribedQuery described;
   private @Nullable InsertBuffer insertBuffer;
 
@@ -59,6 +60,7 @@ public final class StatementExecutor {
     this.copyChannel = copyChannel;
     this.services = services;
     this.transaction = transaction;
+    copiedTables = new CopiedTables(services.context());
   }
 
   /** Returns whether a read-only transaction allows {@code statement}. */
@@ -250,6 +252,7 @@ public final class StatementExecutor {
       return MaterializedResult.ofRows(query.getColumns(), rows, "SELECT " + rows.size());
     }
     transaction.getStatementPin().narrowTo(plan.listScannedVersions());
+    copiedTables.addScans(plan, scope.transaction());
     return QueryResult.startQuery(
         sql, query.getColumns(), plan, WorkloadClass.INTERACTIVE, scope, cancellation);
   }
@@ -298,6 +301,7 @@ public final class StatementExecutor {
       JobPlan jobPlan,
       StatementScope scope,
       Cancellation cancellation) {
+    copiedTables.addWrite(plan, scope.transaction());
     transaction.beginWrite(
         plan.writeId(),
         services.createIntent(plan.getAbortDirectory(), plan.getRewrittenTableId()));
@@ -490,13 +494,11 @@ public final class StatementExecutor {
           Statement.PauseJob _,
           Statement.ResumeJob _ -> {
         AtomicReference<String> commandTag = new AtomicReference<>();
+        StreamService.StatementStager stager = services.streams().createStager(copiedTables);
         transaction.stageChange(view ->
             commandTag.set(
-                services
-                    .streams()
-                    .stageStatement(
-                        SecretStatements.resolveSecrets(parsed, view),
-                        scope.withTransaction(view))));
+                stager.stageStatement(
+                    SecretStatements.resolveSecrets(parsed, view), scope.withTransaction(view))));
         yield requireNonNull(commandTag.get());
       }
       case Statement.Call call -> {

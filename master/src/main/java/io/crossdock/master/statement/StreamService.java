@@ -22,15 +22,21 @@ public interface StreamService extends AutoCloseable {
   /** Follows the name of a view or sink in the name of its error table. */
   String ERROR_TABLE_SUFFIX = "_errors";
 
-  /**
-   * Stages a streaming statement in {@code context}'s transaction: CREATE SOURCE, MATERIALIZED VIEW
-   * or SINK; DROP, RENAME, ADD COLUMN or SWAP of those; PAUSE or RESUME JOB. May block. After a
-   * conflict it is called again with a newer snapshot, so it must have no effect besides the
-   * transaction and new files. Coordinators learn of the commit through log and lease listeners.
-   *
-   * @return the command tag
-   */
-  String stageStatement(ParsedStatement statement, StatementContext context);
+  /** Stages one streaming statement. Not thread-safe. */
+  interface StatementStager {
+    /**
+     * Stages the statement in {@code context}'s transaction: CREATE SOURCE, MATERIALIZED VIEW or
+     * SINK; DROP, RENAME, ADD COLUMN or SWAP of those; PAUSE or RESUME JOB. May block. It is called
+     * again with each newer snapshot, and then uses the same ids and Kafka offsets. Coordinators
+     * learn of the commit through log and lease listeners.
+     *
+     * @return the command tag
+     */
+    String stageStatement(ParsedStatement statement, StatementContext context);
+  }
+
+  /** Returns the stager of one statement of the transaction that owns {@code copiedTables}. */
+  StatementStager createStager(CopiedTables copiedTables);
 
   /** Returns the definition of a relation of kind SOURCE. */
   SourceDefinition getSourceDefinition(MetadataView view, Relation source);

@@ -4,34 +4,34 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.MasterContext;
 import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.statement.StatementContext;
-import io.crossdock.plan.Expression;
-import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.Privilege;
+import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Chooses the start offsets of new outputs, and refuses the statements that would append events
- * twice or hide a view's history. Methods block.
+ * twice. Methods block.
  */
 final class HistoryGuard {
   private final MasterContext master;
-  private final TopicInspector topics;
+  private final StagedStatement staged;
   private final StatementContext context;
   private final MetadataTransaction transaction;
 
-  HistoryGuard(MasterContext master, TopicInspector topics, StatementContext context) {
+  HistoryGuard(MasterContext master, StagedStatement staged, StatementContext context) {
     this.master = master;
-    this.topics = topics;
+    this.staged = staged;
     this.context = context;
     transaction = context.getTransaction();
   }
@@ -43,7 +43,7 @@ final class HistoryGuard {
   void startOutput(String outputId, StreamPlan plan) {
     try {
       StreamCatalog.putStartOffsets(
-          transaction, outputId, StartupOffsets.readStartOffsets(plan.getSource(), topics));
+          transaction, outputId, staged.readStartOffsets(plan.getSource()));
     } catch (QueryException e) {
       if (e.getSqlState() != SqlState.IO_ERROR) {
         throw e;
@@ -55,32 +55,47 @@ final class HistoryGuard {
   /**
    * Starts a new sink. Throws 55000 if it would repeat another sink's events without permission.
    */
-  void startSink(String outputId, StreamPlan plan, Relation table, Map<String, String> options) {
-    Map<String, DroppedSink> droppedSinks = listDroppedSinks(table);
-    List<StreamOutput> otherSinks = listOverlappingSinks(plan, table);
+  void startSink(
+      String outputId, String name, StreamPlan plan, Relation table, Map<String, String> options) {
+    String filter = SinkFilters.computeFingerprint(plan);
+    List<DroppedSink> droppedSinks = listDroppedSinks(table, filter);
+    List<StreamOutput> otherSinks = listOverlappingSinks(outputId, table, filter);
     boolean isResumed = StreamOptions.isResumed(options);
     if (!isResumed && !droppedSinks.isEmpty() && isEmpty(table)) {
-      droppedSinks.keySet().forEach(id -> transaction.remove(StreamCatalog.DROPPED_SINKS, id));
-      droppedSinks.clear();
+      markEmpty(table);
+      droppedSinks = List.of();
     }
     if (!isResumed && droppedSinks.isEmpty() && otherSinks.isEmpty()) {
       startOutput(outputId, plan);
       return;
     }
-    SourceOffsets start = StartupOffsets.readStartOffsets(plan.getSource(), topics);
+    SourceOffsets start = staged.readStartOffsets(plan.getSource());
     if (isResumed) {
-      start = findResumeOffsets(droppedSinks.values(), requireNonNull(start.topicId()), table);
+      String topicId = requireNonNull(start.topicId());
+      droppedSinks =
+          droppedSinks.stream()
+              .filter(dropped -> topicId.equals(dropped.offsets().topicId()))
+              .toList();
+      start = DroppedSink.findResumeOffsets(droppedSinks, name, filter, table);
+      droppedSinks.stream()
+          .map(DroppedSink::tableId)
+          .filter(tableId -> !tableId.equals(table.id()))
+          .forEach(staged.getCopiedTables()::requireCurrentCopy);
     }
     if (!StreamOptions.allowsDuplicates(options)) {
-      checkDroppedSinks(droppedSinks.values(), start, table);
-      checkOtherSinks(otherSinks, start, table);
+      checkDroppedSinks(
+          droppedSinks.stream()
+              .filter(dropped -> !isResumed || SinkFilters.canOverlap(filter, dropped.filter())),
+          start,
+          table);
+      checkOtherSinks(otherSinks.stream(), plan, start, table);
     }
     StreamCatalog.putStartOffsets(transaction, outputId, start);
   }
 
   /**
    * Checks the replacement of {@code previous} by a sink that runs {@code plan} from the same
-   * offsets.
+   * offsets. An overlap that {@code previous} already had is accepted.
    */
   void continueSink(
       StreamOutput previous, StreamPlan plan, Relation table, Map<String, String> options) {
@@ -88,14 +103,53 @@ final class HistoryGuard {
       throw QueryException.createUnsupported(
           "startup_mode 'source' for a replaced sink, which keeps its offsets");
     }
-    if (!previous.tableId().equals(table.id())) {
-      if (!StreamOptions.allowsDuplicates(options)) {
-        SourceOffsets start = StreamCatalog.getOffsets(transaction, previous.getId());
-        checkDroppedSinks(listDroppedSinks(table).values(), start, table);
-        checkOtherSinks(listOverlappingSinks(plan, table), start, table);
+    boolean isMoved = !previous.tableId().equals(table.id());
+    String filter = SinkFilters.computeFingerprint(plan);
+    String previousFilter = computeFilter(previous);
+    if (!StreamOptions.allowsDuplicates(options)) {
+      SourceOffsets start = StreamCatalog.getOffsets(transaction, previous.getId());
+      checkDroppedSinks(
+          listDroppedSinks(table, filter).stream()
+              .filter(dropped ->
+                  isMoved
+                      || (SinkFilters.canOverlap(filter, dropped.filter())
+                          && !SinkFilters.canOverlap(previousFilter, dropped.filter()))),
+          start,
+          table);
+      for (StreamOutput other : listOverlappingSinks(previous.getId(), table, filter)) {
+        if (hasSameTopic(other, plan, start)
+            && (isMoved || !SinkFilters.canOverlap(previousFilter, computeFilter(other)))) {
+          throw createOverlapError(table, other);
+        }
       }
-      recordDroppedSink(previous);
+      if (!isMoved && previous.status() == StreamOutput.Status.FAILED) {
+        checkSuccessors(previous, plan, table);
+      }
     }
+    if (isMoved) {
+      recordDroppedSink(previous);
+    } else if (!filter.equals(previousFilter)) {
+      recordRange(previous, true);
+    }
+  }
+
+  /** Throws 55000 if another sink has taken over the events of the stopped {@code sink}. */
+  void resumeSink(StreamOutput sink) {
+    if (!sink.isRunning() && !allowsDuplicates(sink)) {
+      StreamCatalog.findRelationById(transaction.getSnapshot(), sink.tableId())
+          .or(() -> StreamCatalog.findRelationById(transaction, sink.tableId()))
+          .ifPresent(table -> checkSuccessors(sink, sink.spec().plan(), table));
+    }
+  }
+
+  /**
+   * Checks a statement that stops {@code sink}, which runs until the commit. Throws 40001 if the
+   * transaction has copied its table without the latest events.
+   */
+  void stopSink(StreamOutput sink) {
+    // The read makes a checkpoint a conflict, after which this check runs again.
+    var _ = transaction.get(StreamCatalog.PROGRESS, sink.spec().jobId());
+    staged.getCopiedTables().requireCurrentCopy(sink.tableId());
   }
 
   /**
@@ -103,6 +157,7 @@ final class HistoryGuard {
    * dropped tables.
    */
   void recordDroppedSink(StreamOutput sink) {
+    stopSink(sink);
     RelationIndex relations = new RelationIndex(transaction.getSnapshot());
     transaction
         .getSnapshot()
@@ -112,99 +167,149 @@ final class HistoryGuard {
             transaction.remove(StreamCatalog.DROPPED_SINKS, id);
           }
         });
-    relations
-        .findById(sink.tableId())
-        .map(Relation::getQualifiedName)
-        .or(() ->
-            sink.dependencies().stream()
-                .filter(dependency -> dependency.privilege() == Privilege.INSERT)
-                .map(Dependency::qualifiedName)
-                .findFirst())
-        .ifPresent(tableName ->
-            transaction.put(
-                StreamCatalog.DROPPED_SINKS,
-                sink.getId() + "/" + sink.tableId(),
-                new DroppedSink(
-                    requireNonNull(sink.sinkName()).name(),
-                    sink.tableId(),
-                    tableName,
-                    StreamCatalog.getOffsets(transaction, sink.getId()))));
+    recordRange(sink, false);
   }
 
-  /** Throws 55000 if {@code view} has events of a topic that precede the start of {@code other}. */
-  void checkHistoryCovered(StreamOutput view, StreamOutput other) {
-    SourceOffsets committed = getCommittedOffsets(view);
-    SourceOffsets start = getStartOffsets(view);
-    SourceOffsets otherStart = getStartOffsets(other);
-    String firstTopicId = start.topicId() == null ? committed.topicId() : start.topicId();
-    if (view.spec().jobId().equals(other.spec().jobId())
-        && otherStart.topicId() != null
-        && !otherStart.topicId().equals(firstTopicId)) {
-      throw createSwapError(view, other, "the events of the topic with id " + firstTopicId);
-    }
-    if (!Objects.equals(committed.topicId(), otherStart.topicId())) {
+  private void recordRange(StreamOutput sink, boolean isReplaced) {
+    String tableName =
+        StreamCatalog.findRelationById(transaction.getSnapshot(), sink.tableId())
+            .map(Relation::getQualifiedName)
+            .or(() ->
+                sink.dependencies().stream()
+                    .filter(dependency -> dependency.privilege() == Privilege.INSERT)
+                    .map(Dependency::qualifiedName)
+                    .findFirst())
+            .orElse(null);
+    if (tableName == null) {
       return;
     }
-    committed
-        .positions()
-        .forEach((partitionId, position) -> {
-          long endOffset = Math.min(position.nextOffset(), otherStart.getNextOffset(partitionId));
-          if (start.getNextOffset(partitionId) < endOffset) {
-            throw createSwapError(
-                view,
-                other,
-                "offsets %d to %d of partition %d"
-                    .formatted(start.getNextOffset(partitionId), endOffset - 1, partitionId));
+    DroppedSink range =
+        new DroppedSink(
+            requireNonNull(sink.sinkName()).name(),
+            sink.tableId(),
+            tableName,
+            StreamCatalog.getOffsets(transaction, sink.getId()),
+            StreamCatalog.getStartOffsets(transaction, sink),
+            computeFilter(sink),
+            allowsDuplicates(sink),
+            isReplaced,
+            null);
+    transaction
+        .list(StreamCatalog.DROPPED_SINKS)
+        .forEach((id, earlier) -> {
+          if (range.isSuccessorOf(earlier)) {
+            transaction.remove(StreamCatalog.DROPPED_SINKS, id);
+          }
+        });
+    transaction.put(
+        StreamCatalog.DROPPED_SINKS,
+        sink.getId() + "/" + sink.tableId() + (isReplaced ? "/" + range.filter() : ""),
+        range);
+  }
+
+  /** Checks the sinks that were accepted because they start where {@code sink} has stopped. */
+  private void checkSuccessors(StreamOutput sink, StreamPlan plan, Relation table) {
+    String filter = SinkFilters.computeFingerprint(plan);
+    SourceOffsets start = StreamCatalog.getOffsets(transaction, sink.getId());
+    checkDroppedSinks(
+        listDroppedSinks(table, filter).stream()
+            .filter(dropped ->
+                !dropped.allowsDuplicates()
+                    && SinkFilters.canOverlap(filter, dropped.filter())
+                    && isAtOrAfter(dropped.startOffsets(), start)),
+        start,
+        table);
+    checkOtherSinks(
+        listOverlappingSinks(sink.getId(), table, filter).stream()
+            .filter(other ->
+                !allowsDuplicates(other)
+                    && isAtOrAfter(StreamCatalog.getStartOffsets(transaction, other), start)),
+        plan,
+        start,
+        table);
+  }
+
+  private static boolean isAtOrAfter(SourceOffsets offsets, SourceOffsets other) {
+    return offsets.topicId() != null && !other.isPast(offsets);
+  }
+
+  /** Returns the ranges in {@code table} that concern a new sink with {@code filter}. */
+  private List<DroppedSink> listDroppedSinks(Relation table, String filter) {
+    String generation = getGeneration(table);
+    return transaction.list(StreamCatalog.DROPPED_SINKS).values().stream()
+        .filter(dropped ->
+            dropped.hasTarget(table)
+                && !generation.equals(dropped.emptyGeneration())
+                && (!dropped.isReplaced() || SinkFilters.canOverlap(filter, dropped.filter())))
+        .toList();
+  }
+
+  /** The records are kept, because a later generation of the table can have their rows again. */
+  private void markEmpty(Relation table) {
+    transaction
+        .list(StreamCatalog.DROPPED_SINKS)
+        .forEach((id, dropped) -> {
+          if (dropped.hasTarget(table)) {
+            transaction.put(
+                StreamCatalog.DROPPED_SINKS, id, dropped.withEmptyGeneration(getGeneration(table)));
           }
         });
   }
 
-  private QueryException createSwapError(
-      StreamOutput view, StreamOutput other, String missingEvents) {
-    return new QueryException(
-        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-        "view %s lacks %s, which view %s covers; add FORCE to swap them anyway"
-            .formatted(
-                StreamCatalog.getOutputName(transaction, other),
-                missingEvents,
-                StreamCatalog.getOutputName(transaction, view)));
+  /** Returns a value that changes with each rollback, overwrite or replacement of the table. */
+  private String getGeneration(Relation table) {
+    return transaction
+        .get(Relations.LAST_REWRITES, table.id())
+        .map(Relations.Rewrite::writeId)
+        .orElse(table.id());
   }
 
-  private Map<String, DroppedSink> listDroppedSinks(Relation table) {
-    Map<String, DroppedSink> droppedSinks = transaction.list(StreamCatalog.DROPPED_SINKS);
-    droppedSinks.values().removeIf(dropped -> !dropped.hasTarget(table));
-    return droppedSinks;
-  }
-
-  private List<StreamOutput> listOverlappingSinks(StreamPlan plan, Relation table) {
+  private List<StreamOutput> listOverlappingSinks(String outputId, Relation table, String filter) {
     return transaction.list(StreamCatalog.OUTPUTS).values().stream()
         .filter(other ->
-            other.tableId().equals(table.id()) && !hasDifferentFilters(plan, other.spec().plan()))
+            other.tableId().equals(table.id())
+                && !other.getId().equals(outputId)
+                && SinkFilters.canOverlap(filter, computeFilter(other)))
         .toList();
   }
 
   private static void checkDroppedSinks(
-      Collection<DroppedSink> droppedSinks, SourceOffsets start, Relation table) {
-    for (DroppedSink dropped : droppedSinks) {
-      if (isPast(dropped.offsets(), start)) {
-        throw createDuplicateError(
-            table, dropped.sinkName(), "WITH (startup_mode = 'resume') to continue at its offsets");
-      }
-    }
-  }
-
-  private void checkOtherSinks(List<StreamOutput> otherSinks, SourceOffsets start, Relation table) {
-    for (StreamOutput other : otherSinks) {
-      SourceOffsets committed = getCommittedOffsets(other);
-      if (other.isRunning()
-          ? Objects.equals(committed.topicId(), start.topicId())
-          : isPast(committed, start)) {
+      Stream<DroppedSink> droppedSinks, SourceOffsets start, Relation table) {
+    droppedSinks.forEach(dropped -> {
+      if (dropped.offsets().isPast(start)) {
         throw createDuplicateError(
             table,
-            requireNonNull(other.sinkName()).name(),
-            "CREATE OR REPLACE SINK to change its query");
+            dropped.sinkName(),
+            "a new sink with that name and WITH (startup_mode = 'resume') to continue at its offsets");
       }
-    }
+    });
+  }
+
+  private void checkOtherSinks(
+      Stream<StreamOutput> otherSinks, StreamPlan plan, SourceOffsets start, Relation table) {
+    otherSinks.forEach(other -> {
+      if (other.isRunning()
+          ? hasSameTopic(other, plan, start)
+          : StreamCatalog.getCommittedOffsets(transaction, other).isPast(start)) {
+        throw createOverlapError(table, other);
+      }
+    });
+  }
+
+  /** A sink that was created while Kafka did not answer has only the name of its topic. */
+  private boolean hasSameTopic(StreamOutput other, StreamPlan plan, SourceOffsets start) {
+    String otherTopicId = StreamCatalog.getCommittedOffsets(transaction, other).topicId();
+    return otherTopicId == null || start.topicId() == null
+        ? KafkaSettings.getTopic(other.spec().plan().getSource())
+            .equals(KafkaSettings.getTopic(plan.getSource()))
+        : otherTopicId.equals(start.topicId());
+  }
+
+  private static QueryException createOverlapError(Relation table, StreamOutput other) {
+    return createDuplicateError(
+        table,
+        requireNonNull(other.sinkName()).name(),
+        "CREATE OR REPLACE SINK to change its query");
   }
 
   private static QueryException createDuplicateError(
@@ -215,78 +320,18 @@ final class HistoryGuard {
             .formatted(table.name(), sinkName, remedy, StreamOptions.ALLOW_DUPLICATES));
   }
 
-  /** Returns the highest offset that a dropped sink reached in each partition. */
-  private static SourceOffsets findResumeOffsets(
-      Collection<DroppedSink> droppedSinks, String topicId, Relation table) {
-    Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
-    for (DroppedSink dropped : droppedSinks) {
-      if (topicId.equals(dropped.offsets().topicId())) {
-        dropped
-            .offsets()
-            .positions()
-            .forEach((partitionId, position) ->
-                positions.merge(
-                    partitionId,
-                    position,
-                    (left, right) -> left.nextOffset() >= right.nextOffset() ? left : right));
-      }
-    }
-    if (positions.isEmpty()) {
-      throw new QueryException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "startup_mode 'resume' requires a dropped sink of the same topic into table \"%s\""
-              .formatted(table.name()));
-    }
-    return new SourceOffsets(topicId, positions);
+  private static String computeFilter(StreamOutput sink) {
+    return SinkFilters.computeFingerprint(sink.spec().plan());
   }
 
-  private static boolean isPast(SourceOffsets committed, SourceOffsets start) {
-    return Objects.equals(committed.topicId(), start.topicId())
-        && committed.positions().keySet().stream()
-            .anyMatch(id -> committed.getNextOffset(id) > start.getNextOffset(id));
-  }
-
-  /** Sinks that both filter, by different conditions, divide a topic between them. */
-  private static boolean hasDifferentFilters(StreamPlan plan, StreamPlan other) {
-    List<Expression> filters = listFilters(plan);
-    List<Expression> otherFilters = listFilters(other);
-    return !filters.isEmpty() && !otherFilters.isEmpty() && !filters.equals(otherFilters);
-  }
-
-  private static List<Expression> listFilters(StreamPlan plan) {
-    return plan.input().findNodes(PlanNode.Filter.class).stream()
-        .map(PlanNode.Filter::predicate)
-        .toList();
+  private static boolean allowsDuplicates(StreamOutput sink) {
+    return SqlParser.parseStatements(sink.sql()).getFirst().statement()
+            instanceof Statement.CreateSink create
+        && StreamOptions.allowsDuplicates(create.options());
   }
 
   private boolean isEmpty(Relation table) {
     return master.tableStore().loadTable(requireNonNull(table.metadataLocation())).countDataFiles()
         == 0;
-  }
-
-  /** Prefers the snapshot, because a read in the transaction conflicts with every checkpoint. */
-  private SourceOffsets getCommittedOffsets(StreamOutput output) {
-    return transaction
-        .getSnapshot()
-        .get(StreamCatalog.OFFSETS, output.getId())
-        .orElseGet(() -> StreamCatalog.getOffsets(transaction, output.getId()));
-  }
-
-  /**
-   * An output that has run without stored start offsets counts as complete from its source's
-   * startup offsets.
-   */
-  private SourceOffsets getStartOffsets(StreamOutput output) {
-    return transaction
-        .get(StreamCatalog.START_OFFSETS, output.getId())
-        .orElseGet(() ->
-            getCommittedOffsets(output).topicId() == null
-                ? readStartOffsets(output)
-                : StartupOffsets.getOffsets(output.spec().plan().getSource()));
-  }
-
-  private SourceOffsets readStartOffsets(StreamOutput output) {
-    return StartupOffsets.readStartOffsets(
-        transaction.get(StreamCatalog.SOURCES, output.spec().jobId()).orElseThrow(), topics);
   }
 }

@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class OutputCreator {
 
   private final MasterContext master;
+  private final StagedStatement staged;
   private final StatementContext context;
   private final MetadataTransaction transaction;
   private final HistoryGuard history;
@@ -53,9 +54,15 @@ final class OutputCreator {
   private final Map<String, String> joinedTableIds = new TreeMap<>();
   private final SqlPlanner planner;
 
-  OutputCreator(MasterContext master, StatementContext context, HistoryGuard history, String sql) {
+  OutputCreator(
+      MasterContext master,
+      StagedStatement staged,
+      StatementContext context,
+      HistoryGuard history,
+      String sql) {
     this.history = history;
     this.master = master;
+    this.staged = staged;
     this.context = context;
     this.sql = sql;
     transaction = context.getTransaction();
@@ -96,7 +103,7 @@ final class OutputCreator {
     StreamOptions.isCopyOnWrite(statement.options());
     Relations.checkNameAvailable(
         transaction, requireNonNull(name.schema()), getErrorTableName(name.name()));
-    String outputId = master.ownership().generateJobId();
+    String outputId = staged.getNewObjectId();
     history.startOutput(outputId, plan);
     Relation table =
         createTable(name, Relation.Kind.MATERIALIZED_VIEW, logical.fields(), findJobId(plan));
@@ -112,8 +119,8 @@ final class OutputCreator {
 
   StreamOutput createSink(QualifiedName name, Statement.CreateSink statement, Relation table) {
     StreamPlan plan = planSink(statement, table);
-    String outputId = master.ownership().generateJobId();
-    history.startSink(outputId, plan, table, statement.options());
+    String outputId = staged.getNewObjectId();
+    history.startSink(outputId, name.name(), plan, table, statement.options());
     return createOutput(outputId, name, plan, table, createErrorTable(name, plan), 0, Map.of());
   }
 
@@ -262,24 +269,19 @@ final class OutputCreator {
       QualifiedName name, Relation.Kind kind, List<DataType.Field> fields, String jobId) {
     String schemaName = requireNonNull(name.schema());
     Relations.checkNameAvailable(transaction, schemaName, name.name());
-    String id = master.ownership().generateJobId();
-    String directory = master.getRelationDirectory(id);
-    String location =
-        master
-            .tableStore()
-            .createTable(
-                directory,
-                fields.stream().map(field -> TableColumn.of(field.name(), field.type())).toList(),
-                Map.of());
+    StagedStatement.CreatedTable created =
+        staged.createTable(
+            name,
+            fields.stream().map(field -> TableColumn.of(field.name(), field.type())).toList());
     Relation relation =
         new Relation(
-            id,
+            created.id(),
             schemaName,
             name.name(),
             kind,
             context.getEvaluationContext().userName(),
-            directory,
-            location,
+            created.directory(),
+            created.metadataLocation(),
             kind == Relation.Kind.TABLE ? null : sql,
             jobId);
     Relations.createRelation(transaction, relation);

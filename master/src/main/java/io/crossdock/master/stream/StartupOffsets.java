@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.stream.SourceOffsets;
@@ -30,16 +31,18 @@ final class StartupOffsets {
   static final String GROUP_ID = "group_id";
   private static final String RESOLVED_TOPIC_ID = "startup_topic_id";
   private static final String RESOLVED_OFFSETS = "startup_offsets";
+  private static final String RESOLVED_EPOCHS = "startup_leader_epochs";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
 
   private StartupOffsets() {}
 
   /**
-   * Returns {@code source} with the offsets of its startup mode. Blocks unless that is {@code
-   * earliest}.
+   * Returns the options that store the offsets of the startup mode of {@code source}. Blocks unless
+   * that is {@code earliest}.
    */
-  static SourceDefinition resolveOffsets(SourceDefinition source, TopicInspector topics) {
-    Map<String, String> options = new TreeMap<>(source.options());
+  static Map<String, String> resolveOptions(SourceDefinition source, TopicInspector topics) {
+    Map<String, String> options = source.options();
     String mode = options.getOrDefault(MODE, "earliest").toLowerCase(Locale.ROOT);
     if (!Set.of("earliest", "latest", "timestamp", "group_offsets").contains(mode)) {
       throw new QueryException(
@@ -61,46 +64,101 @@ final class StartupOffsets {
           "the option %s requires %s 'timestamp'".formatted(TIMESTAMP, MODE));
     }
     if (mode.equals("earliest")) {
-      return source;
+      return Map.of();
     }
     TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
-    Map<Integer, Long> offsets = new TreeMap<>();
-    if (mode.equals("group_offsets")) {
-      offsets.putAll(
-          topics.readGroupOffsets(source, requireNonNull(options.get(GROUP_ID)), TIMEOUT));
-    } else {
-      topic
-          .partitions()
-          .forEach(partition -> offsets.put(partition.partitionId(), partition.endOffset()));
+    Map<Integer, SourceOffsets.Position> positions =
+        switch (mode) {
+          case "group_offsets" -> readGroupPositions(source, topic, topics);
+          case "timestamp" -> readTimestampPositions(source, topic, topics);
+          default -> readLatestPositions(source, topic, topics);
+        };
+    Joiner.MapJoiner joiner = Joiner.on(',').withKeyValueSeparator(':');
+    return Map.of(
+        RESOLVED_TOPIC_ID,
+        topic.topicId(),
+        RESOLVED_OFFSETS,
+        joiner.join(Maps.transformValues(positions, SourceOffsets.Position::nextOffset)),
+        RESOLVED_EPOCHS,
+        joiner.join(Maps.transformValues(positions, SourceOffsets.Position::leaderEpoch)));
+  }
+
+  /** Starts before any open transaction, because its records become visible later. */
+  private static Map<Integer, SourceOffsets.Position> readLatestPositions(
+      SourceDefinition source, TopicInspector.TopicState topic, TopicInspector topics) {
+    Map<Integer, SourceOffsets.Position> positions =
+        topics.readHighWatermarks(source, topic, TIMEOUT);
+    for (Split.Kafka partition : topic.partitions()) {
+      positions.computeIfPresent(
+          partition.partitionId(),
+          (_, end) ->
+              new SourceOffsets.Position(
+                  partition.endOffset(), end.leaderEpoch(), end.timeMillis()));
     }
-    if (mode.equals("timestamp")) {
-      long micros =
-          ((ScalarValue.LongValue)
-                  ValueText.parse(
-                      DataType.TIMESTAMPTZ, requireNonNull(options.get(TIMESTAMP)), ZoneOffset.UTC))
-              .value();
-      offsets.putAll(
-          topics.findOffsetsAtTime(
-              source, offsets.keySet(), Math.max(0, Math.ceilDiv(micros, 1000)), TIMEOUT));
+    return positions;
+  }
+
+  private static Map<Integer, SourceOffsets.Position> readTimestampPositions(
+      SourceDefinition source, TopicInspector.TopicState topic, TopicInspector topics) {
+    String text = requireNonNull(source.options().get(TIMESTAMP));
+    long millis =
+        Math.ceilDiv(
+            ((ScalarValue.LongValue) ValueText.parse(DataType.TIMESTAMPTZ, text, ZoneOffset.UTC))
+                .value(),
+            1000);
+    if (millis > System.currentTimeMillis() + MAX_CLOCK_SKEW.toMillis()) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "%s '%s' is in the future, so it has no offsets yet; a time without a zone is in UTC"
+              .formatted(TIMESTAMP, text));
     }
-    options.put(RESOLVED_TOPIC_ID, topic.topicId());
-    options.put(RESOLVED_OFFSETS, Joiner.on(',').withKeyValueSeparator(':').join(offsets));
-    return new SourceDefinition(
-        source.name(),
-        source.columns(),
-        source.eventTimeColumn(),
-        source.watermarkDelayMicros(),
-        options);
+    Map<Integer, SourceOffsets.Position> positions =
+        topics.readHighWatermarks(source, topic, TIMEOUT);
+    positions.putAll(
+        topics.findOffsetsAtTime(source, positions.keySet(), Math.max(0, millis), TIMEOUT));
+    return positions;
+  }
+
+  /** Kafka accepts any committed offset, so each is compared with the log. */
+  private static Map<Integer, SourceOffsets.Position> readGroupPositions(
+      SourceDefinition source, TopicInspector.TopicState topic, TopicInspector topics) {
+    String groupId = requireNonNull(source.options().get(GROUP_ID));
+    Map<Integer, SourceOffsets.Position> positions =
+        topics.readGroupOffsets(source, groupId, TIMEOUT);
+    Map<Integer, SourceOffsets.Position> ends = topics.readHighWatermarks(source, topic, TIMEOUT);
+    positions.keySet().retainAll(ends.keySet());
+    Map<Integer, SourceOffsets.Position> rewound =
+        topics.rewindTruncatedPositions(source, positions, TIMEOUT);
+    positions.replaceAll((partitionId, position) -> {
+      SourceOffsets.Position end = requireNonNull(ends.get(partitionId));
+      long validOffset =
+          Math.min(end.nextOffset(), requireNonNull(rewound.get(partitionId)).nextOffset());
+      if (validOffset < position.nextOffset()) {
+        throw new QueryException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "consumer group \"%s\" has offset %d in partition %d, but the log ends or was truncated at offset %d"
+                .formatted(groupId, position.nextOffset(), partitionId, validOffset));
+      }
+      return new SourceOffsets.Position(validOffset, end.leaderEpoch(), end.timeMillis());
+    });
+    return positions;
   }
 
   /** Returns the offsets of a new view or sink, which are those at which a query starts. Blocks. */
   static SourceOffsets readStartOffsets(SourceDefinition source, TopicInspector topics) {
     TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
     Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
+    SourceOffsets startup = getOffsets(source);
     for (Split.Kafka range : findReadableRanges(source, topic)) {
+      SourceOffsets.Position position =
+          topic.topicId().equals(startup.topicId())
+              ? startup.positions().get(range.partitionId())
+              : null;
       positions.put(
           range.partitionId(),
-          new SourceOffsets.Position(range.startOffset(), -1, System.currentTimeMillis()));
+          position == null || range.startOffset() == 0
+              ? new SourceOffsets.Position(range.startOffset(), -1, System.currentTimeMillis())
+              : position.withNextOffset(range.startOffset()));
     }
     return new SourceOffsets(topic.topicId(), positions);
   }
@@ -116,13 +174,14 @@ final class StartupOffsets {
     if (topic.topicId().equals(offsets.topicId())) {
       positions.putAll(topics.rewindTruncatedPositions(source, offsets.positions(), TIMEOUT));
     }
+    Map<Integer, SourceOffsets.Position> ends = topics.readHighWatermarks(source, topic, TIMEOUT);
     for (Split.Kafka partition : topic.partitions()) {
+      long endOffset = requireNonNull(ends.get(partition.partitionId())).nextOffset();
       SourceOffsets.Position position =
           positions.getOrDefault(
               partition.partitionId(),
               new SourceOffsets.Position(0, -1, System.currentTimeMillis()));
-      long offset =
-          Math.clamp(position.nextOffset(), partition.startOffset(), partition.endOffset());
+      long offset = Math.clamp(position.nextOffset(), partition.startOffset(), endOffset);
       positions.put(partition.partitionId(), position.withNextOffset(offset));
     }
     return new SourceOffsets(topic.topicId(), positions);
@@ -131,16 +190,24 @@ final class StartupOffsets {
   /** Returns the offsets that {@code CREATE SOURCE} resolved. */
   static SourceOffsets getOffsets(SourceDefinition source) {
     Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
-    Splitter.on(',')
-        .omitEmptyStrings()
-        .withKeyValueSeparator(':')
-        .split(source.options().getOrDefault(RESOLVED_OFFSETS, ""))
+    Map<String, String> epochs = parsePartitionValues(source, RESOLVED_EPOCHS);
+    parsePartitionValues(source, RESOLVED_OFFSETS)
         .forEach((partitionId, offset) ->
             positions.put(
                 Integer.valueOf(partitionId),
                 new SourceOffsets.Position(
-                    Long.parseLong(offset), -1, System.currentTimeMillis())));
+                    Long.parseLong(offset),
+                    Integer.parseInt(epochs.getOrDefault(partitionId, "-1")),
+                    System.currentTimeMillis())));
     return new SourceOffsets(source.options().get(RESOLVED_TOPIC_ID), positions);
+  }
+
+  private static Map<String, String> parsePartitionValues(
+      SourceDefinition source, String optionName) {
+    return Splitter.on(',')
+        .omitEmptyStrings()
+        .withKeyValueSeparator(':')
+        .split(source.options().getOrDefault(optionName, ""));
   }
 
   /**

@@ -44,7 +44,11 @@ final class StreamCatalog {
   static final Keyspace<SourceOffsets> START_OFFSETS =
       new Keyspace<>("stream_start_offsets", SourceOffsets.class);
 
-  /** By the ids of the sink and its table. */
+  /** By output id. */
+  static final Keyspace<SkippedOffsets> SKIPPED_OFFSETS =
+      new Keyspace<>("stream_skipped_offsets", SkippedOffsets.class);
+
+  /** By the ids of the sink and its table, and for a replaced query also by its filter. */
   static final Keyspace<DroppedSink> DROPPED_SINKS =
       new Keyspace<>("stream_dropped_sinks", DroppedSink.class);
 
@@ -76,6 +80,27 @@ final class StreamCatalog {
 
   static SourceOffsets getOffsets(MetadataView view, String outputId) {
     return view.get(OFFSETS, outputId).orElse(SourceOffsets.UNRESOLVED);
+  }
+
+  /** Prefers the snapshot, because a read in the transaction conflicts with every checkpoint. */
+  static SourceOffsets getCommittedOffsets(MetadataTransaction transaction, StreamOutput output) {
+    return getOffsets(
+        transaction.listWrittenKeys(OFFSETS).contains(output.getId())
+            ? transaction
+            : transaction.getSnapshot(),
+        output.getId());
+  }
+
+  /**
+   * An output without stored start offsets counts as complete from its source's startup offsets.
+   */
+  static SourceOffsets getStartOffsets(MetadataView view, StreamOutput output) {
+    return view.get(START_OFFSETS, output.getId())
+        .orElseGet(() -> StartupOffsets.getOffsets(output.spec().plan().getSource()));
+  }
+
+  static SkippedOffsets getSkippedOffsets(MetadataView view, String outputId) {
+    return view.get(SKIPPED_OFFSETS, outputId).orElse(SkippedOffsets.NONE);
   }
 
   static void putStartOffsets(

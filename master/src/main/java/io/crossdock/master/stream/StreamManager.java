@@ -9,7 +9,7 @@ import io.crossdock.master.job.JobKind;
 import io.crossdock.master.job.JobLease;
 import io.crossdock.master.job.JobOwnership;
 import io.crossdock.master.metadata.MetadataView;
-import io.crossdock.master.statement.StatementContext;
+import io.crossdock.master.statement.CopiedTables;
 import io.crossdock.master.statement.StreamService;
 import io.crossdock.master.stream.CheckpointCoordinator.Event;
 import io.crossdock.master.system.SystemTable;
@@ -21,7 +21,6 @@ import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.sql.ParsedStatement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,8 +83,8 @@ public final class StreamManager implements StreamService {
   }
 
   @Override
-  public String stageStatement(ParsedStatement statement, StatementContext statementContext) {
-    return new StreamStatements(context, topics, statementContext).stageStatement(statement);
+  public StatementStager createStager(CopiedTables copiedTables) {
+    return new StagedStatement(context, topics, copiedTables);
   }
 
   @Override

@@ -39,17 +39,17 @@ import java.util.TreeMap;
 final class StreamStatements {
 
   private final MasterContext master;
-  private final TopicInspector topics;
+  private final StagedStatement staged;
   private final StatementContext context;
   private final MetadataTransaction transaction;
   private final HistoryGuard history;
 
-  StreamStatements(MasterContext master, TopicInspector topics, StatementContext context) {
+  StreamStatements(MasterContext master, StagedStatement staged, StatementContext context) {
     this.master = master;
-    this.topics = topics;
+    this.staged = staged;
     this.context = context;
     transaction = context.getTransaction();
-    history = new HistoryGuard(master, topics, context);
+    history = new HistoryGuard(master, staged, context);
   }
 
   /** Returns the command tag. */
@@ -63,7 +63,8 @@ final class StreamStatements {
         QualifiedName name = resolveName(create.name());
         if (claimName(name, create.ifNotExists())) {
           putOutput(
-              new OutputCreator(master, context, history, parsed.sql()).createView(name, create));
+              new OutputCreator(master, staged, context, history, parsed.sql())
+                  .createView(name, create));
         }
         yield "CREATE MATERIALIZED VIEW";
       }
@@ -72,7 +73,12 @@ final class StreamStatements {
         yield "CREATE SINK";
       }
       case Statement.Drop drop -> {
-        drop.names().forEach(name -> dropObject(drop, resolveName(name)));
+        // After a drop, a repeated name would resolve to the next relation on the search path.
+        drop.names().stream()
+            .map(this::resolveName)
+            .distinct()
+            .toList()
+            .forEach(name -> dropObject(drop, name));
         yield "DROP " + formatKind(drop.kind());
       }
       case Statement.Rename rename -> {
@@ -99,11 +105,18 @@ final class StreamStatements {
         yield "ALTER " + formatKind(set.kind());
       }
       case Statement.PauseJob pause -> {
-        putOutput(getJob(pause.name()).withStatus(StreamOutput.Status.PAUSED, null));
+        StreamOutput output = getJob(pause.name());
+        if (output.sinkName() != null) {
+          history.stopSink(output);
+        }
+        putOutput(output.withStatus(StreamOutput.Status.PAUSED, null));
         yield "PAUSE JOB";
       }
       case Statement.ResumeJob resume -> {
         StreamOutput output = getJob(resume.name());
+        if (output.sinkName() != null) {
+          history.resumeSink(output);
+        }
         if (resume.skipsMissingOffsets()) {
           skipMissingOffsets(output);
         }
@@ -155,7 +168,7 @@ final class StreamStatements {
                 .map(Statement.ColumnDefinition::name)
                 .toList());
     StreamOptions.checkSourceOptions(source);
-    String jobId = master.ownership().generateJobId();
+    String jobId = staged.getNewObjectId();
     Relations.createRelation(
         transaction,
         new Relation(
@@ -168,7 +181,7 @@ final class StreamStatements {
             null,
             sql,
             jobId));
-    transaction.put(StreamCatalog.SOURCES, jobId, StartupOffsets.resolveOffsets(source, topics));
+    transaction.put(StreamCatalog.SOURCES, jobId, staged.resolveOffsets(source));
     transaction.put(StreamCatalog.PROGRESS, jobId, JobProgress.INITIAL);
     master.ownership().createLease(transaction, jobId, JobKind.STREAM);
   }
@@ -179,7 +192,7 @@ final class StreamStatements {
     if (previous == null && !claimName(name, create.ifNotExists())) {
       return;
     }
-    OutputCreator creator = new OutputCreator(master, context, history, sql);
+    OutputCreator creator = new OutputCreator(master, staged, context, history, sql);
     Relation table =
         Relations.getRelation(
             transaction, context.resolveSchema(create.table()), create.table().name());
@@ -289,6 +302,7 @@ final class StreamStatements {
     Relations.dropRelation(transaction, getTable(output.errorTableId()));
     transaction.remove(StreamCatalog.OFFSETS, output.getId());
     transaction.remove(StreamCatalog.START_OFFSETS, output.getId());
+    transaction.remove(StreamCatalog.SKIPPED_OFFSETS, output.getId());
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
     advanceEpoch(output.spec().jobId());
   }
@@ -317,10 +331,12 @@ final class StreamStatements {
     StreamOutput view = getOutput(name, ObjectKind.MATERIALIZED_VIEW);
     StreamOutput other = getOutput(otherName, ObjectKind.MATERIALIZED_VIEW);
     if (!isForced) {
-      history.checkHistoryCovered(view, other);
-      history.checkHistoryCovered(other, view);
+      ViewCoverage coverage = new ViewCoverage(staged, transaction, view);
+      ViewCoverage otherCoverage = new ViewCoverage(staged, transaction, other);
+      coverage.checkCoveredBy(otherCoverage);
+      otherCoverage.checkCoveredBy(coverage);
     }
-    String temporaryName = master.ownership().generateJobId();
+    String temporaryName = staged.getNewObjectId();
     renameTables(view, temporaryName);
     renameTables(other, name.name());
     renameTables(view, otherName.name());
@@ -349,10 +365,12 @@ final class StreamStatements {
     if (offsets.topicId() != null) {
       SourceDefinition source =
           transaction.get(StreamCatalog.SOURCES, output.spec().jobId()).orElseThrow();
+      SourceOffsets next = staged.skipMissingOffsets(source, offsets);
+      transaction.put(StreamCatalog.OFFSETS, output.getId(), next);
       transaction.put(
-          StreamCatalog.OFFSETS,
+          StreamCatalog.SKIPPED_OFFSETS,
           output.getId(),
-          StartupOffsets.skipMissingOffsets(source, offsets, topics));
+          StreamCatalog.getSkippedOffsets(transaction, output.getId()).withSkip(offsets, next));
     }
   }
 

@@ -2,6 +2,7 @@ package io.crossdock.master.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
@@ -77,29 +78,46 @@ final class TopicInspector implements AutoCloseable {
         source, listPartitionIds(describeTopic(source, timeout)), OffsetSpec.latest(), timeout);
   }
 
+  /** Returns the end of each partition, after any open transaction, with its leader's epoch. */
+  Map<Integer, SourceOffsets.Position> readHighWatermarks(
+      SourceDefinition source, TopicState topic, Duration timeout) {
+    return listPositions(
+        source,
+        topic.partitions().stream().map(Split.Kafka::partitionId).toList(),
+        OffsetSpec.latest(),
+        IsolationLevel.READ_UNCOMMITTED,
+        timeout);
+  }
+
   /**
    * Returns the first offset whose record has at least the timestamp, for each partition that has
-   * one.
+   * one. The record can belong to an open transaction, or follow one.
    */
-  Map<Integer, Long> findOffsetsAtTime(
+  Map<Integer, SourceOffsets.Position> findOffsetsAtTime(
       SourceDefinition source,
       Collection<Integer> partitionIds,
       long epochMillis,
       Duration timeout) {
-    Map<Integer, Long> offsets =
-        listOffsets(source, partitionIds, OffsetSpec.forTimestamp(epochMillis), timeout);
-    offsets.values().removeIf(offset -> offset < 0);
-    return offsets;
+    Map<Integer, SourceOffsets.Position> positions =
+        listPositions(
+            source,
+            partitionIds,
+            OffsetSpec.forTimestamp(epochMillis),
+            IsolationLevel.READ_UNCOMMITTED,
+            timeout);
+    positions.values().removeIf(position -> position.nextOffset() < 0);
+    return positions;
   }
 
   /**
    * Returns the offsets that a consumer group has committed in the topic. Fails if there are none.
    */
-  Map<Integer, Long> readGroupOffsets(SourceDefinition source, String groupId, Duration timeout) {
+  Map<Integer, SourceOffsets.Position> readGroupOffsets(
+      SourceDefinition source, String groupId, Duration timeout) {
     return callAdmin(
         source,
         (admin, topic) -> {
-          Map<Integer, Long> offsets = new TreeMap<>();
+          Map<Integer, SourceOffsets.Position> offsets = new TreeMap<>();
           admin
               .listConsumerGroupOffsets(
                   groupId,
@@ -108,7 +126,8 @@ final class TopicInspector implements AutoCloseable {
               .get()
               .forEach((partition, offset) -> {
                 if (partition.topic().equals(topic) && offset != null) {
-                  offsets.put(partition.partition(), offset.offset());
+                  offsets.put(
+                      partition.partition(), createPosition(offset.offset(), offset.leaderEpoch()));
                 }
               });
           if (offsets.isEmpty()) {
@@ -218,19 +237,35 @@ final class TopicInspector implements AutoCloseable {
       Collection<Integer> partitionIds,
       OffsetSpec spec,
       Duration timeout) {
+    return Maps.transformValues(
+        listPositions(source, partitionIds, spec, IsolationLevel.READ_COMMITTED, timeout),
+        SourceOffsets.Position::nextOffset);
+  }
+
+  private static SourceOffsets.Position createPosition(long offset, Optional<Integer> leaderEpoch) {
+    return new SourceOffsets.Position(offset, leaderEpoch.orElse(-1), System.currentTimeMillis());
+  }
+
+  private Map<Integer, SourceOffsets.Position> listPositions(
+      SourceDefinition source,
+      Collection<Integer> partitionIds,
+      OffsetSpec spec,
+      IsolationLevel isolationLevel,
+      Duration timeout) {
     return callAdmin(
         source,
         (admin, topic) -> {
-          Map<Integer, Long> offsets = new TreeMap<>();
+          Map<Integer, SourceOffsets.Position> offsets = new TreeMap<>();
           admin
               .listOffsets(
                   partitionIds.stream()
                       .collect(Collectors.toMap(id -> new TopicPartition(topic, id), _ -> spec)),
-                  new ListOffsetsOptions(IsolationLevel.READ_COMMITTED)
-                      .timeoutMs((int) timeout.toMillis()))
+                  new ListOffsetsOptions(isolationLevel).timeoutMs((int) timeout.toMillis()))
               .all()
               .get()
-              .forEach((partition, info) -> offsets.put(partition.partition(), info.offset()));
+              .forEach((partition, info) ->
+                  offsets.put(
+                      partition.partition(), createPosition(info.offset(), info.leaderEpoch())));
           return offsets;
         });
   }

@@ -1,6 +1,7 @@
 package io.crossdock.plan.stream;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,12 @@ public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> pos
     Map<Integer, Position> merged = new TreeMap<>(positions);
     merged.putAll(newer.positions);
     return new SourceOffsets(newer.topicId == null ? topicId : newer.topicId, merged);
+  }
+
+  /** Returns whether these offsets exceed {@code other} in a partition of the same topic. */
+  public boolean isPast(SourceOffsets other) {
+    return Objects.equals(topicId, other.topicId)
+        && positions.keySet().stream().anyMatch(id -> getNextOffset(id) > other.getNextOffset(id));
   }
 
   public long getNextOffset(int partitionId) {

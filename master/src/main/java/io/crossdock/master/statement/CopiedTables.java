@@ -1,0 +1,86 @@
+package io.crossdock.master.statement;
+
+import io.crossdock.master.MasterContext;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The tables whose rows a transaction may have copied: it has scanned them, and then written
+ * another table. A sink runs until the commit that stops it, so its final offsets can include
+ * events that such a copy of its table lacks. Not thread-safe.
+ */
+public final class CopiedTables {
+  private final MasterContext context;
+
+  /** The committed entry of each table at its first scan, by id. */
+  private final Map<String, Relation> scannedVersions = new HashMap<>();
+
+  private final Map<String, Relation> copiedVersions = new HashMap<>();
+  private final Set<String> sinkTableIds = new HashSet<>();
+
+  CopiedTables(MasterContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Throws 40001, now or at a later write, if the transaction copies a version of a sink's table
+   * that is not the latest.
+   */
+  public void requireCurrentCopy(String tableId) {
+    sinkTableIds.add(tableId);
+    checkCopy(tableId);
+  }
+
+  /** Records the scans of {@code plan}, whose names were resolved in {@code view}. */
+  void addScans(DistributedPlan plan, MetadataTransaction view) {
+    List<String> locations = plan.listScannedVersions();
+    List<String> readKeys = view.listReadKeys(Relations.KEYSPACE);
+    Set<String> scannedIds =
+        Stream.concat(readKeys.stream(), view.listWrittenKeys(Relations.KEYSPACE).stream())
+            .flatMap(key -> view.get(Relations.KEYSPACE, key).stream())
+            .filter(table -> locations.contains(table.metadataLocation()))
+            .map(Relation::id)
+            .collect(Collectors.toSet());
+    readKeys.stream()
+        .flatMap(key -> view.getSnapshot().get(Relations.KEYSPACE, key).stream())
+        .filter(table -> scannedIds.contains(table.id()))
+        .forEach(table -> scannedVersions.putIfAbsent(table.id(), table));
+  }
+
+  void addWrite(WritePlan plan, MetadataTransaction view) {
+    addScans(plan.job().plan(), view);
+    scannedVersions.forEach((tableId, version) -> {
+      if (!tableId.equals(plan.table().id())) {
+        copiedVersions.putIfAbsent(tableId, version);
+      }
+    });
+    sinkTableIds.forEach(this::checkCopy);
+  }
+
+  private void checkCopy(String tableId) {
+    Relation copied = copiedVersions.get(tableId);
+    if (copied != null
+        && context.log().getLocalSnapshot().list(Relations.KEYSPACE).values().stream()
+            .noneMatch(current ->
+                current.id().equals(tableId)
+                    && context
+                        .tableStore()
+                        .hasSameContent(copied.metadataLocation(), current.metadataLocation()))) {
+      throw new QueryException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: table \"%s\" has changed since this transaction read it; run PAUSE JOB for its sinks before the transaction"
+              .formatted(copied.name()));
+    }
+  }
+}
