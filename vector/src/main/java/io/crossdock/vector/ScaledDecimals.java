@@ -76,6 +76,14 @@ public final class ScaledDecimals {
     if (value.scale() > MAX_SCALE) {
       throw Decimals.createOverflow(vector.getType());
     }
+    appendState(vector, value);
+  }
+
+  /**
+   * Like {@link #appendValue}, for an aggregate's sum of values or of their squares. The scale of a
+   * square still fits in two bytes.
+   */
+  public static void appendState(BytesVector vector, BigDecimal value) {
     int scale = Math.max(0, value.scale());
     BigInteger unscaled = value.setScale(scale).unscaledValue();
     if (unscaled.bitLength() < Long.SIZE) {

@@ -13,6 +13,7 @@ public final class RecordChunk {
 
   private final BytesVector payloads = new BytesVector(DataType.BYTEA);
   private final long[] offsets = new long[RowBatch.MAX_ROW_COUNT];
+  private final int[] leaderEpochs = new int[RowBatch.MAX_ROW_COUNT];
   private int partitionId;
   private LogPosition nextPosition = new LogPosition(0, -1);
   private long endOffset;
@@ -32,6 +33,11 @@ public final class RecordChunk {
 
   public long getOffset(int recordIndex) {
     return offsets[recordIndex];
+  }
+
+  /** Returns -1 if the record has no leader epoch. */
+  public int getLeaderEpoch(int recordIndex) {
+    return leaderEpochs[recordIndex];
   }
 
   /** Returns the record values. A tombstone is NULL. */
@@ -69,6 +75,7 @@ public final class RecordChunk {
 
   void appendRecord(ConsumerRecord<?, ByteBuffer> record) {
     offsets[payloads.getSize()] = record.offset();
+    leaderEpochs[payloads.getSize()] = record.leaderEpoch().orElse(-1);
     lastTimestampMillis = record.timestamp();
     ByteBuffer value = record.value();
     if (value == null) {

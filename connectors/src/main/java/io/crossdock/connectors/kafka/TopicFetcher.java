@@ -5,15 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.vector.QueryException;
-import io.crossdock.vector.SqlState;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,7 +27,6 @@ import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
 /** The blocking side of a {@link TopicReader}: moves records from a consumer to the queue. */
 final class TopicFetcher implements AutoCloseable {
@@ -36,7 +34,7 @@ final class TopicFetcher implements AutoCloseable {
   private static final long PROGRESS_REPORT_NANOS = Duration.ofMillis(500).toNanos();
 
   /** The consumer reports its metadata updates only to plug-ins, such as a deserializer. */
-  private static final class MetadataObserver extends ByteBufferDeserializer
+  private static final class MetadataObserver extends BoundedDeserializer
       implements ClusterResourceListener {
     final AtomicBoolean isUpdated = new AtomicBoolean();
 
@@ -53,6 +51,7 @@ final class TopicFetcher implements AutoCloseable {
   // The position after the last published chunk of each partition.
   private final Map<TopicPartition, LogPosition> positions = new HashMap<>();
   private final MetadataObserver metadataObserver = new MetadataObserver();
+  private final BoundedDeserializer valueDeserializer = new BoundedDeserializer();
   private final TopicWatcher watcher;
   private int knownPartitionCount;
   private long nextReportNanos = System.nanoTime();
@@ -68,9 +67,7 @@ final class TopicFetcher implements AutoCloseable {
     this.queue = queue;
     consumer =
         new KafkaConsumer<>(
-            KafkaSettings.createConsumerProperties(source),
-            metadataObserver,
-            new ByteBufferDeserializer());
+            KafkaSettings.createConsumerProperties(source), metadataObserver, valueDeserializer);
   }
 
   /** Assigns partitions that are new, and publishes what one poll returns. */
@@ -81,6 +78,8 @@ final class TopicFetcher implements AutoCloseable {
       return;
     }
     try {
+      metadataObserver.startPoll();
+      valueDeserializer.startPoll();
       ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(POLL_TIMEOUT);
       // The consumer fetches by topic id, and changes to another id only with a metadata update.
       if (!records.nextOffsets().isEmpty() && metadataObserver.isUpdated.getAndSet(false)) {
@@ -88,10 +87,14 @@ final class TopicFetcher implements AutoCloseable {
       }
       for (Map.Entry<TopicPartition, OffsetAndMetadata> entry : records.nextOffsets().entrySet()) {
         OffsetAndMetadata next = entry.getValue();
+        // A partition whose reply has no batch is listed too, without a leader epoch.
+        LogPosition previous = requireNonNull(positions.get(entry.getKey()));
         publishRecords(
             entry.getKey(),
             records.records(entry.getKey()),
-            new LogPosition(next.offset(), next.leaderEpoch().orElse(-1)));
+            next.offset() == previous.nextOffset()
+                ? previous
+                : new LogPosition(next.offset(), next.leaderEpoch().orElse(-1)));
       }
       if (System.nanoTime() - nextReportNanos >= 0) {
         nextReportNanos = System.nanoTime() + PROGRESS_REPORT_NANOS;
@@ -171,17 +174,12 @@ final class TopicFetcher implements AutoCloseable {
   }
 
   private QueryException describeMissingOffsets(OffsetOutOfRangeException cause) {
-    List<String> problems = new ArrayList<>();
+    Map<Integer, String> problems = new TreeMap<>();
     cause
         .offsetOutOfRangePartitions()
         .forEach((partition, offset) ->
-            problems.add(
-                "partition %d: %s"
-                    .formatted(partition.partition(), describeRange(partition, offset, cause))));
-    return new QueryException(
-        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-        "topic \"%s\" has lost records: %s".formatted(topic, String.join("; ", problems)),
-        cause);
+            problems.put(partition.partition(), describeRange(partition, offset, cause)));
+    return new MissingOffsetsException(topic, problems, cause);
   }
 
   private String describeRange(

@@ -58,8 +58,8 @@ public final class TopicReader implements AutoCloseable {
    * a chunk, possibly empty, about twice a second.
    *
    * @throws QueryException with SQLSTATE 55000 if unread offsets were deleted, the log was
-   *     truncated or the topic was created again; with 42704 if the topic does not exist; and with
-   *     58030 for any other error of the client
+   *     truncated or the topic was created again; with 42704 if the topic does not exist; with
+   *     53200 if a record does not fit in memory; and with 58030 for any other error of the client
    */
   public @Nullable RecordChunk pollChunk() {
     return queue.pollChunk();
@@ -92,6 +92,14 @@ public final class TopicReader implements AutoCloseable {
       }
     } catch (QueryException e) {
       queue.publishFailure(e);
+    } catch (OutOfMemoryError e) {
+      // The consumer is closed, so its memory is free. With the error as its cause, the failure
+      // would end this worker, and then each one that reads the same record.
+      queue.publishFailure(
+          new QueryException(
+              SqlState.OUT_OF_MEMORY,
+              "out of memory: a record of source \"%s\" does not fit in the worker's heap: %s"
+                  .formatted(source.name(), e.getMessage())));
     } catch (InterruptedException | RuntimeException | Error e) {
       String cause = e.getCause() == null ? e.toString() : e + ": " + e.getCause();
       queue.publishFailure(

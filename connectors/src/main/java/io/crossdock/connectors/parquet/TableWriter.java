@@ -6,7 +6,6 @@ import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.plan.table.PartitionTransforms;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
-import io.crossdock.plan.table.WriteTarget.PartitionField;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.IoClass;
@@ -76,13 +75,7 @@ public final class TableWriter implements AutoCloseable {
     this.ioClass = ioClass;
     this.jobId = jobId;
 
-    this.partitionColumns =
-        target.partitionFields().stream()
-            .map(field ->
-                FlatVector.create(
-                    PartitionTransforms.getResultType(
-                        field.transform(), target.columns().get(field.columnIndex()).type())))
-            .toList();
+    this.partitionColumns = PartitionTransforms.createPartitionColumns(target);
     List<DataType> types = target.columns().stream().map(TableColumn::type).toList();
     this.selector = new RowSelector(types);
     this.remainderSelector =
@@ -159,15 +152,7 @@ public final class TableWriter implements AutoCloseable {
    * row's.
    */
   private Map<List<ScalarValue>, IntVector> groupByPartition(RowBatch batch) {
-    for (int i = 0; i < partitionColumns.size(); i++) {
-      PartitionField field = target.partitionFields().get(i);
-      PartitionTransforms.applyTransform(
-          field.transform(),
-          field.parameter(),
-          batch.getColumn(field.columnIndex()),
-          batch.rowCount(),
-          partitionColumns.get(i));
-    }
+    PartitionTransforms.applyTransforms(target, batch, partitionColumns);
     Map<List<ScalarValue>, IntVector> rowsByPartition = new LinkedHashMap<>();
     IntVector rows = null;
     for (int row = 0; row < batch.rowCount(); row++) {

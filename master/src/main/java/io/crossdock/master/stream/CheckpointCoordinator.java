@@ -172,6 +172,13 @@ final class CheckpointCoordinator {
     } catch (OutputFailedException e) {
       outputErrors.put(e.getOutputId(), String.valueOf(e.getMessage()));
       abortEpoch(String.valueOf(e.getMessage()));
+    } catch (TableCommitException e) {
+      QueryException error = QueryException.from(e);
+      handleOutputFailure(
+          "the commit of a table",
+          List.of(e.getOutputId()),
+          error.getSqlState(),
+          error.getMessage());
     } catch (RuntimeException e) {
       LOGGER.debug("Stream job {} failed in state {}", job, state, e);
       if (state == State.ENDING) {
@@ -388,34 +395,40 @@ final class CheckpointCoordinator {
   }
 
   private void handleTaskFailure(StreamReport.TaskFailed failure) {
-    String errorClass = failure.sqlState().getCode().substring(0, 2);
     NodeAddress worker = getDeployment().workers().get(failure.workerIndex());
-    boolean isDiskFull = failure.sqlState() == SqlState.DISK_FULL;
-    if (isDiskFull || (failure.sqlState() == SqlState.IO_ERROR && history.getLastError() != null)) {
+    if (failure.sqlState() == SqlState.DISK_FULL
+        || (failure.sqlState() == SqlState.IO_ERROR && history.getLastError() != null)) {
       history.excludeWorker(worker, environment.getMonotonicMillis());
     }
-    if (!TRANSIENT_ERROR_CLASSES.contains(errorClass) && !isDiskFull) {
-      for (String outputId : failure.outputIds()) {
+    handleOutputFailure(
+        "a task on worker " + worker, failure.outputIds(), failure.sqlState(), failure.message());
+  }
+
+  /** Ends the epoch, and detaches {@code outputIds} unless a restart may resolve the error. */
+  private void handleOutputFailure(
+      String operation, List<String> outputIds, SqlState sqlState, String message) {
+    String errorClass = sqlState.getCode().substring(0, 2);
+    if (!TRANSIENT_ERROR_CLASSES.contains(errorClass) && sqlState != SqlState.DISK_FULL) {
+      for (String outputId : outputIds) {
         if (!RETRYABLE_ERROR_CLASSES.contains(errorClass)
             || history.recordOutputFailure(outputId) >= MAX_OUTPUT_FAILURE_COUNT) {
-          outputErrors.put(outputId, failure.message());
+          outputErrors.put(outputId, message);
         }
       }
     }
     // The owners of all outputs see the job's error, and the error of one output can quote its
     // rows.
     boolean isPrivate =
-        !failure.outputIds().isEmpty()
+        !outputIds.isEmpty()
             && !TRANSIENT_ERROR_CLASSES.contains(errorClass)
             && !errorClass.equals(RESOURCE_ERROR_CLASS);
     abortEpoch(
-        "a task on worker %s failed: %s"
+        "%s failed: %s"
             .formatted(
-                worker,
+                operation,
                 isPrivate
-                    ? "SQLSTATE %s in a view or sink of the source"
-                        .formatted(failure.sqlState().getCode())
-                    : failure.message()));
+                    ? "SQLSTATE %s in a view or sink of the source".formatted(sqlState.getCode())
+                    : message));
   }
 
   private void abortEpoch(String error) {

@@ -17,13 +17,16 @@ import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.vector.QueryException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -213,7 +216,9 @@ final class CheckpointLog {
                 tableId,
                 new TableUpdate(output.getId(), changes),
                 (first, _) ->
-                    new TableUpdate(first.outputId(), first.changes().combineWith(changes))));
+                    new TableUpdate(
+                        first.changes().isEmpty() ? output.getId() : first.outputId(),
+                        first.changes().combineWith(changes))));
   }
 
   /**
@@ -225,7 +230,7 @@ final class CheckpointLog {
       @Nullable Compaction compaction,
       Map<String, Preparation> preparations) {
     List<Relation> relations = new ArrayList<>();
-    List<CompletableFuture<?>> pending = new ArrayList<>();
+    Map<CompletableFuture<?>, String> outputIdsByPreparation = new LinkedHashMap<>();
     updates.forEach((tableId, update) -> {
       Relation relation =
           StreamCatalog.readRelationById(transaction, tableId)
@@ -245,16 +250,23 @@ final class CheckpointLog {
           || (previous.includesCompaction() && compacted == null)) {
         boolean expiresSnapshots =
             commitCounts.getOrDefault(tableId, 0) % EXPIRY_COMMIT_INTERVAL == 0;
-        pending.add(
+        outputIdsByPreparation.put(
             CompletableFuture.runAsync(
                 () ->
                     preparations.put(
                         tableId,
                         prepareTable(baseLocation, update.changes(), compacted, expiresSnapshots)),
-                executor));
+                executor),
+            update.outputId());
       }
     });
-    pending.forEach(CompletableFuture::join);
+    outputIdsByPreparation.forEach((preparation, outputId) -> {
+      try {
+        preparation.join();
+      } catch (CompletionException e) {
+        throw new TableCommitException(outputId, QueryException.from(e));
+      }
+    });
     List<String> unreferencedFiles = new ArrayList<>();
     for (Relation relation : relations) {
       PreparedCommit commit = requireNonNull(preparations.get(relation.id())).commit();

@@ -4,21 +4,27 @@ import com.google.common.hash.Hashing;
 import io.crossdock.plan.table.WriteTarget.Transform;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.Intervals;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ScalarValue.BytesValue;
 import io.crossdock.vector.ScalarValue.Int128Value;
 import io.crossdock.vector.ScalarValue.LongValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** The partition transforms of the Iceberg specification. */
 public final class PartitionTransforms {
@@ -34,6 +40,41 @@ public final class PartitionTransforms {
       case DAY -> DataType.DATE;
       case YEAR, MONTH, HOUR, BUCKET -> DataType.INTEGER;
     };
+  }
+
+  /** Returns an empty vector for each partition field of {@code target}. */
+  public static List<FlatVector> createPartitionColumns(WriteTarget target) {
+    return target.partitionFields().stream()
+        .map(field ->
+            FlatVector.create(
+                getResultType(field.transform(), target.columns().get(field.columnIndex()).type())))
+        .toList();
+  }
+
+  /**
+   * Replaces the contents of {@code partitionColumns} with the partition values of {@code rows}.
+   * Throws for a value that a manifest cannot hold.
+   */
+  public static void applyTransforms(
+      WriteTarget target, RowBatch rows, List<FlatVector> partitionColumns) {
+    for (int i = 0; i < partitionColumns.size(); i++) {
+      WriteTarget.PartitionField field = target.partitionFields().get(i);
+      FlatVector values = partitionColumns.get(i);
+      applyTransform(
+          field.transform(),
+          field.parameter(),
+          rows.getColumn(field.columnIndex()),
+          rows.rowCount(),
+          values);
+      if (values.getType().kind() == TypeKind.TIME
+          && IntStream.range(0, rows.rowCount())
+              .anyMatch(
+                  row -> !values.isNull(row) && values.getLong(row) == Intervals.MICROS_PER_DAY)) {
+        throw new QueryException(
+            SqlState.DATETIME_FIELD_OVERFLOW,
+            "the time 24:00:00 is out of range for a partition value");
+      }
+    }
   }
 
   /**
@@ -106,18 +147,28 @@ public final class PartitionTransforms {
     }
     if (value instanceof LongValue(long number)) {
       long truncated = number - Math.floorMod(number, width);
-      if (truncated > number || (type.kind() == TypeKind.INTEGER && truncated != (int) truncated)) {
-        throw new QueryException(
-            SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-            "the partition value truncate(%d, %d) is out of range for type %s"
-                .formatted(number, width, type));
+      if (truncated > number
+          || (type.kind() == TypeKind.INTEGER && truncated != (int) truncated)
+          || (type.kind() == TypeKind.NUMERIC
+              && -truncated >= Decimals.getPowerOfTen(type.precision()))) {
+        throw createTruncationError(type, value, width);
       }
       return new LongValue(truncated);
     }
     BigInteger unscaled = ((Int128Value) value).toBigInteger();
-    return ScalarValue.ofNumeric(
-        type,
-        new BigDecimal(unscaled.subtract(unscaled.mod(BigInteger.valueOf(width))), type.scale()));
+    BigDecimal truncated =
+        new BigDecimal(unscaled.subtract(unscaled.mod(BigInteger.valueOf(width))), type.scale());
+    if (truncated.precision() > type.precision()) {
+      throw createTruncationError(type, value, width);
+    }
+    return ScalarValue.ofNumeric(type, truncated);
+  }
+
+  private static QueryException createTruncationError(DataType type, ScalarValue value, int width) {
+    return new QueryException(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        "the partition value truncate(%s, %d) is out of range for type %s"
+            .formatted(ValueText.format(type, value, ZoneOffset.UTC), width, type));
   }
 
   /** Returns the byte count of the first {@code codePointCount} characters of UTF-8 text. */

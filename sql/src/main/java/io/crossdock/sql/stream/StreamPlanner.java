@@ -156,6 +156,8 @@ public final class StreamPlanner {
           "the aggregate function %s%s"
               .formatted(call.name(), call.sortKeys().isEmpty() ? "" : " with ORDER BY"));
     }
+    // An accumulator refuses the arguments that must be constants and are not.
+    var _ = AggregateRegistry.createAccumulator(call);
   }
 
   /**

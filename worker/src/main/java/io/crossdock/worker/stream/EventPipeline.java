@@ -3,9 +3,9 @@ package io.crossdock.worker.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.connectors.json.JsonDecoder;
+import io.crossdock.connectors.kafka.LogPosition;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.Resources;
-import io.crossdock.execution.operator.TransformOperator;
 import io.crossdock.execution.stream.IsolatingPipeline;
 import io.crossdock.execution.stream.PartialAggregation;
 import io.crossdock.execution.stream.StepQueue;
@@ -13,10 +13,10 @@ import io.crossdock.execution.stream.StreamOperators;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.AggregationPlan;
+import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StreamPlan;
-import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.StreamCommand;
@@ -24,10 +24,8 @@ import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.IntVector;
-import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowSelector;
-import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.worker.context.TaskContext;
 import java.util.ArrayList;
@@ -35,7 +33,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +71,7 @@ final class EventPipeline implements AutoCloseable {
     context = job.createContext(WorkloadClass.STREAM, spec.plan().context());
     offsets =
         new OffsetTracker(
+            KafkaSettings.getTopic(getSource()),
             output.offsets(),
             partitionId -> SharedReader.isLocalPartition(job.getDeploy(), partitionId));
     joinTables = new JoinTables(job.getWorker(), plan, context);
@@ -114,6 +112,10 @@ final class EventPipeline implements AutoCloseable {
 
   SourceOffsets getOffsets() {
     return offsets.getOffsets();
+  }
+
+  LogPosition getPosition(int partitionId) {
+    return offsets.getPosition(partitionId);
   }
 
   OffsetTracker.ReadPosition getReadPosition() {
@@ -205,9 +207,11 @@ final class EventPipeline implements AutoCloseable {
   private List<Operator> createOperators() {
     List<Operator> created =
         new ArrayList<>(StreamOperators.createOperators(plan, joinTables::getTable, context));
-    if (spec.plan().aggregation() == null) {
-      created.add(new NotNullCheck(spec.table().columns()));
-    }
+    AggregationPlan aggregation = spec.plan().aggregation();
+    created.add(
+        aggregation == null
+            ? new SinkRowCheck(spec.table())
+            : new AggregationInputCheck(aggregation, plan.getOutputColumns()));
     return created;
   }
 
@@ -270,32 +274,6 @@ final class EventPipeline implements AutoCloseable {
       return count == rows.rowCount()
           ? rows
           : retainedRowSelector.selectRows(rows, retainedRows, count);
-    }
-  }
-
-  /** Fails before the writer would, so that the event is isolated. */
-  private static final class NotNullCheck extends TransformOperator {
-    private final List<TableColumn> columns;
-
-    NotNullCheck(List<TableColumn> columns) {
-      this.columns = columns;
-    }
-
-    @Override
-    protected RowBatch transformBatch(RowBatch batch) {
-      releaseInput();
-      for (int i = 0; i < columns.size(); i++) {
-        ColumnVector column = batch.getColumn(i);
-        if (!columns.get(i).nullable()
-            && column.mayHaveNulls()
-            && IntStream.range(0, batch.rowCount()).anyMatch(column::isNull)) {
-          throw new QueryException(
-              SqlState.NOT_NULL_VIOLATION,
-              "null value in column \"%s\" violates not-null constraint"
-                  .formatted(columns.get(i).name()));
-        }
-      }
-      return batch;
     }
   }
 }

@@ -3,6 +3,7 @@ package io.crossdock.worker.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.connectors.kafka.LogPosition;
+import io.crossdock.connectors.kafka.MissingOffsetsException;
 import io.crossdock.connectors.kafka.RecordChunk;
 import io.crossdock.plan.stream.SourceOffsets;
 import java.util.HashSet;
@@ -36,9 +37,11 @@ final class OffsetTracker {
 
   private final Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
   private final Set<Integer> exhaustedPartitions = new HashSet<>();
+  private final String topic;
   private @Nullable String topicId;
 
-  OffsetTracker(SourceOffsets committed, IntPredicate isLocalPartition) {
+  OffsetTracker(String topic, SourceOffsets committed, IntPredicate isLocalPartition) {
+    this.topic = topic;
     topicId = committed.topicId();
     positions.putAll(committed.positions());
     positions.keySet().removeIf(partitionId -> !isLocalPartition.test(partitionId));
@@ -55,6 +58,18 @@ final class OffsetTracker {
     while (consumedCount < chunk.getRecordCount() && chunk.getOffset(consumedCount) < firstOffset) {
       consumedCount++;
     }
+    // A shared reader has validated only the position of the output that is furthest behind.
+    int previousEpoch = getPosition(chunk.getPartitionId()).leaderEpoch();
+    if (consumedCount > 0
+        && previousEpoch >= 0
+        && chunk.getLeaderEpoch(consumedCount - 1) > previousEpoch) {
+      throw new MissingOffsetsException(
+          topic,
+          Map.of(
+              chunk.getPartitionId(),
+              "the log was truncated below offset %d and written again".formatted(firstOffset)),
+          null);
+    }
     LogPosition next = chunk.getNextPosition();
     if (next.nextOffset() >= firstOffset) {
       topicId = chunkTopicId;
@@ -66,7 +81,7 @@ final class OffsetTracker {
           chunk.getPartitionId(),
           new SourceOffsets.Position(
               next.nextOffset(),
-              next.leaderEpoch(),
+              next.nextOffset() == firstOffset ? previousEpoch : next.leaderEpoch(),
               timeMillis < 0 ? System.currentTimeMillis() : timeMillis));
       if (next.nextOffset() >= chunk.getEndOffset()) {
         exhaustedPartitions.add(chunk.getPartitionId());
@@ -75,6 +90,13 @@ final class OffsetTracker {
       }
     }
     return consumedCount;
+  }
+
+  LogPosition getPosition(int partitionId) {
+    SourceOffsets.Position position = positions.get(partitionId);
+    return position == null
+        ? new LogPosition(0, -1)
+        : new LogPosition(position.nextOffset(), position.leaderEpoch());
   }
 
   ReadPosition getReadPosition() {

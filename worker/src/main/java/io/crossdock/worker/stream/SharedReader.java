@@ -11,11 +11,13 @@ import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryReservation;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -86,11 +88,9 @@ final class SharedReader implements AutoCloseable {
       pipeline
           .getOffsets()
           .positions()
-          .forEach((partitionId, position) ->
-              startPositions.merge(
-                  partitionId,
-                  new LogPosition(position.nextOffset(), position.leaderEpoch()),
-                  (left, right) -> left.nextOffset() <= right.nextOffset() ? left : right));
+          .keySet()
+          .forEach(
+              partitionId -> startPositions.computeIfAbsent(partitionId, this::findLowestPosition));
     }
     String topicId =
         pipelines.stream()
@@ -104,6 +104,29 @@ final class SharedReader implements AutoCloseable {
             topicId,
             partitionId -> isLocalPartition(deploy, partitionId),
             startPositions);
+  }
+
+  /** At equal offsets, the oldest known leader epoch reveals the most truncations. */
+  private LogPosition findLowestPosition(int partitionId) {
+    return pipelines.stream()
+        .map(pipeline -> pipeline.getPosition(partitionId))
+        .min(
+            Comparator.comparingLong(LogPosition::nextOffset)
+                .thenComparing(LogPosition::leaderEpoch, Integer::compareUnsigned))
+        .orElseThrow();
+  }
+
+  /** Returns the outputs that are at the reader's position in one of {@code partitionIds}. */
+  List<String> listOutputsAtPosition(Set<Integer> partitionIds) {
+    return partitionIds.stream()
+        .flatMap(partitionId -> {
+          LogPosition lowest = findLowestPosition(partitionId);
+          return pipelines.stream()
+              .filter(pipeline -> pipeline.getPosition(partitionId).equals(lowest));
+        })
+        .map(EventPipeline::getOutputId)
+        .distinct()
+        .toList();
   }
 
   private static DecodingGroup createGroup(List<EventPipeline> members) {

@@ -1,5 +1,6 @@
 package io.crossdock.worker.stream;
 
+import io.crossdock.connectors.kafka.MissingOffsetsException;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.protocol.stream.CheckpointInterval;
@@ -81,7 +82,13 @@ final class SourceTask extends StreamTask {
 
   private boolean readChunk(SharedReader reader, List<CompletableFuture<?>> blockers) {
     activeOutputIds = reader.getOutputIds();
-    List<SharedReader.Events> decoded = reader.pollEvents();
+    List<SharedReader.Events> decoded;
+    try {
+      decoded = reader.pollEvents();
+    } catch (MissingOffsetsException e) {
+      activeOutputIds = reader.listOutputsAtPosition(e.getPartitionIds());
+      throw e;
+    }
     if (decoded.isEmpty()) {
       return !addBlocker(reader.getBlockingFuture(), blockers);
     }
@@ -101,7 +108,17 @@ final class SourceTask extends StreamTask {
     List<CompletableFuture<StreamReport.OutputProgress>> results = new ArrayList<>();
     long watermarkMicros =
         readers.stream().mapToLong(SharedReader::takeWatermarkMicros).min().orElseThrow();
-    addForEach(pipelines, pipeline -> results.add(pipeline.endInterval(steps)));
+    addForEach(
+        pipelines,
+        pipeline ->
+            results.add(
+                pipeline
+                    .endInterval(steps)
+                    .whenComplete((_, failure) -> {
+                      if (failure != null) {
+                        job.reportFailure(List.of(pipeline.getOutputId()), failure);
+                      }
+                    })));
     steps.addAction(() -> {
       long cpuNanos = takeCpuNanos();
       long intervalEventCount = eventCount;

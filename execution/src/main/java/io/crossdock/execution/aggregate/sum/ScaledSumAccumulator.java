@@ -103,7 +103,7 @@ public final class ScaledSumAccumulator extends AbstractAccumulator implements S
   /** A state has no limit on its digits, so that no order of rows overflows. */
   @Override
   public void readStates(int[] groupIds, int count, List<FlatVector> states) {
-    readTotals(groupIds, count, (BytesVector) states.getFirst(), ScaledDecimals::appendValue);
+    readTotals(groupIds, count, (BytesVector) states.getFirst(), ScaledDecimals::appendState);
   }
 
   @Override

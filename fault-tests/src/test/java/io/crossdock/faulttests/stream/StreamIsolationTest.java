@@ -1,0 +1,180 @@
+package io.crossdock.faulttests.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.bench.cluster.LocalCluster;
+import io.crossdock.faulttests.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A bad event or a lost offset affects only what it must. Each test has its own topic. */
+class StreamIsolationTest {
+  private static StreamFixture fixture;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    fixture =
+        new StreamFixture(
+            "stream-isolation", "--masters=1", "--workers=1", "--worker-memory=512MB");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void detectsTruncationOfAPartitionThatTheReaderHasNoRecordOf() throws Exception {
+    fixture.createSource("idle", 2, "v INTEGER");
+    fixture.sendValues("idle", 1, 2);
+    fixture.sendEvents("idle", 1, "{}");
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW restarted AS SELECT v FROM idle",
+        fixture.formatCreateSource("idle_latest", "idle", "v INTEGER", "startup_mode = 'latest'"),
+        "CREATE MATERIALIZED VIEW unstarted AS SELECT v FROM idle_latest",
+        "PAUSE JOB unstarted");
+    fixture.waitUntilCommitted("restarted");
+    fixture.executeSql("PAUSE JOB restarted");
+    fixture.sendEvents("idle", 1, "{}");
+    fixture.executeSql("RESUME JOB restarted");
+    fixture.waitUntilCommitted("restarted");
+    fixture.executeSql("PAUSE JOB restarted");
+
+    TestCluster cluster = fixture.getCluster();
+    cluster.killNode("broker-1");
+    Path partitionDirectory;
+    try (Stream<Path> paths =
+        Files.walk(Path.of(cluster.getCommands().getNode("broker-1").dataDirectory()))) {
+      partitionDirectory = paths.filter(path -> path.endsWith("idle-0")).findFirst().orElseThrow();
+    }
+    LocalCluster.deleteDirectory(partitionDirectory);
+    cluster.startNodes("broker-1");
+    sendCopies(StreamFixture.createRecord("idle", 0, "{}"), 3);
+    for (String view : List.of("restarted", "unstarted")) {
+      fixture.executeSql("RESUME JOB " + view);
+      assertThat(fixture.waitForFailure(view)).contains("partition 0", "truncated to offset 0");
+    }
+  }
+
+  @Test
+  void failsOnlyTheOutputWhoseOffsetsAreMissing() throws Exception {
+    fixture.createSource("merged", 1, "v INTEGER");
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW ahead AS SELECT v FROM merged",
+        "CREATE MATERIALIZED VIEW behind AS SELECT v FROM merged",
+        "PAUSE JOB behind");
+    fixture.sendValues("merged", 1, 2);
+    fixture.waitUntilCommitted("ahead");
+    fixture.deleteRecordsBefore("merged", 0, 1);
+    // The readers of both views merge at a checkpoint, before either has fetched a record.
+    fixture.getCluster().signalNode("broker-1", "STOP");
+    try {
+      fixture.executeSql("RESUME JOB behind");
+      String lastCheckpoint =
+          "SELECT max(checkpoint_id) FROM system.checkpoints JOIN system.streams USING (job_id) WHERE streams.name = 'ahead'";
+      long firstId = Long.parseLong(fixture.queryRows(lastCheckpoint).getFirst());
+      TestCluster.waitUntil(
+          "the readers have merged",
+          () -> Long.parseLong(fixture.queryRows(lastCheckpoint).getFirst()) > firstId + 3);
+    } finally {
+      fixture.getCluster().signalNode("broker-1", "CONT");
+    }
+    assertThat(fixture.waitForFailure("behind")).contains("offsets 0 to 0 were deleted");
+    fixture.sendValues("merged", 3);
+    fixture.waitUntilCommitted("ahead");
+    fixture.assertRows("SELECT v FROM ahead", "1", "2", "3");
+  }
+
+  @Test
+  void readsCompressedBacklogThatExceedsTheHeap() throws Exception {
+    fixture.createTopic("compressed", 1);
+    sendCopies(
+        StreamFixture.createRecord(
+            "compressed", 0, "{'v': 1, 'padding': '%s'}".formatted("x".repeat(200_000))),
+        4000);
+    fixture.executeSql(fixture.formatCreateSource("compressed", "compressed", "v INTEGER"));
+    fixture.assertRows("SELECT sum(v) FROM compressed", "4000");
+    fixture.executeSql("CREATE MATERIALIZED VIEW backlog AS SELECT sum(v) FROM compressed");
+    fixture.waitUntilCommitted("backlog");
+    fixture.assertRows("SELECT * FROM backlog", "4000");
+  }
+
+  @Test
+  void rejectsEventWithAnInvalidPartitionValue() throws Exception {
+    String columns = "v INTEGER, degrees NUMERIC(4, 1), wide NUMERIC(20, 0), clock TIME";
+    fixture.createTopic("readings", 1);
+    fixture.executeSql(
+        fixture.formatCreateSource("readings", "readings", columns),
+        "CREATE TABLE partitioned (%s) WITH (partitioning = 'truncate(v, 10), truncate(degrees, 100), truncate(wide, 100), clock')"
+            .formatted(columns),
+        "CREATE SINK partitioner INTO partitioned AS SELECT * FROM readings");
+    fixture.sendEvents(
+        "readings",
+        0,
+        "{'v': -2147483648}",
+        "{'degrees': -999.9}",
+        "{'wide': -99999999999999999999}",
+        "{'clock': '24:00:00'}",
+        "{'v': 1, 'degrees': -990.0, 'clock': '23:59:59.999999'}");
+    fixture.waitUntilCommitted("partitioner");
+    fixture.assertRows("SELECT v FROM partitioned", "1");
+    fixture.assertRows("SELECT \"offset\" FROM partitioner_errors", "0", "1", "2", "3");
+    fixture.assertRefused("INSERT INTO partitioned (degrees) VALUES (-999.9)", "22003");
+    fixture.assertRefused("INSERT INTO partitioned (clock) VALUES ('24:00:00')", "22008");
+  }
+
+  @Test
+  void isolatesEventThatAnAggregationCannotProcess() throws Exception {
+    fixture.createTopic("extreme", 1);
+    fixture.executeSql(
+        fixture.formatCreateSource(
+            "extreme",
+            "extreme",
+            "v INTEGER, tag JSON, amount NUMERIC, span INTERVAL, ratio FLOAT8"));
+    List<String> queries =
+        List.of(
+            "tag, max(v) AS v FROM extreme GROUP BY tag",
+            "v, count(DISTINCT tag) FROM extreme GROUP BY v",
+            "v, approx_count_distinct(ARRAY[tag]) FROM extreme GROUP BY v",
+            "v, stddev(amount)::float8 FROM extreme GROUP BY v",
+            "v, sum(amount)::float8 FROM extreme GROUP BY v",
+            "v, sum(span)::text FROM extreme GROUP BY v",
+            "v, variance(ratio), sum(ratio), approx_percentile(ratio, 0.5) FROM extreme GROUP BY v");
+    String large = "{'v': 2, 'amount': 9e131071, 'span': '2000000000 days', 'ratio': 1.7e308}";
+    fixture.sendEvents(
+        "extreme",
+        0,
+        "{'v': 1, 'tag': 1e9999999999, 'amount': 1e-9000, 'ratio': 'NaN'}",
+        large,
+        large,
+        "{'v': 3, 'tag': 'a', 'amount': 1}");
+    for (int i = 0; i < queries.size(); i++) {
+      fixture.executeSql(
+          "CREATE MATERIALIZED VIEW extreme_%d AS SELECT %s".formatted(i, queries.get(i)));
+    }
+    for (int i = 0; i < queries.size(); i++) {
+      fixture.waitUntilCommitted("extreme_" + i);
+      fixture.assertRows("SELECT max(v) FROM extreme_" + i, "3");
+    }
+    fixture.assertRefused(
+        "CREATE MATERIALIZED VIEW fractions AS SELECT approx_percentile(v, ratio) FROM extreme",
+        "0A000");
+  }
+
+  private static void sendCopies(ProducerRecord<byte[], byte[]> record, int count) {
+    try (KafkaProducer<byte[], byte[]> producer =
+        fixture.createProducer(Map.of("compression.type", "zstd"))) {
+      for (int i = 0; i < count; i++) {
+        var _ = producer.send(record);
+      }
+    }
+  }
+}
