@@ -299,7 +299,7 @@ final class HistoryGuard {
   /** A sink that was created while Kafka did not answer has only the name of its topic. */
   private boolean hasSameTopic(StreamOutput other, StreamPlan plan, SourceOffsets start) {
     String otherTopicId = StreamCatalog.getCommittedOffsets(transaction, other).topicId();
-    return otherTopicId == null || start.topicId() == null
+    return (otherTopicId == null || start.topicId() == null)
         ? KafkaSettings.getTopic(other.spec().plan().getSource())
             .equals(KafkaSettings.getTopic(plan.getSource()))
         : otherTopicId.equals(start.topicId());

@@ -21,6 +21,8 @@ import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,7 +91,10 @@ public final class StreamManager implements StreamService {
 
   @Override
   public SourceDefinition getSourceDefinition(MetadataView view, Relation source) {
-    return view.get(StreamCatalog.SOURCES, source.id()).orElseThrow();
+    return view.get(StreamCatalog.SOURCES, source.id())
+        .orElseThrow(() ->
+            new QueryException(
+                SqlState.UNDEFINED_TABLE, "source \"%s\" was dropped".formatted(source.name())));
   }
 
   @Override
