@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Backfills, EXPLAIN ANALYZE, logs and the interactive shell. */
+/** Backfills, EXPLAIN ANALYZE, logs, schema changes and the shell. */
 @Timeout(600)
 class OperationsTest {
   @RegisterExtension static final StatementCluster CLUSTER = new StatementCluster();
@@ -166,5 +166,26 @@ class OperationsTest {
         runShellScript("unset PGHOST; PGSSLMODE=verify-full \"$0\" sql -c 'SELECT 1'");
     assertThat(result.exitCode()).isOne();
     assertThat(result.errorOutput()).contains("SSL");
+  }
+
+  @Test
+  void preparedStatementFailsAfterItsColumnNamesChange() throws Exception {
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(connection, "CREATE TABLE parcels AS SELECT 20 AS weight, 300 AS price");
+      executeSql(connection, "PREPARE all_parcels AS SELECT * FROM parcels");
+      assertThat(queryRows(connection, "EXECUTE all_parcels")).containsExactly("20|300");
+      executeSql(
+          connection, "CREATE OR REPLACE TABLE parcels AS SELECT price, weight FROM parcels");
+      assertSqlState(connection, "EXECUTE all_parcels", "0A000");
+    }
+  }
+
+  @Test
+  void elementsOfNumericArrayParameterKeepTheirScales() throws Exception {
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(connection, "PREPARE rates (numeric[]) AS SELECT $1::text, 1.5 = ANY ($1)");
+      assertThat(queryRows(connection, "EXECUTE rates ('{1.5,NULL,2.25}')"))
+          .containsExactly("{1.5,NULL,2.25}|t");
+    }
   }
 }

@@ -135,7 +135,8 @@ final class ClientStatement {
               : session.execute(preparedStatement, parameters);
     }
     if (preparedStatement != null
-        && !listOids(result.getColumns()).equals(listOids(preparedStatement.resultColumns()))) {
+        && !listNamesAndOids(result.getColumns())
+            .equals(listNamesAndOids(preparedStatement.resultColumns()))) {
       result.close();
       throw new ChangedResultTypeException();
     }
@@ -177,10 +178,14 @@ final class ClientStatement {
     }
   }
 
-  private static List<Integer> listOids(@Nullable List<ResultColumn> columns) {
+  /** A client that caches the description labels the values with its names. */
+  private static List<Map.Entry<String, Integer>> listNamesAndOids(
+      @Nullable List<ResultColumn> columns) {
     return columns == null
         ? List.of()
-        : columns.stream().map(column -> PostgresType.getOid(column.type())).toList();
+        : columns.stream()
+            .map(column -> Map.entry(column.name(), PostgresType.getOid(column.type())))
+            .toList();
   }
 
   /** A table has changed since the client received the statement's description. */

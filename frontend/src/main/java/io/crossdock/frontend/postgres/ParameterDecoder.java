@@ -186,13 +186,22 @@ final class ParameterDecoder {
     if (!isNumericArray(type)) {
       return new Literal(type, new ListValue(elements.stream().map(Literal::value).toList()));
     }
+    boolean hasSeveralScales =
+        elements.stream()
+                .filter(element -> !element.value().isNull())
+                .map(element -> element.type().scale())
+                .distinct()
+                .count()
+            > 1;
     DataType elementType =
-        createNumericType(
-            elements.stream()
-                .mapToInt(element -> element.type().precision() - element.type().scale())
-                .max()
-                .orElse(0),
-            elements.stream().mapToInt(element -> element.type().scale()).max().orElse(0));
+        hasSeveralScales
+            ? DataType.NUMERIC
+            : createNumericType(
+                elements.stream()
+                    .mapToInt(element -> element.type().precision() - element.type().scale())
+                    .max()
+                    .orElse(0),
+                elements.stream().mapToInt(element -> element.type().scale()).max().orElse(0));
     List<ScalarValue> values =
         elements.stream()
             .map(element ->

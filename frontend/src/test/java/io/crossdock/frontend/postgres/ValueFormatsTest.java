@@ -51,7 +51,7 @@ class ValueFormatsTest {
     assertThat(decodeText(declaredType, "12e5"))
         .isEqualTo(new Literal(DataType.ofNumeric(7, 0), new ScalarValue.LongValue(1_200_000)));
     assertThat(decodeText(DataType.ofArray(declaredType), "{1000,NULL,0.125}").type())
-        .isEqualTo(DataType.ofArray(DataType.ofNumeric(7, 3)));
+        .isEqualTo(DataType.ofArray(DataType.NUMERIC));
     assertSqlState(
         () -> decodeText(declaredType, "1e999999999"), SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
     assertSqlState(() -> decodeText(declaredType, "ten"), SqlState.INVALID_TEXT_REPRESENTATION);

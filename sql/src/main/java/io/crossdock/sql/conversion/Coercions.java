@@ -24,10 +24,8 @@ import io.crossdock.vector.text.TimeZones;
 import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
 import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,16 +52,14 @@ final class Coercions {
   private ZoneId timeZone;
   private final EvaluationContext context;
   private final List<Literal> parameters;
-  private final List<DataType> parameterTypes;
-  private final IdentityHashMap<Expression, Integer> untypedParameterIndexes =
-      new IdentityHashMap<>();
+  final ParameterTypes parameterTypes;
 
   Coercions(EvaluationContext context, List<Literal> parameters) {
 
     this.context = context;
     timeZone = TimeZones.parseZone(context.timeZone());
     this.parameters = parameters;
-    parameterTypes = new ArrayList<>(parameters.stream().map(Literal::type).toList());
+    parameterTypes = new ParameterTypes(parameters.stream().map(Literal::type).toList());
   }
 
   static @Nullable ComparisonOperator findComparison(String symbol) {
@@ -88,9 +84,7 @@ final class Coercions {
   }
 
   List<DataType> getParameterTypes() {
-    return parameterTypes.stream()
-        .map(type -> type.kind() == TypeKind.UNKNOWN ? DataType.TEXT : type)
-        .toList();
+    return parameterTypes.listTypes();
   }
 
   Expression getParameter(int number) {
@@ -102,11 +96,12 @@ final class Coercions {
       return parameter;
     }
     Literal occurrence = new Literal(parameter.type(), parameter.value());
-    untypedParameterIndexes.put(occurrence, number - 1);
-    DataType inferredType = parameterTypes.get(number - 1);
-    return inferredType.kind() == TypeKind.NUMERIC
-        ? castToAnyNumeric(occurrence, inferredType)
-        : convertType(occurrence, inferredType);
+    DataType inferredType = parameterTypes.getType(number - 1);
+    return parameterTypes.addOccurrence(
+        inferredType.kind() == TypeKind.NUMERIC
+            ? castToAnyNumeric(occurrence, inferredType)
+            : convertType(occurrence, inferredType),
+        number - 1);
   }
 
   Expression convertConstant(Construct.Constant constant) {
@@ -122,15 +117,12 @@ final class Coercions {
 
   /** Converts by any cast that exists. An untyped literal is parsed now, as in PostgreSQL. */
   Expression convertType(Expression expression, DataType type) {
+    parameterTypes.recordConversion(expression, type);
     if (type.isChar() && !expression.type().isChar() && !isUntyped(expression)) {
       return new Expression.Call("rtrim", List.of(convertType(expression, DataType.TEXT)), type);
     } else if (expression.type().equals(type)) {
       return expression;
     } else if (expression instanceof Literal literal && isUntyped(literal)) {
-      Integer parameterIndex = untypedParameterIndexes.get(literal);
-      if (parameterIndex != null && parameterTypes.get(parameterIndex).kind() == TypeKind.UNKNOWN) {
-        parameterTypes.set(parameterIndex, type);
-      }
       if (!type.equals(DataType.TEXT) && Casts.isRelativeTime(literal.value().toString())) {
         return TypeCoercion.coerce(literal, type);
       }

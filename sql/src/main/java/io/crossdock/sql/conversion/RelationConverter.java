@@ -74,6 +74,7 @@ final class RelationConverter {
             withQuery == null
                 ? convertNode(item.getInput())
                 : context.withQueries.convertReference(context, withQuery, item.getInput());
+        context.coercions.parameterTypes.confirmTypes();
         yield registerFromItem(item, plan);
       }
       case AlgebraNodes.RecursiveUnion union ->
@@ -90,7 +91,8 @@ final class RelationConverter {
       case LogicalFilter filter -> {
         ConvertedPlan input = convertNode(filter.getInput());
         yield input.withNode(
-            applyCondition(input.node(), input.fields(), filter.getCondition(), "WHERE"));
+            context.coercions.parameterTypes.inferProvisionally(() ->
+                applyCondition(input.node(), input.fields(), filter.getCondition(), "WHERE")));
       }
       case LogicalJoin join -> convertJoin(join);
       case LogicalSort sort -> convertSort(sort, convertNode(sort.getInput()));

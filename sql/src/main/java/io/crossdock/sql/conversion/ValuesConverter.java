@@ -42,10 +42,21 @@ final class ValuesConverter {
             .toList();
     List<List<Expression>> columnValues = new ArrayList<>();
     List<Column> fields = new ArrayList<>();
+    // As in PostgreSQL, all items are converted before a target gives a parameter its type.
+    List<List<Expression>> columnItems = new ArrayList<>();
     for (RexNode list : project.getProjects()) {
-      List<Expression> values =
+      columnItems.add(
           convertColumn(
-              (RexCall) list, builders, targets == null ? null : targets.get(fields.size()));
+              (RexCall) list, builders, targets == null ? null : targets.get(columnItems.size())));
+    }
+    for (List<Expression> items : columnItems) {
+      List<Expression> values =
+          targets == null
+              ? context.coercions.convertPreservingScales(items)
+              : items.stream()
+                  .map(item ->
+                      context.coercions.convertForAssignment(item, targets.get(fields.size())))
+                  .toList();
       columnValues.add(values.stream().map(context::foldConstants).toList());
       fields.add(context.createColumn("column" + (fields.size() + 1), values.getFirst().type()));
     }
@@ -101,9 +112,9 @@ final class ValuesConverter {
               : item == Construct.Form.DEFAULT && target != null
                   ? Literal.ofNull(target.type())
                   : converter.convertLeaf(item);
-      values.add(target == null ? value : context.coercions.convertForAssignment(value, target));
+      values.add(value);
     }
-    return target == null ? context.coercions.convertPreservingScales(values) : values;
+    return values;
   }
 
   private static List<Construct> getItems(RexNode list) {

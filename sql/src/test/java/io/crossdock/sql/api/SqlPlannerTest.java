@@ -18,6 +18,7 @@ import io.crossdock.sql.RelationResolver;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.TypeKind;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,37 @@ class SqlPlannerTest implements RelationResolver {
             DataType.ofArray(DataType.INTEGER),
             DataType.TEXT,
             DataType.BIGINT);
+  }
+
+  @Test
+  void parameterIsNotTruncatedToTheTypeOfAnotherOccurrence() {
+    List<Literal> parameters = List.of(Literal.ofNull(DataType.UNKNOWN));
+    for (String sql : List.of("VALUES ($1, $1)", "SELECT $1, $1")) {
+      assertThatThrownBy(() ->
+              planner.planInsert(new ParsedQuery(sql), COLUMNS, List.of("id", "name"), parameters))
+          .hasMessageContaining("inconsistent types deduced for parameter $1");
+      assertThat(
+              planner
+                  .planInsert(new ParsedQuery(sql), COLUMNS, List.of("id", "amount"), parameters)
+                  .parameterTypes())
+          .containsExactly(DataType.INTEGER);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT time > $1 FROM t WHERE time::date <= $1, TIMESTAMP",
+    "SELECT count(*) FILTER (WHERE time > $1) FROM t WHERE time::date <= $1, TIMESTAMP",
+    "SELECT id FROM t WHERE time::date <= $1 AND time > $1, DATE",
+    "SELECT time > $1 FROM (SELECT * FROM t WHERE time::date <= $1) s, DATE"
+  })
+  void selectListDeterminesParameterTypeBeforeWhere(String sql, TypeKind expected) {
+    assertThat(
+            planner
+                .planQuery(new ParsedQuery(sql), List.of(Literal.ofNull(DataType.UNKNOWN)))
+                .parameterTypes())
+        .extracting(DataType::kind)
+        .containsExactly(expected);
   }
 
   @Test
