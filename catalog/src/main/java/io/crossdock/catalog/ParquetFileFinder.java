@@ -72,6 +72,11 @@ final class ParquetFileFinder {
     List<BlobInfo> files;
     try {
       files = listFiles(pattern, directoryFilter);
+      for (BlobInfo file : files) {
+        if (file.location().contains("\uFFFD") && blobStore.findInfo(file.location()).isEmpty()) {
+          throw new IOException("the name %s is not valid UTF-8".formatted(file.location()));
+        }
+      }
     } catch (IOException failure) {
       throw new QueryException(
           SqlState.IO_ERROR,

@@ -8,12 +8,13 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.Utf8;
 import io.crossdock.vector.text.ValueText;
-import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -56,8 +57,11 @@ public final class PartitionDirectories {
   private static String decodeEscapes(String text) {
     return ESCAPES
         .matcher(text)
-        .replaceAll(escapes ->
-            Matcher.quoteReplacement(URLDecoder.decode(escapes.group(), StandardCharsets.UTF_8)));
+        .replaceAll(escapes -> {
+          byte[] bytes = HexFormat.of().withPrefix("%").parseHex(escapes.group());
+          Utf8.checkEncoding(bytes, 0, bytes.length);
+          return Matcher.quoteReplacement(new String(bytes, StandardCharsets.UTF_8));
+        });
   }
 
   /** Returns the columns that the directories of {@code files} add to {@code storedColumns}. */

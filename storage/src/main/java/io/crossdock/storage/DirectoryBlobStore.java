@@ -101,10 +101,15 @@ final class DirectoryBlobStore implements BlobStore {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
               throws IOException {
-            if (attributes.isRegularFile()
-                && !file.equals(root)
-                && !file.toString().endsWith(TEMPORARY_SUFFIX)) {
-              findInfo(prefix + root.relativize(file)).ifPresent(blobs::add);
+            // A broken link, and a file whose name its location cannot represent, are listed, so
+            // that reading them fails instead of omitting their data.
+            String location = prefix + root.relativize(file);
+            if (file.equals(root) || file.toString().endsWith(TEMPORARY_SUFFIX)) {
+              return FileVisitResult.CONTINUE;
+            } else if (attributes.isSymbolicLink()) {
+              blobs.add(BlobInfo.of(location, attributes.size(), "broken link"));
+            } else {
+              readInfo(file, location).ifPresent(blobs::add);
             }
             return FileVisitResult.CONTINUE;
           }
@@ -115,10 +120,14 @@ final class DirectoryBlobStore implements BlobStore {
 
   @Override
   public Optional<BlobInfo> findInfo(String location) throws IOException {
+    return readInfo(toPath(location), location);
+  }
+
+  private static Optional<BlobInfo> readInfo(Path file, String location) throws IOException {
     try {
       // A program can preserve the modification time of a file that it rewrites, but not the ctime.
       Map<String, Object> attributes =
-          Files.readAttributes(toPath(location), "unix:isRegularFile,size,ino,ctime");
+          Files.readAttributes(file, "unix:isRegularFile,size,ino,ctime");
       return Boolean.TRUE.equals(attributes.get("isRegularFile"))
           ? Optional.of(
               BlobInfo.of(
