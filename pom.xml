@@ -46,7 +46,7 @@
 
   <dependencyManagement>
     <dependencies>
-      <!-- commons-csv needs a newer version than other libraries declare. -->
+      <!-- commons-compress needs a newer version than other libraries declare. -->
       <dependency>
         <groupId>commons-io</groupId>
         <artifactId>commons-io</artifactId>

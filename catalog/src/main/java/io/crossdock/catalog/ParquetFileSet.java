@@ -199,7 +199,7 @@ public final class ParquetFileSet {
   }
 
   /** Returns one split for each row group whose statistics do not exclude the scan's filter. */
-  List<Split> planSplits(PlanNode.TableScan scan) {
+  public List<Split> planSplits(PlanNode.TableScan scan) {
     Map<Column, TableColumn> sources = new HashMap<>();
     scan.columns().forEach(column -> sources.put(column.column(), column.source()));
     return mapFooters((file, footer) -> planFileSplits(file, footer, scan.filter(), sources))

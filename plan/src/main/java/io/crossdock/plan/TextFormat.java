@@ -1,5 +1,6 @@
 package io.crossdock.plan;
 
+import com.google.common.base.CharMatcher;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.nio.charset.Charset;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The options of COPY, {@code read_csv} and {@code read_json}. A null option is detected per file.
  *
  * @param isCopy whether PostgreSQL's COPY defines the result, so that spaces are significant
+ * @param sample null if the scan has declared columns and one file, whose reader samples it
  */
 public record TextFormat(
     Kind kind,
@@ -25,7 +27,8 @@ public record TextFormat(
     String encoding,
     @Nullable String decimalSeparator,
     @Nullable DateOrder dateOrder,
-    EmptyRows emptyRows) {
+    EmptyRows emptyRows,
+    @Nullable Sample sample) {
   private static final List<String> OPTION_NAMES =
       List.of(
           "format",
@@ -70,6 +73,17 @@ public record TextFormat(
     ERROR
   }
 
+  /**
+   * What the first files decided for all files of a scan. A null component was not shown.
+   *
+   * @param emptyColumnNames the inferred columns that had no value, and are therefore TEXT
+   */
+  public record Sample(
+      boolean hasInferredColumns,
+      List<String> emptyColumnNames,
+      @Nullable String decimalSeparator,
+      @Nullable DateOrder dateOrder) {}
+
   public TextFormat {
     // A stored plan can lack the component.
     escape = Objects.requireNonNullElse(escape, quote);
@@ -95,17 +109,30 @@ public record TextFormat(
     checkOption(escape.matches("[^\r\n]") && escape.length() == 1, "escape", "one character");
     checkOption(
         delimiter == null
-            || (delimiter.matches("[^\r\n\\\\]")
-                && delimiter.length() == 1
-                && !delimiter.equals(quote)),
+            || (delimiter.matches("[^\r\n\\\\] ?")
+                && !Character.isSurrogate(delimiter.charAt(0))
+                && !delimiter.startsWith(quote)),
         "delimiter",
         "one character other than the quote, a backslash or a line break");
+    checkOption(
+        kind != Kind.TEXT || Objects.requireNonNull(delimiter).matches("[^a-z0-9.]"),
+        "delimiter",
+        "one character other than a lower-case letter, a digit or a period in the text format");
     String decimalSeparator = options.get("decimal_separator");
     checkOption(
         decimalSeparator == null || decimalSeparator.matches("[.,]"),
         "decimal_separator",
         "'.' or ','");
     String nullText = options.getOrDefault("null", kind == Kind.TEXT ? "\\N" : "");
+    checkOption(
+        !isCopy
+            || CharMatcher.anyOf(
+                    "\r\n"
+                        + (delimiter == null ? ',' : delimiter.charAt(0))
+                        + (kind == Kind.CSV ? quote : ""))
+                .matchesNoneOf(nullText),
+        "null",
+        "a string without the delimiter, the quote or a line break");
     EmptyRows emptyRowsOfCopy = nullText.isEmpty() ? EmptyRows.ERROR : EmptyRows.KEEP;
     return new TextFormat(
         kind,
@@ -120,7 +147,8 @@ public record TextFormat(
         options.containsKey("date_order")
             ? parseChoice(options, "date_order", DateOrder.DMY)
             : null,
-        parseChoice(options, "empty_rows", isCopy ? emptyRowsOfCopy : EmptyRows.SKIP));
+        parseChoice(options, "empty_rows", isCopy ? emptyRowsOfCopy : EmptyRows.SKIP),
+        null);
   }
 
   /** Returns the constant that the option {@code name} spells in any letter case. */
@@ -140,10 +168,13 @@ public record TextFormat(
         .orElseThrow(() -> createInvalid(name, "one of " + choices));
   }
 
-  /** Accepts Java's names, and PostgreSQL's form WIN1252. */
+  /** Accepts Java's names, and PostgreSQL's WIN1252 and UNICODE, which is UTF-8. */
   private static String parseEncoding(String name) {
     try {
-      return Charset.forName(name.replaceFirst("(?i)^win(?=\\d)", "windows-")).name();
+      return Charset.forName(
+              name.replaceFirst("(?i)^win(?=\\d)", "windows-")
+                  .replaceFirst("(?i)^unicode$", "UTF-8"))
+          .name();
     } catch (IllegalArgumentException _) {
       throw createInvalid("encoding", "a name such as UTF8, WIN1252 or UTF-16");
     }
@@ -160,7 +191,17 @@ public record TextFormat(
         SqlState.INVALID_PARAMETER_VALUE, "option \"%s\" must be %s".formatted(name, expectation));
   }
 
-  public TextFormat withHeader(Header newHeader) {
+  /** Returns the delimiter that applies without detection. */
+  public String getDelimiterOrDefault() {
+    return delimiter == null ? "," : delimiter.substring(0, 1);
+  }
+
+  /** Returns whether the option delimiter ends with a space, which makes spaces insignificant. */
+  public boolean hasSpaceAfterDelimiter() {
+    return delimiter != null && delimiter.length() > 1;
+  }
+
+  public TextFormat withSample(Header newHeader, Sample newSample) {
     return new TextFormat(
         kind,
         isCopy,
@@ -172,6 +213,7 @@ public record TextFormat(
         encoding,
         decimalSeparator,
         dateOrder,
-        emptyRows);
+        emptyRows,
+        newSample);
   }
 }

@@ -4,7 +4,6 @@ import io.crossdock.execution.text.DateSpelling;
 import io.crossdock.plan.EventFormat;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +18,6 @@ public record JsonOptions(
   static JsonOptions parseSourceOptions(Map<String, String> options) {
     EventFormat format = EventFormat.parseOptions(options);
     return new JsonOptions(
-        ZoneOffset.UTC, new DateSpelling(format.dateOrder(), false, List.of()), format.epochUnit());
+        ZoneOffset.UTC, new DateSpelling(format.dateOrder()), format.epochUnit());
   }
 }

@@ -3,6 +3,7 @@ package io.crossdock.connectors.text;
 import io.crossdock.connectors.json.JsonDecoder;
 import io.crossdock.connectors.json.JsonOptions;
 import io.crossdock.execution.text.BatchReader;
+import io.crossdock.execution.text.ColumnConstraints;
 import io.crossdock.execution.text.DateSpelling;
 import io.crossdock.execution.text.JsonRecords;
 import io.crossdock.execution.text.TextInput;
@@ -10,6 +11,7 @@ import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import java.time.ZoneId;
 import java.util.List;
@@ -20,13 +22,16 @@ import org.jspecify.annotations.Nullable;
 final class JsonReader implements BatchReader {
   private final TextInput input;
   private final JsonRecords records;
+  private final List<TableColumn> columns;
+  private final ColumnConstraints constraints = new ColumnConstraints();
   private final JsonDecoder decoder;
   private final BytesVector objects = new BytesVector(DataType.BYTEA);
   private final long[] lines = new long[RowBatch.MAX_ROW_COUNT];
 
   JsonReader(TextInput input, TextFormat format, List<TableColumn> columns, ZoneId zone) {
     this.input = input;
-    records = new JsonRecords(input, columns, format.header() == TextFormat.Header.MATCH);
+    records = new JsonRecords(input, columns, format);
+    this.columns = columns;
     decoder =
         new JsonDecoder(
             columns.stream()
@@ -34,10 +39,7 @@ final class JsonReader implements BatchReader {
                 .toList(),
             IntStream.range(0, columns.size()).toArray(),
             -1,
-            new JsonOptions(
-                zone,
-                new DateSpelling(format.dateOrder(), format.isCopy(), records.listSampleDates()),
-                null));
+            new JsonOptions(zone, new DateSpelling(format, records.listSampleDates()), null));
   }
 
   @Override
@@ -55,6 +57,15 @@ final class JsonReader implements BatchReader {
     if (!decoder.getErrors().isEmpty()) {
       JsonDecoder.RecordError error = decoder.getErrors().getFirst();
       throw input.createError(error.sqlState(), lines[error.recordIndex()], error.reason());
+    }
+    for (int row = 0; row < batch.rowCount(); row++) {
+      for (int i = 0; i < columns.size(); i++) {
+        try {
+          constraints.checkValue(columns.get(i), batch.getColumn(i), row);
+        } catch (QueryException failure) {
+          throw input.createValueError(lines[row], columns.get(i).name(), failure);
+        }
+      }
     }
     return batch.rowCount() == 0 ? null : batch;
   }

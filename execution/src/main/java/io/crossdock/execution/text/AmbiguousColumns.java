@@ -1,5 +1,6 @@
 package io.crossdock.execution.text;
 
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import java.util.List;
@@ -24,12 +25,16 @@ final class AmbiguousColumns {
           "[(\u2212+-]?(?:(?:%s)\\h?)?[(\u2212+-]?([\\d.,](?:[\\d.,'\u2019\\h]*\\d)?)[)-]?(?:\\h?(?:%s|%s))?\\)?"
               .formatted(CURRENCY, CURRENCY, UNIT));
 
+  /** An IPv4 address, or a code such as 12E34, whose mantissa no program would write. */
+  private static final Pattern CODE_OR_NUMBER =
+      Pattern.compile("[12]?\\d?\\d(?:\\.[12]\\d\\d){3}|\\d{2,}[eE]\\d+");
+
   record Value(long line, String text) {}
 
   private AmbiguousColumns() {}
 
-  /** Checks a CSV column whose inferred type is TEXT. */
-  static void checkColumn(TextInput input, FileLayout layout, int columnIndex) {
+  /** Checks a CSV column whose inferred type is {@code type}. */
+  static void checkColumn(TextInput input, FileLayout layout, int columnIndex, DataType type) {
     String name = FileLayout.getColumnName(layout.header(), columnIndex);
     List<Value> values =
         layout.sampleRows().stream()
@@ -38,7 +43,15 @@ final class AmbiguousColumns {
                     row.line(), Objects.requireNonNullElse(row.findField(columnIndex), "").strip()))
             .filter(value -> !value.text().isEmpty())
             .toList();
-    checkTextColumn(input, name, values);
+    if (type.equals(DataType.TEXT)) {
+      checkTextColumn(input, name, values);
+    } else if (type.equals(DataType.DOUBLE)) {
+      List<Value> others = filterValues(values, text -> !ValueSpelling.isInteger(text));
+      if (others.stream().allMatch(value -> CODE_OR_NUMBER.matcher(value.text()).matches())) {
+        rejectFirst(
+            input, others, name, "can be a number, an address or a code; set the option columns");
+      }
+    }
   }
 
   /**
@@ -109,7 +122,7 @@ final class AmbiguousColumns {
     return values.stream().filter(value -> predicate.test(value.text())).toList();
   }
 
-  private static void rejectFirst(TextInput input, List<Value> values, String name, String cause) {
+  static void rejectFirst(TextInput input, List<Value> values, String name, String cause) {
     if (!values.isEmpty()) {
       throw input.createError(
           SqlState.INVALID_TEXT_REPRESENTATION,

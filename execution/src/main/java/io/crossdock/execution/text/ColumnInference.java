@@ -6,9 +6,11 @@ import com.google.common.primitives.Longs;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
-import java.io.IOException;
+import io.crossdock.vector.text.ValueText;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,62 +18,44 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Infers the columns of a file from its first rows. A later value of another type is an error. */
-public final class ColumnInference {
+final class ColumnInference {
   private static final int JSON_SAMPLE_OBJECTS = 20_000;
   private static final long JSON_SAMPLE_BYTES = 8 << 20;
-  private static final int MAX_COLUMN_COUNT = 1664;
   private static final Pattern FULL_YEAR = Pattern.compile("\\d{4}");
   private static final Set<String> NON_FINITE_NUMBERS =
       Set.of("NaN", "nan", "Infinity", "-Infinity", "inf", "-inf");
-  private static final Pattern LEADING_ZERO = Pattern.compile("^(?:0\\d|\\+\\d+$)");
-  private static final Pattern ZONE =
-      Pattern.compile("(?i):\\d\\d(?:\\.\\d+)? ?(?:z|utc|[+-]\\d\\d.*)$");
+  private static final Pattern LEADING_ZERO = Pattern.compile("^(?:[+-]?0\\d|\\+\\d+$)");
 
-  private static final Pattern TIME_AFTER_MIDNIGHT =
-      Pattern.compile("[ T](?!0?0:00(?::00)?$)\\d{1,2}:");
+  /** The usual spellings, which need no inference to be checked. */
+  private static final Pattern PLAIN_NUMBER = Pattern.compile("-?(?:0|[1-9]\\d{0,14})(?:\\.\\d+)?");
+
+  private static final Pattern PLAIN_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  private static final Pattern PLAIN_TIMESTAMP = Pattern.compile(PLAIN_DATE + "[ T][\\d:.]+");
 
   private ColumnInference() {}
 
-  /** The names are in lower case. */
-  public static List<TableColumn> inferColumns(TextInput input, TextFormat format)
-      throws IOException {
-    Map<String, DataType> types =
-        format.kind() == TextFormat.Kind.JSON
-            ? inferJsonTypes(input)
-            : inferDelimitedTypes(input, format);
-    if (types.isEmpty() || types.size() > MAX_COLUMN_COUNT) {
-      throw input.createError(
-          SqlState.BAD_COPY_FILE_FORMAT,
-          1,
-          "found %d columns, but expected 1 to %d; check the quoting, or set the option columns"
-              .formatted(types.size(), MAX_COLUMN_COUNT));
-    }
-    return types.entrySet().stream()
-        .map(entry ->
-            TableColumn.of(
-                entry.getKey(),
-                entry.getValue().kind() == TypeKind.UNKNOWN ? DataType.TEXT : entry.getValue()))
-        .toList();
-  }
-
-  private static Map<String, DataType> inferDelimitedTypes(TextInput input, TextFormat format)
-      throws IOException {
-    FileLayout layout = FileLayout.detectLayout(input, format, List.of());
+  /** Returns the types of the columns that pass {@code nameFilter}; UNKNOWN without a value. */
+  static Map<String, DataType> inferDelimitedTypes(
+      TextInput input, FileLayout layout, Predicate<String> nameFilter) {
     TextRecord header = layout.header();
     Map<String, DataType> types = new LinkedHashMap<>();
     for (int i = 0; i < layout.columnCount(); i++) {
       String name = FileLayout.getColumnName(header, i);
+      if (!nameFilter.test(name)) {
+        continue;
+      }
       DataType type =
           layout.listSampleValues(i).stream()
               .map(ColumnInference::inferType)
               .reduce(DataType.UNKNOWN, ColumnInference::mergeTypes);
-      if (type.kind() == TypeKind.TEXT) {
-        AmbiguousColumns.checkColumn(input, layout, i);
-      }
+      AmbiguousColumns.checkColumn(input, layout, i, type);
       if (types.put(name, type) != null) {
         throw input.createError(
             SqlState.DUPLICATE_COLUMN,
@@ -97,13 +81,45 @@ public final class ColumnInference {
   }
 
   /**
+   * Returns false if {@code column} was inferred and would have another type with {@code value} in
+   * the sample, although its parser may accept the value: 007 as a number, or n as a Boolean.
+   */
+  static boolean hasInferredType(
+      String value, TableColumn column, TextFormat.@Nullable Sample sample) {
+    if (sample == null || !sample.hasInferredColumns()) {
+      return true;
+    }
+    return switch (column.type().kind()) {
+      case BOOLEAN -> inferType(value.strip()).equals(DataType.BOOLEAN);
+      case BIGINT, DOUBLE -> isNumberOfType(value.strip(), column.type());
+      case TEXT ->
+          !sample.emptyColumnNames().contains(column.name())
+              || inferType(value.strip()).equals(DataType.TEXT);
+      default -> true;
+    };
+  }
+
+  /** An integer that DOUBLE PRECISION would round is no number of that type. */
+  static boolean isNumberOfType(String value, DataType type) {
+    if (PLAIN_NUMBER.matcher(value).matches()) {
+      return true;
+    }
+    DataType valueType = inferType(value);
+    return (valueType.equals(DataType.BIGINT) && type.equals(DataType.DOUBLE))
+        ? BigDecimal.valueOf(Double.parseDouble(value)).compareTo(new BigDecimal(value)) == 0
+        : valueType.isNumber();
+  }
+
+  /**
    * Returns false if the parser of {@code type} would drop a part of {@code value}: the time of a
    * date, or the zone of a timestamp.
    */
   static boolean isReadableAs(String value, DataType type) {
     return switch (type.kind()) {
-      case DATE -> !TIME_AFTER_MIDNIGHT.matcher(value).find();
-      case TIMESTAMP -> !ZONE.matcher(value).find();
+      case DATE -> PLAIN_DATE.matcher(value).matches() || findNarrowestDateType(value).equals(type);
+      case TIMESTAMP ->
+          PLAIN_TIMESTAMP.matcher(value).matches()
+              || !findNarrowestDateType(value).equals(DataType.TIMESTAMPTZ);
       default -> true;
     };
   }
@@ -111,10 +127,19 @@ public final class ColumnInference {
   private static DataType inferDateType(String value) {
     if (!ValueSpelling.isDate(value)) {
       return DataType.TEXT;
-    } else if (!value.contains(":")) {
+    }
+    return mergeTypes(
+        findNarrowestDateType(value), value.contains(":") ? DataType.TIMESTAMP : DataType.DATE);
+  }
+
+  private static DataType findNarrowestDateType(String value) {
+    Matcher date = DateSpelling.YEAR_LAST_DATE.matcher(value.strip());
+    try {
+      return ValueText.findNarrowestDateType(date.matches() ? "1/1/2000" + date.group(5) : value);
+    } catch (QueryException _) {
+      // The reader reports the invalid value with its line.
       return DataType.DATE;
     }
-    return ZONE.matcher(value).find() ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP;
   }
 
   private static DataType mergeTypes(DataType first, DataType second) {
@@ -134,11 +159,13 @@ public final class ColumnInference {
     return DataType.TEXT;
   }
 
-  private static Map<String, DataType> inferJsonTypes(TextInput input) {
+  /** Returns the types of the keys that pass {@code nameFilter}; UNKNOWN without a value. */
+  static Map<String, DataType> inferJsonTypes(TextInput input, Predicate<String> nameFilter) {
     Map<String, DataType> types = new LinkedHashMap<>();
-    JsonRecords records = new JsonRecords(input, List.of(), false);
+    JsonRecords records = new JsonRecords(input, List.of());
     Map<String, List<AmbiguousColumns.Value>> strings = new LinkedHashMap<>();
     Set<String> keysWithOtherValues = new HashSet<>();
+    Map<String, AmbiguousColumns.Value> firstBooleans = new LinkedHashMap<>();
     long byteCount = 0;
     for (int count = 0; count < JSON_SAMPLE_OBJECTS && byteCount < JSON_SAMPLE_BYTES; count++) {
       byte[] object = records.readObject();
@@ -149,6 +176,12 @@ public final class ColumnInference {
       for (Map.Entry<String, JsonNode> member : JsonRecords.MAPPER.readTree(object).properties()) {
         String name = member.getKey().toLowerCase(Locale.ROOT);
         JsonNode value = member.getValue();
+        if (!nameFilter.test(name)) {
+          continue;
+        } else if (value.isBoolean()) {
+          firstBooleans.putIfAbsent(
+              name, new AmbiguousColumns.Value(records.getLine(), value.asString()));
+        }
         types.merge(name, inferJsonType(value), ColumnInference::mergeJsonTypes);
         if (value.isString()) {
           strings
@@ -162,6 +195,15 @@ public final class ColumnInference {
     strings.forEach((name, values) -> {
       if (DataType.TEXT.equals(types.get(name))) {
         AmbiguousColumns.checkJsonColumn(input, name, values, keysWithOtherValues.contains(name));
+      }
+    });
+    firstBooleans.forEach((name, value) -> {
+      if (DataType.TEXT.equals(types.get(name))) {
+        AmbiguousColumns.rejectFirst(
+            input,
+            List.of(value),
+            name,
+            "is a Boolean among numbers; correct the value, or set the option columns");
       }
     });
     return types;

@@ -1,5 +1,6 @@
 package io.crossdock.execution.text;
 
+import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.DateOrder;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites numeric dates whose year is last in the order that SQL literals have. The option
- * date_order or an unambiguous date of the sample decides an ambiguous one; otherwise it is an
- * error.
+ * date_order or an unambiguous date of the file's sample decides an ambiguous one; otherwise it is
+ * an error. So is a date of a file that has another order than the sample of the whole input.
  */
 public final class DateSpelling {
   static final Pattern YEAR_LAST_DATE =
@@ -23,26 +24,40 @@ public final class DateSpelling {
   private final boolean hasOption;
   private final boolean isCopy;
   private final @Nullable DateOrder dateOrder;
+  private final List<DateOrder> permittedOrders;
 
-  /** {@code sample} has values of date and timestamp columns. */
-  public DateSpelling(@Nullable DateOrder option, boolean isCopy, List<String> sample) {
-    this.isCopy = isCopy;
+  /** Creates the spelling of events, which have no sample, so that each date stands alone. */
+  public DateSpelling(@Nullable DateOrder option) {
     hasOption = option != null;
-    List<DateOrder> orders =
-        sample.stream()
-            .map(YEAR_LAST_DATE::matcher)
-            .filter(Matcher::matches)
-            .flatMap(date -> findOrder(date).stream())
-            .distinct()
-            .toList();
-    dateOrder = option == null && orders.size() == 1 ? orders.getFirst() : option;
+    isCopy = false;
+    dateOrder = option;
+    permittedOrders = List.of(DateOrder.values());
+  }
+
+  /** {@code sampleDates} has the first values of one file's date and timestamp columns. */
+  public DateSpelling(TextFormat format, List<String> sampleDates) {
+    hasOption = format.dateOrder() != null;
+    isCopy = format.isCopy();
+    dateOrder = hasOption ? format.dateOrder() : findOrder(sampleDates, isCopy);
+    DateOrder inputOrder = format.sample() == null ? dateOrder : format.sample().dateOrder();
+    permittedOrders = inputOrder == null ? List.of() : List.of(inputOrder);
+  }
+
+  /** Returns the order of the first of {@code dates} that shows one. */
+  static @Nullable DateOrder findOrder(List<String> dates, boolean isCopy) {
+    return dates.stream()
+        .map(YEAR_LAST_DATE::matcher)
+        .filter(Matcher::matches)
+        .flatMap(date -> findOrder(date, isCopy).stream())
+        .findFirst()
+        .orElse(null);
   }
 
   /**
    * A date with periods starts with the day wherever that spelling is used, but PostgreSQL's COPY
    * reads the month first.
    */
-  private Optional<DateOrder> findOrder(Matcher date) {
+  private static Optional<DateOrder> findOrder(Matcher date, boolean isCopy) {
     if (Integer.parseInt(date.group(3)) > 12) {
       return Optional.of(DateOrder.MDY);
     }
@@ -57,13 +72,18 @@ public final class DateSpelling {
     if (!date.matches()) {
       return value;
     }
-    DateOrder order = dateOrder != null ? dateOrder : findOrder(date).orElse(null);
-    if ((order == null && Integer.parseInt(date.group(1)) != Integer.parseInt(date.group(3)))
-        || (date.group(4).length() == 2 && !hasOption)) {
+    DateOrder order = hasOption ? dateOrder : findOrder(date, isCopy).orElse(dateOrder);
+    boolean needsOrder = Integer.parseInt(date.group(1)) != Integer.parseInt(date.group(3));
+    if ((order == null && needsOrder) || (date.group(4).length() == 2 && !hasOption)) {
       throw new QueryException(
           SqlState.INVALID_DATETIME_FORMAT,
           "the order of the fields of \"%s\" is ambiguous; set the option date_order to 'dmy' or 'mdy'"
               .formatted(value));
+    } else if (needsOrder && !permittedOrders.contains(order)) {
+      throw new QueryException(
+          SqlState.DATETIME_FIELD_OVERFLOW,
+          "\"%s\" has the order %s, unlike the first rows of the input; correct the value, or set the option date_order"
+              .formatted(value, order));
     }
     String month = date.group(order == DateOrder.DMY ? 3 : 1);
     String day = date.group(order == DateOrder.DMY ? 1 : 3);

@@ -15,14 +15,10 @@ import java.io.IOException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
-import org.apache.commons.csv.CSVException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a CSV or COPY text file. Every error names its line. */
 public final class DelimitedReader implements BatchReader {
-  /** psql sends this line after the data of a script. */
-  static final String END_MARKER = "\\.";
-
   private final TextInput input;
   private final TextFormat format;
   private final List<TableColumn> columns;
@@ -32,6 +28,7 @@ public final class DelimitedReader implements BatchReader {
   private final RecordParser parser;
   private final EmptyRows emptyRows;
   private final List<FlatVector> vectors;
+  private final ColumnConstraints constraints = new ColumnConstraints();
 
   public DelimitedReader(TextInput input, TextFormat format, List<TableColumn> columns, ZoneId zone)
       throws IOException {
@@ -39,8 +36,7 @@ public final class DelimitedReader implements BatchReader {
     this.format = format;
     this.columns = columns;
     this.zone = zone;
-    layout =
-        FileLayout.detectLayout(input, format, columns.stream().map(TableColumn::name).toList());
+    layout = FileLayout.detectLayout(input, format, columns);
     spelling = new ValueSpelling(format, layout, columns);
     parser = RecordParser.createParser(input, format, layout.delimiter(), layout.ignoresSpaces());
     // With a NOT NULL column, an empty row cannot be a row of NULLs.
@@ -73,15 +69,15 @@ public final class DelimitedReader implements BatchReader {
     input.beginRecord(line);
     try {
       TextRecord record = parser.readRecord();
-      if (record == null
-          || !format.isCopy()
-          || record.fields().size() > 1
-          || !END_MARKER.equals(record.findField(0))) {
+      if (record != null && record.hasInnerQuote() && format.isCopy()) {
+        throw new RecordParser.InvalidRecordException(
+            "a quote inside a field can be a literal character or enclose a part of it; quote the whole field");
+      } else if (record == null || !record.isEndMarker()) {
         return record;
       } else if (parser.readRecord() == null) {
         return null;
       }
-    } catch (CSVException failure) {
+    } catch (RecordParser.InvalidRecordException failure) {
       throw input.createError(
           SqlState.BAD_COPY_FILE_FORMAT,
           line,
@@ -138,11 +134,9 @@ public final class DelimitedReader implements BatchReader {
     for (int i = 0; i < columns.size(); i++) {
       try {
         appendValue(record.findField(i), columns.get(i), vectors.get(i));
+        constraints.checkValue(columns.get(i), vectors.get(i), vectors.get(i).getSize() - 1);
       } catch (QueryException failure) {
-        throw input.createError(
-            failure.getSqlState(),
-            record.line(),
-            "column \"%s\": %s".formatted(columns.get(i).name(), failure.getMessage()));
+        throw input.createValueError(record.line(), columns.get(i).name(), failure);
       }
     }
     return charCount;
@@ -154,10 +148,6 @@ public final class DelimitedReader implements BatchReader {
         format.isCopy()
             && (column.type().kind() == TypeKind.TEXT || column.type().kind() == TypeKind.BYTEA);
     if (field == null || (!keepsBlank && field.isBlank())) {
-      if (!column.nullable()) {
-        throw new QueryException(
-            SqlState.NOT_NULL_VIOLATION, "null value violates not-null constraint");
-      }
       vector.appendNull();
       return;
     }
@@ -165,6 +155,12 @@ public final class DelimitedReader implements BatchReader {
       throw new QueryException(
           SqlState.INVALID_DATETIME_FORMAT,
           "\"%s\" has a time or a zone, which the type %s cannot hold; set the type with the option columns"
+              .formatted(field, column.type()));
+    }
+    if (!ColumnInference.hasInferredType(field, column, format.sample())) {
+      throw new QueryException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "\"%s\" does not have the type %s, which was inferred from the sample; set the option columns"
               .formatted(field, column.type()));
     }
     byte[] bytes = spelling.normalizeValue(field, column.type()).getBytes(UTF_8);

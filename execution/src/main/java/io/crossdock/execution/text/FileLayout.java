@@ -2,10 +2,14 @@ package io.crossdock.execution.text;
 
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.Header;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -14,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The delimiter and header of one file, as detected from its sample.
  *
- * @param ignoresSpaces false for COPY, unless the header has a space after each delimiter
+ * @param ignoresSpaces false for COPY, unless the header or the option has a space after the
+ *     delimiter
  * @param header lines before it are a title
  * @param sampleRows the sample's records after the header that are not blank
  */
@@ -27,32 +32,49 @@ record FileLayout(
   /** In order of preference. */
   private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
 
-  private static final int LAYOUT_RECORD_COUNT = 200;
+  static final int LAYOUT_RECORD_COUNT = 200;
   private static final int SAMPLE_RECORD_COUNT = 20_000;
   private static final Pattern COMMA_OUTSIDE_NUMBER = Pattern.compile("(?<!\\d),|,(?!\\d)");
 
-  /** {@code columnNames} is empty if the columns are to be inferred. */
-  static FileLayout detectLayout(TextInput input, TextFormat format, List<String> columnNames)
+  /** {@code columns} is empty if the columns are to be inferred. */
+  static FileLayout detectLayout(TextInput input, TextFormat format, List<TableColumn> columns)
       throws IOException {
+    boolean isValidInPostgres = PostgresReading.isValid(input, format, columns);
     String delimiter =
         format.delimiter() != null
-            ? format.delimiter()
-            : detectDelimiter(input, format, columnNames.size());
-    boolean ignoresSpaces = !format.isCopy();
+            ? format.getDelimiterOrDefault()
+            : detectDelimiter(input, format, columns.size());
+    boolean ignoresSpaces = !format.isCopy() || format.hasSpaceAfterDelimiter();
     List<TextRecord> records =
         readSample(input, format, delimiter, ignoresSpaces, SAMPLE_RECORD_COUNT);
-    int columnCount = columnNames.isEmpty() ? findColumnCount(records) : columnNames.size();
-    if (format.header() == Header.FALSE || records.isEmpty()) {
-      return new FileLayout(delimiter, ignoresSpaces, columnCount, null, records);
+    if (isValidInPostgres && !delimiter.equals(format.getDelimiterOrDefault())) {
+      throw input.createError(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          1,
+          "the delimiter can be ',' or '%s'; set the option delimiter".formatted(delimiter));
     }
-    List<String> names = columnNames.stream().map(TextRecord::normalizeName).toList();
+    int columnCount = columns.isEmpty() ? findColumnCount(records) : columns.size();
+    if (format.header() == Header.FALSE) {
+      return new FileLayout(delimiter, ignoresSpaces, columnCount, null, records);
+    } else if (records.isEmpty()) {
+      return new FileLayout(
+          delimiter, ignoresSpaces, columnCount, HeaderFinder.BLANK_HEADER, records);
+    }
+    List<String> names =
+        columns.stream().map(column -> TextRecord.normalizeName(column.name())).toList();
     TextRecord header =
-        records.get(HeaderFinder.findHeader(input, format, records, columnCount, names));
+        HeaderFinder.findHeader(input, format, records, columnCount, names, isValidInPostgres);
     if (names.isEmpty()) {
       columnCount = Math.min(columnCount, header.fields().size());
     }
     checkHeader(input, format, header, names);
-    if (format.delimiter() == null && hasSpaceAfterDelimiters(header)) {
+    if (!ignoresSpaces && format.delimiter() == null && hasSpaceAfterDelimiters(header)) {
+      if (isValidInPostgres && columns.stream().anyMatch(column -> keepsSpaces(column.type()))) {
+        throw input.createError(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            header.line(),
+            "the header has a space after each delimiter; set the option delimiter to ', ' to remove spaces around values, or to ',' to keep them");
+      }
       ignoresSpaces = true;
       records = readSample(input, format, delimiter, ignoresSpaces, SAMPLE_RECORD_COUNT);
     }
@@ -62,6 +84,12 @@ record FileLayout(
         columnCount,
         header,
         records.stream().filter(record -> record.line() > header.line()).toList());
+  }
+
+  private static boolean keepsSpaces(DataType type) {
+    return type.kind() == TypeKind.TEXT
+        || type.kind() == TypeKind.BYTEA
+        || type.kind() == TypeKind.JSON;
   }
 
   private static List<TextRecord> readSample(
@@ -78,11 +106,16 @@ record FileLayout(
         .toList();
   }
 
-  /** Chooses the delimiter that gives the most records the same number of fields. */
+  /**
+   * Chooses the delimiter with which the most lines are in records of the same number of fields.
+   * Counting records would favor a delimiter that splits a quoted value of several lines.
+   */
   private static String detectDelimiter(TextInput input, TextFormat format, int expectedCount)
       throws IOException {
     String best = DELIMITERS.getFirst();
     long bestScore = 0;
+    // A quote inside a field suggests a wrong delimiter, and is an error in COPY.
+    int innerQuoteWeight = format.isCopy() ? 0 : 1;
     for (String candidate : DELIMITERS) {
       if (expectedCount == 1 || candidate.equals(format.quote())) {
         continue;
@@ -93,7 +126,11 @@ record FileLayout(
       long score =
           columnCount < 2
               ? 0
-              : records.stream().filter(record -> record.hasColumnCount(columnCount)).count();
+              : records.stream()
+                  .filter(record -> record.hasColumnCount(columnCount))
+                  .mapToLong(record ->
+                      record.lineCount() * (record.hasInnerQuote() ? innerQuoteWeight : 2))
+                  .sum();
       if (score > bestScore) {
         best = candidate;
         bestScore = score;
@@ -163,6 +200,15 @@ record FileLayout(
 
   List<String> listSampleValues(int columnIndex) {
     return TextRecord.listValues(sampleRows, columnIndex);
+  }
+
+  /** Returns the sample's values of the columns whose type passes {@code typeFilter}. */
+  List<String> listSampleValues(List<TableColumn> columns, Predicate<DataType> typeFilter) {
+    return IntStream.range(0, columns.size())
+        .filter(i -> typeFilter.test(columns.get(i).type()))
+        .mapToObj(this::listSampleValues)
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Returns the header's name of a column, or one such as column1 if it has none. */

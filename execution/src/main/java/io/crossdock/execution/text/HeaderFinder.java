@@ -15,10 +15,54 @@ final class HeaderFinder {
   private static final int MAX_TITLE_RECORDS = 10;
   private static final int MAX_TITLE_VALUES = 2;
 
+  static final TextRecord BLANK_HEADER = new TextRecord(1, List.of());
+
   private HeaderFinder() {}
 
-  /** Returns the index of the header. {@code names} is empty if the columns are to be inferred. */
-  static int findHeader(
+  /**
+   * Returns the header. With {@code header true}, lines are skipped only if line 1 cannot be it.
+   *
+   * @param records the records that are not blank; at least one
+   * @param names empty if the columns are to be inferred
+   */
+  static TextRecord findHeader(
+      TextInput input,
+      TextFormat format,
+      List<TextRecord> records,
+      int columnCount,
+      List<String> names,
+      boolean isValidInPostgres) {
+    int index = findHeaderIndex(input, format, records, columnCount, names);
+    TextRecord header = records.get(index);
+    if (header.line() == 1 || format.header() == Header.MATCH) {
+      return header;
+    }
+    boolean hasNames = header.getNames().equals(names);
+    boolean isAmbiguous = index > 0 && columnCount == 1 && countIndications(records, index, 1) == 0;
+    if (format.header() == Header.TRUE) {
+      boolean isData = header.hasDataValue() && !hasExpectedName(header, names);
+      if (isData && isValidInPostgres) {
+        return BLANK_HEADER;
+      }
+      boolean isFirstLineEmpty = input.getSample().lines().findFirst().orElseThrow().isEmpty();
+      isAmbiguous |= isValidInPostgres || (isData && (columnCount == 1 || !isFirstLineEmpty));
+    }
+    if (isAmbiguous) {
+      throw input.createError(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          1,
+          "the row can be the header, or a title above the header in line %d; name the columns in line 1, or %s"
+              .formatted(
+                  header.line(),
+                  !hasNames && header.hasDataValue()
+                      ? "remove the title"
+                      : "set the option header to '%s' to skip the title"
+                          .formatted(hasNames ? "match" : "auto")));
+    }
+    return header;
+  }
+
+  private static int findHeaderIndex(
       TextInput input,
       TextFormat format,
       List<TextRecord> records,
@@ -45,7 +89,11 @@ final class HeaderFinder {
       return 0;
     }
     List<TextRecord> titles = records.subList(0, candidate);
-    int requiredIndicationCount = titles.stream().anyMatch(HeaderFinder::hasSeveralNames) ? 2 : 1;
+    int requiredIndicationCount =
+        titles.stream()
+                .anyMatch(title -> hasSeveralNames(title) || isIndexHeader(title, columnCount))
+            ? 2
+            : 1;
     int indicationCount = countIndications(records, candidate, columnCount);
     if (indicationCount >= requiredIndicationCount
         && titles.stream().noneMatch(title -> hasExpectedName(title, names))) {
@@ -64,6 +112,11 @@ final class HeaderFinder {
 
   private static boolean hasExpectedName(TextRecord record, List<String> names) {
     return record.getNames().stream().anyMatch(names::contains);
+  }
+
+  /** pandas and R name every column but the first, which is the row index. */
+  private static boolean isIndexHeader(TextRecord record, int columnCount) {
+    return TextRecord.isBlank(record.findField(0)) && record.countValues() == columnCount - 1;
   }
 
   private static boolean hasSeveralNames(TextRecord record) {

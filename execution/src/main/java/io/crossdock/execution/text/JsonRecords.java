@@ -1,9 +1,11 @@
 package io.crossdock.execution.text;
 
+import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,16 +33,30 @@ public final class JsonRecords {
   private final Map<String, DataType> typesByName = new HashMap<>();
   private final Set<String> objectKeys = new HashSet<>();
   private final boolean hasInferredColumns;
+  private final List<String> emptyColumnNames;
   private long line = 1;
 
-  /**
-   * Creates a reader of the objects of {@code input}.
-   *
-   * @param hasInferredColumns whether a member that {@code columns} cannot hold is an error
-   */
-  public JsonRecords(TextInput input, List<TableColumn> columns, boolean hasInferredColumns) {
+  /** Creates a reader of a sample, which does not compare the objects with {@code columns}. */
+  JsonRecords(TextInput input, List<TableColumn> columns) {
+    this(input, columns, false, List.of());
+  }
 
+  /** Creates a reader that rejects a member that inferred {@code columns} cannot hold. */
+  public JsonRecords(TextInput input, List<TableColumn> columns, TextFormat format) {
+    this(
+        input,
+        columns,
+        format.header() == TextFormat.Header.MATCH,
+        format.sample() == null ? List.of() : format.sample().emptyColumnNames());
+  }
+
+  private JsonRecords(
+      TextInput input,
+      List<TableColumn> columns,
+      boolean hasInferredColumns,
+      List<String> emptyColumnNames) {
     this.hasInferredColumns = hasInferredColumns;
+    this.emptyColumnNames = emptyColumnNames;
     columns.forEach(
         column -> typesByName.putIfAbsent(column.name().toLowerCase(Locale.ROOT), column.type()));
     this.input = input;
@@ -95,7 +111,12 @@ public final class JsonRecords {
           && (token.isScalarValue() || token.isStructStart())) {
         checkMember();
       }
-      if (token.isNumeric()) {
+      if (token == JsonToken.VALUE_STRING
+          && parser.getString().indexOf(0) >= 0
+          && getValueType(parser.streamReadContext()).kind() == TypeKind.TEXT) {
+        throw input.createError(
+            SqlState.CHARACTER_NOT_IN_REPERTOIRE, line, "text cannot contain NUL");
+      } else if (token.isNumeric()) {
         generator.writeNumber(parser.getString());
       } else {
         generator.copyCurrentEvent(parser);
@@ -111,12 +132,26 @@ public final class JsonRecords {
       throw createMemberError("is absent from the sample from which the columns were inferred");
     } else if (!objectKeys.add(name)) {
       throw createMemberError("occurs twice in the object, ignoring letter case");
-    } else if (parser.currentToken().isScalarValue()
-        && !ColumnInference.isReadableAs(parser.getString(), type)) {
+    } else if (parser.currentToken() != JsonToken.VALUE_NULL && !hasInferredType(name, type)) {
       throw createMemberError(
           "has the value %s, which the inferred type %s cannot hold"
               .formatted(parser.getString(), type));
     }
+  }
+
+  private boolean hasInferredType(String name, DataType type) {
+    JsonToken token = parser.currentToken();
+    return switch (type.kind()) {
+      case BOOLEAN -> token.isBoolean();
+      case BIGINT, DOUBLE ->
+          token == JsonToken.VALUE_NUMBER_FLOAT
+              || (token.isNumeric() && ColumnInference.isNumberOfType(parser.getString(), type));
+      case TEXT ->
+          !emptyColumnNames.contains(name)
+              || (token == JsonToken.VALUE_STRING
+                  && ColumnInference.inferStringType(parser.getString()).equals(type));
+      default -> !token.isScalarValue() || ColumnInference.isReadableAs(parser.getString(), type);
+    };
   }
 
   private QueryException createMemberError(String cause) {

@@ -1,34 +1,35 @@
 package io.crossdock.execution.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.TextFormat;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.commons.csv.CSVException;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
-import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
 
 /** Splits CSV or COPY text into records. */
 interface RecordParser {
-  /** Returns null at the end. Throws {@link CSVException} for invalid quoting. */
+  /** psql sends this line after the data of a script. */
+  String END_MARKER = "\\.";
+
+  /** A record has invalid quoting or an invalid escape. */
+  final class InvalidRecordException extends IOException {
+    InvalidRecordException(String message) {
+      super(message);
+    }
+  }
+
+  /** Returns null at the end. Throws {@link InvalidRecordException} for invalid quoting. */
   @Nullable TextRecord readRecord() throws IOException;
 
   /** Returns the first line of the next record. */
@@ -36,14 +37,13 @@ interface RecordParser {
 
   /** {@code ignoresSpaces} removes the spaces around the fields of CSV. */
   static RecordParser createParser(
-      Reader reader, TextFormat format, String delimiter, boolean ignoresSpaces)
-      throws IOException {
+      Reader reader, TextFormat format, String delimiter, boolean ignoresSpaces) {
     return format.kind() == TextFormat.Kind.CSV
-        ? new Csv(reader, format, delimiter, ignoresSpaces)
+        ? new CsvParser(reader, format, delimiter, ignoresSpaces)
         : new CopyText(reader, format, delimiter);
   }
 
-  /** Returns the first records of {@code sample}, up to an invalid one. */
+  /** Returns the first records of {@code sample}, up to an invalid one or the end marker. */
   static List<TextRecord> parseSample(
       String sample, TextFormat format, String delimiter, boolean ignoresSpaces, int maxRecordCount)
       throws IOException {
@@ -51,55 +51,14 @@ interface RecordParser {
     List<TextRecord> records = new ArrayList<>();
     try {
       for (TextRecord record = parser.readRecord();
-          record != null && records.size() < maxRecordCount;
+          record != null && !record.isEndMarker() && records.size() < maxRecordCount;
           record = parser.readRecord()) {
         records.add(record);
       }
-    } catch (CSVException _) {
+    } catch (InvalidRecordException _) {
       // The delimiter is wrong, the sample ends within quotes, or the full read reports the error.
     }
     return records;
-  }
-
-  /** RFC 4180. Only an unquoted field can be NULL. */
-  final class Csv implements RecordParser {
-    private final CSVParser parser;
-    private final Iterator<CSVRecord> records;
-
-    private Csv(Reader reader, TextFormat format, String delimiter, boolean ignoresSpaces)
-        throws IOException {
-      parser =
-          CSVFormat.RFC4180
-              .builder()
-              .setDelimiter(delimiter)
-              .setQuote(format.quote().charAt(0))
-              .setNullString(format.nullText())
-              .setQuoteMode(QuoteMode.ALL_NON_NULL)
-              .setIgnoreSurroundingSpaces(ignoresSpaces)
-              .get()
-              .parse(
-                  format.escape().equals(format.quote())
-                      ? reader
-                      : new QuoteEscapeReader(reader, format, delimiter));
-      records = parser.iterator();
-    }
-
-    @Override
-    public @Nullable TextRecord readRecord() throws IOException {
-      long line = getNextLine();
-      try {
-        return records.hasNext()
-            ? new TextRecord(line, Arrays.asList(records.next().values()))
-            : null;
-      } catch (UncheckedIOException failure) {
-        throw requireNonNull(failure.getCause());
-      }
-    }
-
-    @Override
-    public long getNextLine() {
-      return parser.getCurrentLineNumber() + 1;
-    }
   }
 
   /** PostgreSQL's text format: one record per line, with backslash escapes. */
@@ -123,8 +82,8 @@ interface RecordParser {
       String text = reader.readLine();
       if (text == null) {
         return null;
-      } else if (text.equals(DelimitedReader.END_MARKER)) {
-        return new TextRecord(nextLine++, List.of(text));
+      } else if (text.equals(END_MARKER)) {
+        return new TextRecord(nextLine++, 1, List.of(), false, true);
       }
       List<@Nullable String> fields = new ArrayList<>();
       int start = 0;
@@ -139,7 +98,8 @@ interface RecordParser {
         }
       }
       if (isEscaped) {
-        throw new CSVException("the line ends with a backslash; write a line break as \\n");
+        throw new InvalidRecordException(
+            "the line ends with a backslash; write a line break as \\n");
       }
       return new TextRecord(nextLine++, fields);
     }
@@ -159,7 +119,7 @@ interface RecordParser {
             .decode(ByteBuffer.wrap(bytes.getBytes(StandardCharsets.ISO_8859_1)))
             .toString();
       } catch (CharacterCodingException _) {
-        throw new CSVException("the escaped bytes are not UTF-8");
+        throw new InvalidRecordException("the escaped bytes are not UTF-8");
       }
     }
 

@@ -12,13 +12,15 @@ import io.crossdock.vector.text.ValueText;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** Formats the lines of COPY TO, as PostgreSQL does. Not thread-safe. */
 public final class RowFormatter {
   static final String ESCAPED_CHARACTERS = "\b\f\n\r\t\u000B";
   static final String ESCAPE_LETTERS = "bfnrtv";
+
+  /** A reader removes this character from the start of a file, unless it is quoted or escaped. */
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private final TextFormat format;
   private final String delimiter;
@@ -35,18 +37,20 @@ public final class RowFormatter {
     if (format.kind() == TextFormat.Kind.JSON
         || format.decimalSeparator() != null
         || format.dateOrder() != null
+        || format.hasSpaceAfterDelimiter()
         || !format.encoding().equals(UTF_8.name())) {
       throw QueryException.createUnsupported(
-          "COPY TO with the format json, decimal_separator, date_order or an encoding other than UTF8");
+          "COPY TO with the format json, decimal_separator, date_order, a space after the delimiter or an encoding other than UTF8");
     }
     this.format = format;
-    this.delimiter = Objects.requireNonNullElse(format.delimiter(), ",");
+    this.delimiter = format.getDelimiterOrDefault();
     this.zone = zone;
     delimiterBytes = delimiter.getBytes(UTF_8);
     nullBytes = format.nullText().getBytes(UTF_8);
     for (byte special : (ESCAPED_CHARACTERS + '\\' + delimiter + format.quote()).getBytes(UTF_8)) {
       isSpecialByte[Byte.toUnsignedInt(special)] = true;
     }
+    isSpecialByte[Byte.toUnsignedInt(BYTE_ORDER_MARK.getBytes(UTF_8)[0])] = true;
   }
 
   public byte[] formatHeader(List<String> names) {
@@ -92,7 +96,8 @@ public final class RowFormatter {
       String quote = format.quote();
       boolean needsQuotes =
           text.equals(format.nullText())
-              || text.equals(DelimitedReader.END_MARKER)
+              || text.equals(RecordParser.END_MARKER)
+              || text.startsWith(BYTE_ORDER_MARK)
               || text.contains(delimiter)
               || text.contains(quote)
               || text.contains("\n")
@@ -105,6 +110,9 @@ public final class RowFormatter {
       return quote + content.replace(quote, escape + quote) + quote;
     }
     StringBuilder escaped = new StringBuilder(text.length());
+    if (text.startsWith(BYTE_ORDER_MARK)) {
+      escaped.append('\\');
+    }
     for (int i = 0; i < text.length(); i++) {
       char character = text.charAt(i);
       int index = ESCAPED_CHARACTERS.indexOf(character);

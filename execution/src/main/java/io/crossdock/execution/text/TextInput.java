@@ -21,12 +21,13 @@ import java.util.zip.GZIPInputStream;
  * which no value may contain, so that the record's parser reports it with the line.
  */
 public final class TextInput extends Reader {
-  private static final int SAMPLE_CHARS = 1 << 20;
+  static final int SAMPLE_CHARS = 1 << 20;
   private static final int MAX_RECORD_CHARS = 16 << 20;
 
   private final String displayName;
   private final BufferedReader reader;
   private final String sample;
+  private boolean isSampleComplete;
   private long recordLine = 1;
   private long recordCharCount;
 
@@ -52,10 +53,7 @@ public final class TextInput extends Reader {
       reader =
           new BufferedReader(
               new InputStreamReader(
-                  location.toLowerCase(Locale.ROOT).endsWith(".gz")
-                      ? new GZIPInputStream(bytes)
-                      : bytes,
-                  decoder));
+                  hasGzipSuffix(location) ? new GZIPInputStream(bytes) : bytes, decoder));
       reader.mark(1);
       if (reader.read() != '\uFEFF') {
         reader.reset();
@@ -65,6 +63,10 @@ public final class TextInput extends Reader {
       bytes.close();
       throw failure;
     }
+  }
+
+  public static boolean hasGzipSuffix(String location) {
+    return location.toLowerCase(Locale.ROOT).endsWith(".gz");
   }
 
   private String readSample() throws IOException {
@@ -79,6 +81,7 @@ public final class TextInput extends Reader {
       length += count;
     }
     reader.reset();
+    isSampleComplete = length < SAMPLE_CHARS;
     String text = new String(chars, 0, length);
     int lineEnd = Math.max(text.lastIndexOf('\n'), text.lastIndexOf('\r'));
     return length < SAMPLE_CHARS || lineEnd < 0 ? text : text.substring(0, lineEnd + 1);
@@ -87,6 +90,11 @@ public final class TextInput extends Reader {
   /** Returns the whole lines among the first 1,048,576 characters. */
   String getSample() {
     return sample;
+  }
+
+  /** Returns whether the sample is the whole file. */
+  boolean isSampleComplete() {
+    return isSampleComplete;
   }
 
   /** Notes the first line of the record that is read next. */
@@ -106,6 +114,14 @@ public final class TextInput extends Reader {
 
   public QueryException createError(SqlState sqlState, long line, String reason) {
     return new QueryException(sqlState, "%s, line %d: %s".formatted(displayName, line, reason));
+  }
+
+  /** Returns {@code failure} with the line and the column of the value that caused it. */
+  public QueryException createValueError(long line, String columnName, QueryException failure) {
+    return createError(
+        failure.getSqlState(),
+        line,
+        "column \"%s\": %s".formatted(columnName, failure.getMessage()));
   }
 
   @Override

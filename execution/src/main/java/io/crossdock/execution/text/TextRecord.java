@@ -9,8 +9,19 @@ import org.jspecify.annotations.Nullable;
  * The fields of one record of a delimited file; null is NULL.
  *
  * @param line the number, from 1, of the record's first line
+ * @param hasInnerQuote whether a CSV field has a quote that neither starts nor ends it
+ * @param isEndMarker whether the line is COPY's end marker, which has no quote or escape
  */
-record TextRecord(long line, List<@Nullable String> fields) {
+record TextRecord(
+    long line,
+    long lineCount,
+    List<@Nullable String> fields,
+    boolean hasInnerQuote,
+    boolean isEndMarker) {
+  TextRecord(long line, List<@Nullable String> fields) {
+    this(line, 1, fields, false, false);
+  }
+
   static boolean isBlank(@Nullable String field) {
     return field == null || field.isBlank();
   }

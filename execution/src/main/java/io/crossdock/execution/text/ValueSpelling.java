@@ -9,17 +9,16 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.ValueText;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites one file's numbers and dates in the spelling that {@link ValueText} parses. An option or
- * an unambiguous value of the sample decides an ambiguous value; otherwise it is an error.
+ * an unambiguous value of the file's sample decides an ambiguous value; otherwise it is an error.
+ * So is a number that has another decimal separator than the sample of the whole input.
  */
 final class ValueSpelling {
   private static final int MAX_LENGTH = 80;
@@ -36,32 +35,31 @@ final class ValueSpelling {
   /** A value of only these needs no rewriting. */
   private final CharMatcher plainNumberCharacters;
 
+  /** The separator of an ambiguous number such as 1.234; null if this file does not show it. */
+  private final @Nullable String fileSeparator;
+
+  /** The separator of all files; a point unless an option or the sample shows a comma. */
+  private final String inputSeparator;
+
   private final boolean isPointAssumed;
-  private final @Nullable String decimalSeparator;
   private final DateSpelling dates;
 
   ValueSpelling(TextFormat format, FileLayout layout, List<TableColumn> columns) {
-    Set<String> separators = new HashSet<>();
-    List<String> sampleDates = new ArrayList<>();
-    for (int i = 0; i < columns.size(); i++) {
-      DataType type = columns.get(i).type();
-      if (isNumberType(type)) {
-        layout
-            .listSampleValues(i)
-            .forEach(value -> findSeparator(value).ifPresent(separators::add));
-      } else if (DateSpelling.isDateType(type)) {
-        sampleDates.addAll(layout.listSampleValues(i));
-      }
-    }
-    isPointAssumed = !layout.delimiter().equals(";") && !separators.contains(",");
-    decimalSeparator =
-        format.decimalSeparator() == null && separators.size() == 1
-            ? separators.iterator().next()
-            : format.decimalSeparator();
+    fileSeparator =
+        format.decimalSeparator() != null
+            ? format.decimalSeparator()
+            : findSeparator(layout, columns);
+    inputSeparator =
+        Objects.requireNonNullElse(
+            format.sample() == null ? fileSeparator : format.sample().decimalSeparator(), ".");
+    isPointAssumed = !layout.delimiter().equals(";");
     plainNumberCharacters =
-        CharMatcher.anyOf(".".equals(decimalSeparator) ? "+-0123456789." : "+-0123456789")
+        CharMatcher.anyOf(
+                ".".equals(fileSeparator) && inputSeparator.equals(".")
+                    ? "+-0123456789."
+                    : "+-0123456789")
             .precomputed();
-    dates = new DateSpelling(format.dateOrder(), format.isCopy(), sampleDates);
+    dates = new DateSpelling(format, layout.listSampleValues(columns, DateSpelling::isDateType));
   }
 
   private static Pattern compileNumber(char decimal, char grouping) {
@@ -101,6 +99,14 @@ final class ValueSpelling {
     return type.isInteger() || type.isFloatingPoint() || type.kind() == TypeKind.NUMERIC;
   }
 
+  /** Returns the decimal separator of the first number of the sample that shows one. */
+  static @Nullable String findSeparator(FileLayout layout, List<TableColumn> columns) {
+    return layout.listSampleValues(columns, ValueSpelling::isNumberType).stream()
+        .flatMap(value -> findSeparator(value).stream())
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Returns the decimal separator, if {@code value} is a number with only one of the two. */
   private static Optional<String> findSeparator(String value) {
     boolean isPoint = isMatch(POINT_NUMBER, value);
@@ -123,17 +129,18 @@ final class ValueSpelling {
     if (plainNumberCharacters.matchesAllOf(value) || !isNumber(value)) {
       return value;
     }
-    String separator = findSeparator(value).orElse(decimalSeparator);
+    String separator = findSeparator(value).orElse(fileSeparator);
     if (separator == null && (value.contains(",") || (value.contains(".") && !isPointAssumed))) {
       throw new QueryException(
           SqlState.INVALID_TEXT_REPRESENTATION,
           "\"%s\" can have a decimal or a thousands separator; set the option decimal_separator"
               .formatted(value));
-    } else if (decimalSeparator != null && !decimalSeparator.equals(separator)) {
+    } else if ((value.contains(",") || value.contains("."))
+        && !inputSeparator.equals(Objects.requireNonNullElse(separator, "."))) {
       throw new QueryException(
           SqlState.INVALID_TEXT_REPRESENTATION,
-          "\"%s\" does not have the file's decimal separator '%s'"
-              .formatted(value, decimalSeparator));
+          "\"%s\" contradicts the decimal separator '%s' of the input; correct the value, or set the option decimal_separator"
+              .formatted(value, inputSeparator));
     }
     char decimal = ",".equals(separator) ? ',' : '.';
     StringBuilder digits = new StringBuilder(value.length());

@@ -67,7 +67,8 @@ class TextFileTest {
         assertThat(
                 getCopyManager(connection)
                     .copyIn(
-                        "COPY routes FROM STDIN WITH (FORMAT csv, HEADER)",
+                        "COPY routes FROM STDIN WITH (FORMAT csv, HEADER%s)"
+                            .formatted(variant.startsWith("id, ") ? ", DELIMITER ', '" : ""),
                         new StringReader(variant)))
             .isEqualTo(2);
         assertThat(queryRows(connection, "SELECT * FROM routes ORDER BY id"))
@@ -91,7 +92,7 @@ class TextFileTest {
             HEADER + "1,a,1,01/02/2026\n",
             "line 2: column \"due\": the order of the fields",
             HEADER + "1,a,1,13/02/2026\n2,b,1,02/13/2026\n3,c,1,01/02/2026\n",
-            "line 4: column \"due\"",
+            "line 3: column \"due\"",
             HEADER + "1,a,\"1,234\",\n",
             "line 2: column \"cost\": \"1,234\" can have a decimal",
             "id;hub;cost;due\n1;a;1.234;\n",

@@ -295,7 +295,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
               functionName.equals("read_csv") ? TextFormat.Kind.CSV : TextFormat.Kind.JSON,
               pattern,
               options,
-              scope.services().context());
+              scope);
       return new Scan(
           files,
           Stream.concat(files.columns().stream(), files.partitionColumns().stream()).toList());
@@ -304,7 +304,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
     }
     return new Scan(
         new ScanSource.ParquetFiles(pattern),
-        scope.services().context().tableStore().openParquetFiles(pattern).getColumns());
+        scope.fileListings().openParquetFiles(pattern).getColumns());
   }
 
   @Override

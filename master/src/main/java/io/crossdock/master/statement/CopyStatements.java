@@ -3,6 +3,7 @@ package io.crossdock.master.statement;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.execution.text.RowFormatter;
+import io.crossdock.execution.text.TextInput;
 import io.crossdock.master.MasterContext;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.session.CopyChannel;
@@ -18,6 +19,7 @@ import io.crossdock.sql.Relation.Scan;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.storage.BlobWriter;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.SqlState;
@@ -27,6 +29,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.zip.GZIPOutputStream;
 
 /** COPY FROM, which is an INSERT from a scan of text files, and COPY TO. */
 final class CopyStatements {
@@ -73,14 +76,19 @@ final class CopyStatements {
 
   /** Plans the rows to append, with one column per table column. */
   static PlannedQuery planRows(Statement.CopyFrom copy, StatementScope scope) {
-    List<TableColumn> columns = findColumns(copy, scope);
+    List<TableColumn> columns =
+        findColumns(copy, scope).stream().map(CopyStatements::createScanColumn).toList();
+    String path = requireNonNull(copy.path());
+    TextFormat format = parseFormat(copy.options());
     CatalogResolver resolver = new CatalogResolver(scope);
     QualifiedName scanName =
         resolver.addInternalScan(
             new Scan(
                 new ScanSource.TextFiles(
-                    requireNonNull(copy.path()),
-                    parseFormat(copy.options()),
+                    path,
+                    copy.isStdin()
+                        ? format
+                        : TextFilePlanner.resolveFormat(path, format, columns, scope),
                     columns,
                     copy.isStdin(),
                     List.of()),
@@ -95,6 +103,14 @@ final class CopyStatements {
                 List.of()),
         ids,
         false);
+  }
+
+  /** Keeps all digits of a number whose column has an inferred scale, which must not round it. */
+  private static TableColumn createScanColumn(TableColumn column) {
+    return column.modifier() != null && column.modifier().hasInferredScale()
+        ? TableColumn.of(column.name(), DataType.NUMERIC, column.nullable())
+            .withModifier(column.modifier())
+        : column;
   }
 
   private static List<TableColumn> findColumns(Statement.CopyFrom copy, StatementScope scope) {
@@ -133,10 +149,17 @@ final class CopyStatements {
         return rowCount;
       }
       Procedures.checkOutsideWarehouse(copy.path(), scope);
-      try (BlobWriter writer = scope.services().context().blobStore().createWriter(copy.path())) {
-        OutputStream output = new BufferedOutputStream(writer, BUFFER_BYTES);
+      try (BlobWriter writer = scope.services().context().blobStore().createWriter(copy.path());
+          GZIPOutputStream gzip =
+              TextInput.hasGzipSuffix(copy.path())
+                  ? new GZIPOutputStream(writer, BUFFER_BYTES)
+                  : null) {
+        OutputStream output = new BufferedOutputStream(gzip == null ? writer : gzip, BUFFER_BYTES);
         long rowCount = writeLines(result, formatter, hasHeader, output::write);
         output.flush();
+        if (gzip != null) {
+          gzip.finish();
+        }
         writer.commit();
         return rowCount;
       }

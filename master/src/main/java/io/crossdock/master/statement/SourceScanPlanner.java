@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sizeFactor multiplies the estimates, so that tests get distributed plans for small tables
  */
-record SourceScanPlanner(TableStore files, StreamService streams, int sizeFactor)
+record SourceScanPlanner(
+    TableStore files, FileListings listings, StreamService streams, int sizeFactor)
     implements ScanPlanner {
   /** The optimizer's guess, because a topic's size is known only when its splits are listed. */
   private static final long ASSUMED_TOPIC_ROWS = 100_000_000;
@@ -83,10 +84,14 @@ record SourceScanPlanner(TableStore files, StreamService streams, int sizeFactor
 
   private TableStatistics readStatistics(ScanSource source) {
     return switch (source) {
-      case ScanSource.IcebergTable _, ScanSource.ParquetFiles _ -> files.getStatistics(source);
+      case ScanSource.IcebergTable _ -> files.getStatistics(source);
+      case ScanSource.ParquetFiles(String pattern) ->
+          listings.openParquetFiles(pattern).getStatistics();
       case ScanSource.TextFiles text ->
           new TableStatistics(
-              TextFilePlanner.planSplits(text, files).stream().mapToLong(FileSplit::rowCount).sum(),
+              TextFilePlanner.planSplits(text, listings).stream()
+                  .mapToLong(FileSplit::rowCount)
+                  .sum(),
               Map.of());
       case ScanSource.Kafka _ -> new TableStatistics(ASSUMED_TOPIC_ROWS, Map.of());
       case ScanSource.Series series -> new TableStatistics(series.count(), Map.of());
@@ -96,9 +101,11 @@ record SourceScanPlanner(TableStore files, StreamService streams, int sizeFactor
   @Override
   public List<Split> planSplits(PlanNode.TableScan scan) {
     return switch (scan.source()) {
-      case ScanSource.IcebergTable _, ScanSource.ParquetFiles _ -> files.planSplits(scan);
+      case ScanSource.IcebergTable _ -> files.planSplits(scan);
+      case ScanSource.ParquetFiles(String pattern) ->
+          listings.openParquetFiles(pattern).planSplits(scan);
       case ScanSource.TextFiles text ->
-          TextFilePlanner.planSplits(text, files).stream().<Split>map(Split.File::new).toList();
+          TextFilePlanner.planSplits(text, listings).stream().<Split>map(Split.File::new).toList();
       case ScanSource.Kafka kafka -> streams.planSourceSplits(kafka.definition());
       case ScanSource.Series series -> {
         long splitRows =

@@ -41,7 +41,8 @@ public record StatementScope(
     Instant scheduledTime,
     Consumer<String> noticeSink,
     @Nullable PlanEvaluator planEvaluator,
-    @Nullable TemporaryAccess temporaryAccess)
+    @Nullable TemporaryAccess temporaryAccess,
+    FileListings fileListings)
     implements StatementContext {
 
   /** The session's temporary schema, and whether the statement may use it. */
@@ -64,7 +65,8 @@ public record StatementScope(
         scheduledTime,
         noticeSink,
         null,
-        null);
+        null,
+        new FileListings(services.context().tableStore()));
   }
 
   StatementScope withPlanEvaluator(PlanEvaluator evaluator) {
@@ -77,7 +79,8 @@ public record StatementScope(
         scheduledTime,
         noticeSink,
         evaluator,
-        temporaryAccess);
+        temporaryAccess,
+        fileListings);
   }
 
   public StatementScope withTemporaryAccess(@Nullable TemporaryAccess access) {
@@ -90,7 +93,8 @@ public record StatementScope(
         scheduledTime,
         noticeSink,
         planEvaluator,
-        access);
+        access,
+        fileListings);
   }
 
   /** Returns the scope for applying this statement again to {@code view}, without notices. */
@@ -111,7 +115,8 @@ public record StatementScope(
         scheduledTime,
         noticeSink,
         null,
-        temporaryAccess);
+        temporaryAccess,
+        fileListings);
   }
 
   /** Returns the scope of a view's query: its owner's privileges and its own search path. */
@@ -123,7 +128,10 @@ public record StatementScope(
         settings.withValue("search_path", requireNonNull(view.searchPath())),
         startTime,
         scheduledTime,
-        noticeSink);
+        noticeSink,
+        null,
+        null,
+        fileListings);
   }
 
   AccessControl getAccessControl() {
@@ -225,7 +233,10 @@ public record StatementScope(
   @Override
   public ScanPlanner getScanPlanner() {
     return new SourceScanPlanner(
-        services.context().tableStore(), services.streams(), settings.getSizeEstimateFactor());
+        services.context().tableStore(),
+        fileListings,
+        services.streams(),
+        settings.getSizeEstimateFactor());
   }
 
   JobPlan resolveSplits(DistributedPlan plan) {

@@ -1,11 +1,8 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.catalog.InputFormat;
 import io.crossdock.catalog.PartitionDirectories;
-import io.crossdock.catalog.TableStore;
-import io.crossdock.execution.text.ColumnInference;
+import io.crossdock.execution.text.InputSampler;
 import io.crossdock.execution.text.TextInput;
-import io.crossdock.master.MasterContext;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.FileProjection;
@@ -27,53 +24,76 @@ final class TextFilePlanner {
 
   private TextFilePlanner() {}
 
-  /** Resolves {@code read_csv} or {@code read_json}. The first file supplies the columns. */
+  /** Resolves {@code read_csv} or {@code read_json}. */
   static ScanSource.TextFiles resolveFiles(
-      TextFormat.Kind kind, String pattern, Map<String, String> arguments, MasterContext context) {
+      TextFormat.Kind kind, String pattern, Map<String, String> arguments, StatementScope scope) {
     Map<String, String> options = new HashMap<>(arguments);
     String columnList = options.remove("columns");
     TextFormat format = TextFormat.parseOptions(options, kind, false);
-    List<BlobInfo> files = findFiles(pattern, format, context.tableStore());
-    if (columnList != null) {
-      return createSource(
-          pattern,
-          format,
-          SqlParser.parseColumns(columnList).stream()
-              .map(column -> TableColumn.of(column.name(), column.type(), !column.isNotNull()))
-              .toList(),
-          files);
-    }
-    BlobInfo sample =
-        files.stream().filter(file -> file.sizeBytes() > 0).findFirst().orElse(files.getFirst());
-    String path = sample.location();
-    try (TextInput input =
-        new TextInput(
-            context.blobStore(), path, sample.contentVersion(), path, format.encoding())) {
-      return createSource(
-          pattern,
-          format.header() == TextFormat.Header.FALSE && format.kind() != TextFormat.Kind.JSON
-              ? format
-              : format.withHeader(TextFormat.Header.MATCH),
-          ColumnInference.inferColumns(input, format),
-          files);
-    } catch (IOException | UncheckedIOException failure) {
+    List<BlobInfo> files = scope.fileListings().findTextFiles(pattern, format);
+    List<TableColumn> declaredColumns =
+        columnList == null
+            ? List.of()
+            : SqlParser.parseColumns(columnList).stream()
+                .map(column -> TableColumn.of(column.name(), column.type(), !column.isNotNull()))
+                .toList();
+    InputSampler sampler = sampleFiles(files, format, declaredColumns, scope);
+    List<TableColumn> columns = sampler.getColumns();
+    if (columns.isEmpty()) {
       throw new QueryException(
-          SqlState.IO_ERROR, "could not read '%s': %s".formatted(path, failure), failure);
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "%s, line 1: found no column, because the input is empty or has invalid quoting; set the option columns"
+              .formatted(pattern));
     }
-  }
-
-  private static ScanSource.TextFiles createSource(
-      String pattern, TextFormat format, List<TableColumn> columns, List<BlobInfo> files) {
     return new ScanSource.TextFiles(
         pattern,
-        format,
+        sampler.getFormat(),
         columns,
         false,
         PartitionDirectories.inferColumns(pattern, files, columns));
   }
 
-  static List<FileSplit> planSplits(ScanSource.TextFiles source, TableStore store) {
-    return findFiles(source.pattern(), source.format(), store).stream()
+  /** Returns the format with which COPY reads all files of {@code pattern} alike. */
+  static TextFormat resolveFormat(
+      String pattern, TextFormat format, List<TableColumn> columns, StatementScope scope) {
+    return sampleFiles(scope.fileListings().findTextFiles(pattern, format), format, columns, scope)
+        .getFormat();
+  }
+
+  private static InputSampler sampleFiles(
+      List<BlobInfo> files,
+      TextFormat format,
+      List<TableColumn> declaredColumns,
+      StatementScope scope) {
+    InputSampler sampler = new InputSampler(format, declaredColumns);
+    if (files.size() == 1 && !declaredColumns.isEmpty()) {
+      return sampler;
+    }
+    for (BlobInfo file : files) {
+      if (!sampler.needsFile()) {
+        break;
+      } else if (file.sizeBytes() == 0) {
+        continue;
+      }
+      String path = file.location();
+      try (TextInput input =
+          new TextInput(
+              scope.services().context().blobStore(),
+              path,
+              file.contentVersion(),
+              path,
+              format.encoding())) {
+        sampler.addFile(input);
+      } catch (IOException | UncheckedIOException failure) {
+        throw new QueryException(
+            SqlState.IO_ERROR, "could not read '%s': %s".formatted(path, failure), failure);
+      }
+    }
+    return sampler;
+  }
+
+  static List<FileSplit> planSplits(ScanSource.TextFiles source, FileListings listings) {
+    return listings.findTextFiles(source.pattern(), source.format()).stream()
         .map(file ->
             new FileSplit(
                 file.location(),
@@ -88,10 +108,5 @@ final class TextFilePlanner {
                         source.pattern(), file.location(), source.partitionColumns()),
                     List.of())))
         .toList();
-  }
-
-  private static List<BlobInfo> findFiles(String pattern, TextFormat format, TableStore store) {
-    return store.findFiles(
-        pattern, format.kind() == TextFormat.Kind.JSON ? InputFormat.JSON : InputFormat.DELIMITED);
   }
 }

@@ -1,5 +1,9 @@
 package io.crossdock.plan.table;
 
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.math.BigDecimal;
+
 /**
  * The declared length of a character column, the precision of a time or timestamp column, or the
  * inferred scale of a NUMERIC column. It applies when a value is stored.
@@ -16,6 +20,16 @@ public record TypeModifier(String typeName, int value) {
 
   public boolean hasInferredScale() {
     return typeName.equals(INFERRED_SCALE);
+  }
+
+  /** Throws 22003 if the inferred scale would round {@code number}. */
+  public void checkScale(BigDecimal number) {
+    if (number.stripTrailingZeros().scale() > value) {
+      throw new QueryException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "%s has more than the %d fraction digits that CREATE TABLE AS inferred for its column; round the value, or declare the column as numeric"
+              .formatted(number.toPlainString(), value));
+    }
   }
 
   /** Parses the result of {@link #toString}. */

@@ -52,6 +52,15 @@ final class DateTimeParser {
     return parser.computeValue(defaultZone);
   }
 
+  static DataType findNarrowestType(String text) {
+    DateTimeParser parser = new DateTimeParser(text, DataType.TIMESTAMP);
+    parser.readTokens();
+    if (parser.zone != null) {
+      return DataType.TIMESTAMPTZ;
+    }
+    return parser.timeMicros > 0 ? DataType.TIMESTAMP : DataType.DATE;
+  }
+
   private void readTokens() {
     String input = text.strip().toLowerCase(Locale.ROOT);
     switch (input) {

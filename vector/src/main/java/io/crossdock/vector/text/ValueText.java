@@ -153,6 +153,14 @@ public final class ValueText {
     appendAnySpelling(new String(data, offset, length, StandardCharsets.UTF_8), zone, output);
   }
 
+  /**
+   * Returns the first of DATE, TIMESTAMP and TIMESTAMPTZ whose parser discards no field of {@code
+   * text} other than a time of midnight. Throws if a token is invalid, but does not check the date.
+   */
+  public static DataType findNarrowestDateType(String text) {
+    return DateTimeParser.findNarrowestType(text);
+  }
+
   /** Appends to a vector of physical type INT or LONG. The value must be in range. */
   public static void appendInteger(long value, FlatVector output) {
     if (output instanceof IntVector ints) {

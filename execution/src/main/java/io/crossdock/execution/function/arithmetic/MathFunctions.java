@@ -10,6 +10,7 @@ import static io.crossdock.execution.function.kernel.Trait.FLOATING_POINT_ONLY;
 import static io.crossdock.execution.function.kernel.Trait.INFALLIBLE;
 import static io.crossdock.execution.function.kernel.Trait.VOLATILE;
 
+import com.google.common.primitives.Ints;
 import io.crossdock.execution.function.cast.Casts;
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.CallSite;
@@ -19,6 +20,7 @@ import io.crossdock.execution.function.numeric.DecimalMath;
 import io.crossdock.execution.function.numeric.FixedPrecisionMath;
 import io.crossdock.execution.function.numeric.NumericErrors;
 import io.crossdock.plan.Expression;
+import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -55,12 +57,8 @@ public final class MathFunctions {
             "numeric, bigint -> numeric",
             (_, _) -> DataType.NUMERIC,
             mapRows(row -> {
-              if (row.getDecimal(0).stripTrailingZeros().scale() > row.getLong(1)) {
-                throw new QueryException(
-                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-                    "%s has more than the %d fraction digits that CREATE TABLE AS inferred for its column; round the value, or declare the column as numeric"
-                        .formatted(row.getDecimal(0).toPlainString(), row.getLong(1)));
-              }
+              TypeModifier.ofInferredScale(Ints.saturatedCast(row.getLong(1)))
+                  .checkScale(row.getDecimal(0));
               return row.getDecimal(0);
             }));
     table
