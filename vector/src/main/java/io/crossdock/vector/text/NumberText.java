@@ -17,7 +17,9 @@ public final class NumberText {
   /** The result of {@link #parseUnscaled} for a spelling that it does not handle. */
   public static final long NO_MATCH = Long.MIN_VALUE;
 
-  private static final int MAX_LENGTH = 2_000;
+  /** The length of the longest NUMERIC, with its sign and point. Tables store such text. */
+  private static final int MAX_LENGTH = DataType.MAX_PRECISION + 16_383 + 2;
+
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d++");
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?(\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?\\d{1,9})?");
