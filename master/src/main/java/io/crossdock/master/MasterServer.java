@@ -31,6 +31,7 @@ import io.crossdock.master.raft.RaftMetadataLog;
 import io.crossdock.master.session.MasterSessionFactory;
 import io.crossdock.master.session.ScramVerifier;
 import io.crossdock.master.session.SessionFactory;
+import io.crossdock.master.statement.CatalogUpgrade;
 import io.crossdock.master.statement.SnapshotExpirer;
 import io.crossdock.master.statement.StatementServices;
 import io.crossdock.master.statement.StreamService;
@@ -212,6 +213,7 @@ public final class MasterServer implements AutoCloseable {
         CLAIM_RETRY_DELAY,
         () -> {
           if (tryClaimWarehouse(warehouse)) {
+            new CatalogUpgrade(services).upgradeCatalog();
             warehouseClaim.close();
             masters.start();
             leases.start();

@@ -155,6 +155,23 @@ public record DataType(
         || fields.stream().anyMatch(field -> field.type().containsType(predicate));
   }
 
+  /**
+   * Returns this type with {@code replacement} for each occurrence of {@code target}, at any depth.
+   */
+  public DataType replaceType(DataType target, DataType replacement) {
+    return equals(target)
+        ? replacement
+        : new DataType(
+            kind,
+            precision,
+            scale,
+            fields.stream()
+                .map(
+                    field -> new Field(field.name(), field.type().replaceType(target, replacement)))
+                .toList(),
+            textVariant);
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof DataType type

@@ -24,6 +24,7 @@ import io.crossdock.execution.aggregate.sum.MomentsAccumulator;
 import io.crossdock.execution.aggregate.sum.ScaledMomentsAccumulator;
 import io.crossdock.execution.aggregate.sum.ScaledSumAccumulator;
 import io.crossdock.execution.aggregate.sum.SumAccumulator;
+import io.crossdock.execution.function.cast.ResultConverter;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
@@ -343,11 +344,18 @@ public final class AggregateRegistry {
   }
 
   static Accumulator createAccumulator(AggregateCall call, StateWords store) {
+    Binding binding = resolveBinding(call.name(), getTypes(call.arguments()));
     Accumulator accumulator =
-        resolveBinding(call.name(), getTypes(call.arguments()))
+        binding
             .factory()
             .apply(
                 new AggregateOptions(call.arguments(), call.sortKeys(), call.isDistinct(), store));
+    DataType resultType = binding.signature().resultType();
+    if (!resultType.equals(call.output().type())) {
+      accumulator =
+          new ConvertingAccumulator(
+              accumulator, new ResultConverter(resultType, call.output().type()));
+    }
     return call.isDistinct()
         ? new DistinctAccumulator(accumulator, getTypes(getInputs(call)))
         : accumulator;

@@ -7,6 +7,7 @@ import io.crossdock.execution.function.arithmetic.IntegerArithmetic;
 import io.crossdock.execution.function.arithmetic.MathFunctions;
 import io.crossdock.execution.function.array.ArrayFunctions;
 import io.crossdock.execution.function.cast.Casts;
+import io.crossdock.execution.function.cast.ResultConverter;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.execution.function.datetime.DateTimeArithmetic;
 import io.crossdock.execution.function.datetime.DateTimeFields;
@@ -18,6 +19,7 @@ import io.crossdock.execution.function.json.JsonFunctions;
 import io.crossdock.execution.function.json.JsonPathFunctions;
 import io.crossdock.execution.function.kernel.BoundKernel;
 import io.crossdock.execution.function.kernel.CallSite;
+import io.crossdock.execution.function.kernel.Kernel;
 import io.crossdock.execution.function.kernel.Trait;
 import io.crossdock.execution.function.regex.RegexFunctions;
 import io.crossdock.execution.function.string.LikePattern;
@@ -42,7 +44,14 @@ import java.util.TreeSet;
 public final class FunctionRegistry {
   private static final FunctionTable TABLE = createTable();
 
-  private record Resolution(FunctionTable.Overload overload, Signature.Match match) {}
+  private record Resolution(FunctionTable.Overload overload, Signature.Match match) {
+    DataType deriveResultType(List<Expression> arguments) {
+      FunctionTable.ResultRule rule = overload.rule();
+      return rule == null
+          ? overload.signature().getResultType(match)
+          : rule.deriveType(match.argumentTypes(), arguments);
+    }
+  }
 
   private FunctionRegistry() {}
 
@@ -96,13 +105,8 @@ public final class FunctionRegistry {
   /** Resolves a call, or fails with 42883. Literals can make the types more precise. */
   public static ResolvedFunction resolveFunction(String name, List<Expression> arguments) {
     Resolution resolution = resolveOverload(name, arguments);
-    List<DataType> types = resolution.match().argumentTypes();
-    FunctionTable.ResultRule rule = resolution.overload().rule();
     return new ResolvedFunction(
-        types,
-        rule == null
-            ? resolution.overload().signature().getResultType(resolution.match())
-            : rule.deriveType(types, arguments));
+        resolution.match().argumentTypes(), resolution.deriveResultType(arguments));
   }
 
   /** Resolves a call and casts its arguments. */
@@ -115,23 +119,56 @@ public final class FunctionRegistry {
     return new Expression.Call(name, List.copyOf(coerced), function.resultType());
   }
 
-  /** Creates the kernel of a call whose arguments have their resolved types. */
+  /**
+   * Creates the kernel of a call whose arguments have their resolved types. It returns the call's
+   * type, which in a stored plan can differ from the function's.
+   */
   public static BoundKernel bindKernel(Expression.Call call, EvaluationContext context) {
     Resolution resolution = resolveOverload(call.name(), call.arguments());
     List<DataType> types = resolution.match().argumentTypes();
     for (int i = 0; i < types.size(); i++) {
-      if (types.get(i).kind() != call.arguments().get(i).type().kind()) {
+      DataType type = call.arguments().get(i).type();
+      // The first release had no jsonb. Its kernels accept any JSON text, as they must for files.
+      if (types.get(i).kind() != type.kind() && !(types.get(i).isJson() && type.isJson())) {
         throw new IllegalArgumentException("%s requires argument types %s".formatted(call, types));
       }
     }
-    CallSite site = new CallSite(call.arguments(), call.type(), context);
     Set<Trait> traits = resolution.overload().traits();
     // A NULL row of an unconstrained NUMERIC has no bytes that a kernel could decode.
     return new BoundKernel(
-        resolution.overload().factory().createKernel(site),
+        createKernel(call, resolution, context),
         types.contains(DataType.NUMERIC)
             ? Sets.difference(traits, Set.of(Trait.DENSE)).immutableCopy()
             : traits);
+  }
+
+  private static Kernel createKernel(
+      Expression.Call call, Resolution resolution, EvaluationContext context) {
+    DataType resultType = deriveKernelType(call, resolution);
+    Kernel kernel =
+        resolution
+            .overload()
+            .factory()
+            .createKernel(new CallSite(call.arguments(), resultType, context));
+    if (resultType.equals(call.type())) {
+      return kernel;
+    }
+    ResultConverter converter = new ResultConverter(resultType, call.type());
+    return (arguments, rowCount, result) ->
+        converter.convertResults(
+            computed -> kernel.apply(arguments, rowCount, computed), rowCount, result);
+  }
+
+  private static DataType deriveKernelType(Expression.Call call, Resolution resolution) {
+    if (resolution.overload().traits().contains(Trait.CONVERSION)) {
+      return call.type();
+    }
+    DataType type = resolution.deriveResultType(call.arguments());
+    // An argument that became a literal after planning must not limit the digits of the result.
+    return call.type().isUnconstrainedNumeric() && !type.isUnconstrainedNumeric()
+        ? resolveTypes(call.name(), call.arguments().stream().map(Expression::type).toList())
+            .resultType()
+        : type;
   }
 
   static List<FunctionTable.Definition> getDefinitions() {

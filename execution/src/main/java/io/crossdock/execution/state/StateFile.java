@@ -21,6 +21,7 @@ final class StateFile {
 
   private final Segment segment;
   private final List<RowFile> rowFiles;
+  private final boolean hasStaleRows;
   private long runNumber;
   private StateKey firstKey;
   private int trimmedRowCount;
@@ -29,6 +30,7 @@ final class StateFile {
   StateFile(StateFileManifest manifest) {
     segment = manifest.segment();
     rowFiles = manifest.rowFiles().stream().map(RowFile::new).toList();
+    hasStaleRows = manifest.hasStaleRows();
     runNumber = manifest.runNumber();
     firstKey = manifest.firstKey();
     trimmedRowCount = manifest.trimmedRowCount();
@@ -57,6 +59,11 @@ final class StateFile {
 
   List<RowFile> getRowFiles() {
     return rowFiles;
+  }
+
+  /** Returns whether the restore must replace the file, so that no checkpoint contains it. */
+  boolean hasStaleRows() {
+    return hasStaleRows;
   }
 
   long getRunNumber() {

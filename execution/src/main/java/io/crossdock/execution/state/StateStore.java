@@ -74,7 +74,7 @@ final class StateStore implements AutoCloseable {
 
   /**
    * Restores a store, and adds the steps that take its share of the files that have keys of other
-   * key groups too.
+   * key groups too, and that replace stale rows.
    *
    * @param manifests those of all stores of the key group
    * @param projector null if the groups have no rows in the view
@@ -106,7 +106,8 @@ final class StateStore implements AutoCloseable {
     estimateFlushBytes();
     for (StateFile file : runs.listFiles()) {
       shared.cache().addRestoredFile(file);
-      if (!context.ownsHash(file.getSegment().minHash())
+      if (file.hasStaleRows()
+          || !context.ownsHash(file.getSegment().minHash())
           || !context.ownsHash(file.getSegment().maxHash())) {
         rewriter.addRewriteSteps(file);
       }

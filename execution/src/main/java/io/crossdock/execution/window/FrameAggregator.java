@@ -4,6 +4,7 @@ import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.aggregate.AggregateSignature;
 import io.crossdock.execution.aggregate.accumulator.Accumulator;
 import io.crossdock.execution.expression.Evaluator;
+import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.ColumnVector;
@@ -72,7 +73,9 @@ final class FrameAggregator implements WindowEvaluator {
     signature =
         AggregateRegistry.resolve(
             call.name(), call.arguments().stream().map(Expression::type).toList());
-    accumulator = AggregateRegistry.createAccumulator(call.name(), call.arguments());
+    accumulator =
+        AggregateRegistry.createAccumulator(
+            AggregateCall.of(call.output(), call.name(), call.arguments()));
     states = new RowBuffer(signature.stateTypes());
     result = FlatVector.create(call.output().type());
     sharedResult = new DictionaryVector(call.output().type());

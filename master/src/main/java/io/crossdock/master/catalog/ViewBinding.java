@@ -5,16 +5,19 @@ import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What the text of a view meant when the view was created. A view that was stored without a binding
- * sees the current columns of its relations, and its reader's time zone.
+ * What the text of a view meant when the view was created. A view of the first release gets its
+ * binding when a master starts and finds it valid. Until then it sees the current columns of its
+ * relations.
  *
- * @param timeZone the zone of the view's literals
+ * @param timeZone the zone of the view's literals; null for the reader's, because the first release
+ *     did not store it
  * @param operations the column list of CREATE VIEW, if it has one
  */
 public record ViewBinding(
-    String timeZone, List<ParsedQuery.Operation> operations, List<Input> inputs) {
+    @Nullable String timeZone, List<ParsedQuery.Operation> operations, List<Input> inputs) {
   /** The bindings by the id of their view. */
   public static final Keyspace<ViewBinding> KEYSPACE =
       new Keyspace<>("view_bindings", ViewBinding.class);

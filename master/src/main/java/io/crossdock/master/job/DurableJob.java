@@ -142,6 +142,25 @@ public record DurableJob(
         requireNonNull(schedule).getNextDueTime(dueTime), withNewRun(dueTime, false, now).runs());
   }
 
+  /**
+   * Returns this job with its schedule's zone as the setting TimeZone, which the first release
+   * omitted. A schedule without TIME ZONE has UTC, and keeps the setting.
+   */
+  public DurableJob withScheduleTimeZone() {
+    return schedule == null || schedule.timeZone().equals("UTC")
+        ? this
+        : new DurableJob(
+            jobId,
+            name,
+            userName,
+            sql,
+            settings.withValue("timezone", schedule.timeZone()),
+            createdAt,
+            schedule,
+            nextDueTime,
+            runs);
+  }
+
   DurableJob withRun(JobRun changed) {
     return withRuns(
         nextDueTime,

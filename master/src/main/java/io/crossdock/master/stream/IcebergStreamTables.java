@@ -13,6 +13,7 @@ import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -159,13 +160,28 @@ final class IcebergStreamTables implements StreamTables {
         outputId, bound, List.of(new Split.Series(0, ((ScanSource.Series) scan.source()).count())));
   }
 
-  /** Matches by name, because a table that was replaced has new field ids. */
+  private static TableColumn replaceJsonb(TableColumn column) {
+    return new TableColumn(
+        column.fieldId(),
+        column.name(),
+        column.type().replaceType(DataType.JSONB, DataType.JSON),
+        column.nullable(),
+        column.children().stream().map(IcebergStreamTables::replaceJsonb).toList());
+  }
+
+  /**
+   * Matches by name, because a table that was replaced has new field ids. A plan of the first
+   * release has json for jsonb, and reads the column's text as that.
+   */
   private static TableColumn findColumn(
       String outputId, String tableName, List<TableColumn> tableColumns, TableColumn expected) {
     return tableColumns.stream()
         .filter(column ->
-            column.name().equals(expected.name()) && column.type().equals(expected.type()))
+            column.name().equals(expected.name())
+                && (column.type().equals(expected.type())
+                    || replaceJsonb(column).type().equals(expected.type())))
         .findFirst()
+        .map(column -> column.type().equals(expected.type()) ? column : replaceJsonb(column))
         .orElseThrow(() ->
             new OutputFailedException(
                 outputId,

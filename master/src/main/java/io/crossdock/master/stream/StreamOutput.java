@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param sinkName null for a view, which has the name of its table
  * @param joinedTableIds the relation id of each joined table, by its name in the plan. It includes
  *     those of the earlier queries of a replaced sink
- * @param dependencies empty if the output was stored without them
+ * @param dependencies empty for an output of the first release, until {@link OutputUpgrade}
+ *     converts it
  * @param error the cause of the status FAILED
  */
 public record StreamOutput(

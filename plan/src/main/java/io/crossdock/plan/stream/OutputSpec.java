@@ -55,6 +55,19 @@ public record OutputSpec(
     return path.contains("/" + outputId + "-") && !path.contains(KEYED_DIRECTORY_SUFFIX + "/");
   }
 
+  public OutputSpec withPlan(StreamPlan newPlan) {
+    return new OutputSpec(
+        outputId,
+        jobId,
+        newPlan,
+        table,
+        errorTable,
+        stateDirectory,
+        keyGroupCount,
+        retentionMicros,
+        isCopyOnWrite);
+  }
+
   public OutputSpec withKeyGroupCount(int count) {
     return new OutputSpec(
         outputId,

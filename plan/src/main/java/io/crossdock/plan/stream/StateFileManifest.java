@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param trimmedRowCount the number of those rows
  * @param supersededRowCount the number of rows that a newer run is known to replace
  * @param rowFiles at most one per table
+ * @param hasStaleRows whether a restore must compute the rows again from the segment's states
  */
 public record StateFileManifest(
     Segment segment,
@@ -23,7 +24,39 @@ public record StateFileManifest(
     StateKey firstKey,
     int trimmedRowCount,
     int supersededRowCount,
-    List<RowFile> rowFiles) {
+    List<RowFile> rowFiles,
+    boolean hasStaleRows) {
+  public StateFileManifest(
+      Segment segment,
+      int keyGroupCount,
+      long runNumber,
+      StateKey firstKey,
+      int trimmedRowCount,
+      int supersededRowCount,
+      List<RowFile> rowFiles) {
+    this(
+        segment,
+        keyGroupCount,
+        runNumber,
+        firstKey,
+        trimmedRowCount,
+        supersededRowCount,
+        rowFiles,
+        false);
+  }
+
+  public StateFileManifest withStaleRows() {
+    return new StateFileManifest(
+        segment,
+        keyGroupCount,
+        runNumber,
+        firstKey,
+        trimmedRowCount,
+        supersededRowCount,
+        rowFiles,
+        true);
+  }
+
   /**
    * The properties that never change.
    *

@@ -80,16 +80,7 @@ public final class StoredNumerics {
   }
 
   private static DataType convertType(DataType type, DataType numberType) {
-    return type.isUnconstrainedNumeric()
-        ? numberType
-        : new DataType(
-            type.kind(),
-            type.precision(),
-            type.scale(),
-            type.fields().stream()
-                .map(field ->
-                    new DataType.Field(field.name(), convertType(field.type(), numberType)))
-                .toList());
+    return type.replaceType(DataType.NUMERIC, numberType);
   }
 
   private static FlatVector convertVector(ColumnVector input, int rowCount, DataType numberType) {

@@ -13,6 +13,7 @@ import io.crossdock.vector.Int128Vector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -34,6 +35,13 @@ public final class MomentsAccumulator extends CompositeAccumulator {
   /** The sums of x and x², and for two arguments those of y, y² and xy. */
   private final BinnedSumAccumulator[] sums;
 
+  /**
+   * The sums that the result depends on, in the order of {@link #sums}. A statistic of one of two
+   * arguments reads only that argument's sums, because a stored state of the first release has
+   * both.
+   */
+  private final BinnedSumAccumulator[] resultSums;
+
   private final NonNullRows rows = new NonNullRows();
 
   /** One argument can be of any number type; two, which are (y, x), are DOUBLE. */
@@ -53,7 +61,13 @@ public final class MomentsAccumulator extends CompositeAccumulator {
     for (int i = 0; i < sums.length; i++) {
       sums[i] = addPart(new BinnedSumAccumulator(BIN_COUNT), BIN_COUNT + 1);
     }
-    estimator = new MomentEstimator(name, sums);
+    if (statistic instanceof Moments.MarginalStatistic marginal) {
+      int start = marginal.argumentIndex() == 0 ? 2 : 0;
+      resultSums = Arrays.copyOfRange(sums, start, start + 2);
+    } else {
+      resultSums = sums;
+    }
+    estimator = new MomentEstimator(name, resultSums);
   }
 
   public static List<DataType> getStateTypes(int argumentCount) {
@@ -127,7 +141,8 @@ public final class MomentsAccumulator extends CompositeAccumulator {
     results.clear();
     for (int i = 0; i < count; i++) {
       int groupId = groupIds[i];
-      if (!sums[0].isFinite(groupId) || (sums.length > 2 && !sums[2].isFinite(groupId))) {
+      if (!resultSums[0].isFinite(groupId)
+          || (resultSums.length > 2 && !resultSums[2].isFinite(groupId))) {
         appendNonFinite(groupId, (DoubleVector) results);
         continue;
       }
@@ -160,7 +175,7 @@ public final class MomentsAccumulator extends CompositeAccumulator {
     long rowCount = counts.getCount(groupId);
     BigDecimal one = BigDecimal.ONE;
     if (statistic instanceof Moments.MarginalStatistic marginal && marginal.isAverage()) {
-      sums[0].appendAverage(groupId, rowCount, results);
+      resultSums[0].appendAverage(groupId, rowCount, results);
     } else if (statistic.computeValue(
             new Moments(BigDecimal.valueOf(rowCount), one, one, one, one, one, false))
         == null) {
@@ -173,10 +188,10 @@ public final class MomentsAccumulator extends CompositeAccumulator {
   private Moments readMoments(int groupId, boolean isNumeric) {
     BigDecimal[] totals = new BigDecimal[getSumCount(2)];
     for (int i = 0; i < totals.length; i++) {
-      if (i < sums.length && !sums[i].isFinite(groupId)) {
+      if (i < resultSums.length && !resultSums[i].isFinite(groupId)) {
         throw Decimals.createOverflow(DataType.DOUBLE);
       }
-      totals[i] = i < sums.length ? sums[i].getTotal(groupId) : BigDecimal.ZERO;
+      totals[i] = i < resultSums.length ? resultSums[i].getTotal(groupId) : BigDecimal.ZERO;
     }
     BigDecimal count = BigDecimal.valueOf(counts.getCount(groupId));
     return new Moments(

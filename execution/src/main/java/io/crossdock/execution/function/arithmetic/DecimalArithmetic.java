@@ -7,6 +7,7 @@ import static io.crossdock.execution.function.kernel.Kernels.createDivisionByZer
 import static io.crossdock.execution.function.kernel.Kernels.getLongs;
 import static io.crossdock.execution.function.kernel.Kernels.mapRows;
 import static io.crossdock.execution.function.kernel.Kernels.resetLongs;
+import static io.crossdock.execution.function.kernel.Trait.CONVERSION;
 import static io.crossdock.execution.function.kernel.Trait.DENSE;
 import static io.crossdock.execution.function.kernel.Trait.INFALLIBLE;
 import static io.crossdock.vector.Decimals.getHigh;
@@ -85,7 +86,7 @@ public final class DecimalArithmetic {
         .define(
             "widen_for_comparison",
             "Internal: converts to the common type of a comparison, and saturates a value that does not fit.")
-        .add("numeric -> numeric", _ -> DecimalArithmetic::widenSaturating, INFALLIBLE);
+        .add("numeric -> numeric", _ -> DecimalArithmetic::widenSaturating, INFALLIBLE, CONVERSION);
     table
         .define("div", "Integer quotient, truncated toward zero.")
         .add(

@@ -11,6 +11,8 @@ public enum Trait {
   DENSE,
   /** The function is not strict: its kernel sees NULL inputs. */
   ACCEPTS_NULL,
+  /** The kernel converts to the call's type, which the arguments do not determine. */
+  CONVERSION,
   /** Equal inputs can give different results. */
   VOLATILE,
   /** The overload is not chosen for an integer or NUMERIC in place of a floating-point argument. */

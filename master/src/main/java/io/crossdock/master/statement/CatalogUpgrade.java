@@ -1,0 +1,135 @@
+package io.crossdock.master.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.Role;
+import io.crossdock.master.catalog.ViewBinding;
+import io.crossdock.master.job.DurableJob;
+import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.metadata.MetadataView;
+import io.crossdock.master.session.SessionSettings;
+import io.crossdock.master.stream.OutputUpgrade;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.api.SqlParser;
+import io.crossdock.sql.api.SqlPlanner;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Converts the views, jobs and stream outputs that the first release stored. Each object takes one
+ * log entry and is converted once, so every master runs the upgrade when it starts.
+ */
+public final class CatalogUpgrade {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogUpgrade.class);
+
+  private final StatementServices services;
+
+  public CatalogUpgrade(StatementServices services) {
+    this.services = services;
+  }
+
+  /** Blocks. Call it before the master adopts a job or accepts a session. */
+  public void upgradeCatalog() {
+    MetadataLog log = services.context().log();
+    MetadataSnapshot snapshot = log.readSnapshot();
+    snapshot
+        .list(Relations.KEYSPACE)
+        .forEach((key, relation) -> {
+          if (isUnboundView(snapshot, relation)) {
+            log.update(transaction ->
+                transaction
+                    .get(Relations.KEYSPACE, key)
+                    .filter(view -> isUnboundView(transaction, view))
+                    .ifPresent(view -> bindView(transaction, view)));
+          }
+        });
+    snapshot
+        .list(DurableJob.KEYSPACE)
+        .forEach((name, job) -> {
+          if (!job.withScheduleTimeZone().equals(job)) {
+            log.update(transaction ->
+                transaction
+                    .get(DurableJob.KEYSPACE, name)
+                    .ifPresent(current ->
+                        transaction.put(
+                            DurableJob.KEYSPACE, name, current.withScheduleTimeZone())));
+          }
+        });
+    new OutputUpgrade(this::listInputs).upgradeOutputs(log);
+  }
+
+  private static boolean isUnboundView(MetadataView metadata, Relation relation) {
+    return relation.kind() == Relation.Kind.VIEW
+        && metadata.get(ViewBinding.KEYSPACE, relation.id()).isEmpty();
+  }
+
+  private void bindView(MetadataTransaction transaction, Relation view) {
+    try {
+      ViewBinding binding =
+          ViewDependencies.resolveView(
+                  new ParsedQuery(requireNonNull(view.definitionSql())),
+                  createScope(
+                      transaction,
+                      SessionSettings.DEFAULTS
+                          .withValue("search_path", requireNonNull(view.searchPath()))
+                          .getSearchPath(view.ownerName())))
+              .binding();
+      transaction.put(
+          ViewBinding.KEYSPACE, view.id(), new ViewBinding(null, List.of(), binding.inputs()));
+    } catch (RuntimeException e) {
+      // One invalid view or unreadable table must not keep the master from starting.
+      LOGGER.warn(
+          "View {} is invalid and stays unbound: {}", view.getQualifiedName(), e.toString());
+    }
+  }
+
+  private List<ViewBinding.Input> listInputs(
+      MetadataTransaction transaction, String createSql, List<String> searchPath) {
+    StatementScope scope =
+        createScope(transaction, searchPath).withPlanEvaluator(PlanEvaluator.DESCRIBING);
+    CatalogResolver resolver = new CatalogResolver(scope);
+    try {
+      Statement statement = SqlParser.parseStatements(createSql).getFirst().statement();
+      new SqlPlanner(resolver, scope.getEvaluationContext(), new IdAllocator())
+          .planQuery(
+              statement instanceof Statement.CreateSink sink
+                  ? sink.query()
+                  : ((Statement.CreateMaterializedView) statement).query(),
+              List.of());
+    } catch (RuntimeException e) {
+      LOGGER.debug("A stream's query is invalid with search_path {}", searchPath, e);
+    }
+    return resolver.getResolvedInputs();
+  }
+
+  /** Returns a superuser's scope, because what a name refers to does not depend on privileges. */
+  private StatementScope createScope(MetadataTransaction transaction, List<String> searchPath) {
+    Role superuser =
+        transaction.list(Role.KEYSPACE).values().stream()
+            .filter(Role::isSuperuser)
+            .findFirst()
+            .orElseThrow();
+    String quotedPath =
+        searchPath.stream()
+            .map(name -> '"' + name.replace("\"", "\"\"") + '"')
+            .collect(Collectors.joining(", "));
+    Instant now = Instant.now();
+    return new StatementScope(
+        services,
+        transaction,
+        superuser.name(),
+        SessionSettings.DEFAULTS.withValue("search_path", quotedPath),
+        now,
+        now,
+        _ -> {});
+  }
+}
