@@ -1,16 +1,11 @@
 package io.crossdock.faulttests.stream;
 
+import static io.crossdock.faulttests.stream.ReleaseArchives.checkArchive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crossdock.bench.cluster.CommandResult;
-import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.faulttests.TestCluster;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -19,14 +14,10 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.function.ThrowingConsumer;
 
 /** Opens the cluster directories that the scripts in {@code formats} wrote with the releases. */
 @Timeout(900)
 class StoredFormatTest {
-  /** The stored metadata has absolute paths, and all archives have the same fixed ports. */
-  private static final Path LOCK_FILE = Path.of("/tmp/crossdock-format-1.lock");
-
   /** The events of the archive, and those that the test sends, which also update old windows. */
   private static final String CREATE_EVENTS =
       """
@@ -63,25 +54,6 @@ class StoredFormatTest {
           checkFailedBackfill(fixture);
           checkStoppedStreams(fixture);
         });
-  }
-
-  private static void checkArchive(String version, ThrowingConsumer<StreamFixture> check)
-      throws Throwable {
-    Path directory = Path.of("/tmp/crossdock-format-" + version);
-    try (FileChannel lockChannel =
-        FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      lockChannel.lock();
-      LocalCluster.deleteDirectory(directory);
-      CommandResult.readOutput(
-          List.of(
-              "tar",
-              "--extract",
-              "--file=src/test/resources/formats/version-%s.tar.gz".formatted(version),
-              "--directory=" + Files.createDirectories(directory)));
-      try (StreamFixture fixture = new StreamFixture(TestCluster.startIn(directory, List.of()))) {
-        check.accept(fixture);
-      }
-    }
   }
 
   private static void checkCatalog(StreamFixture fixture) throws SQLException {
