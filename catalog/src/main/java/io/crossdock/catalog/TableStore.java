@@ -8,16 +8,21 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.BlobStores;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.jspecify.annotations.Nullable;
@@ -188,6 +193,29 @@ public final class TableStore implements ScanPlanner {
         || (earlierLocation != null
             && location != null
             && loadTable(location).getHistory().hasSameContentAs(earlierLocation));
+  }
+
+  /**
+   * Throws 58030 unless this process sees the local files that {@code change} adds. A worker on
+   * which the warehouse is not mounted writes them to its own disk.
+   */
+  public void checkFilesVisible(TableChange change) {
+    Stream.concat(
+            change.addedFiles().stream().map(WrittenFile::path),
+            change.deletionVectors().stream().map(vector -> vector.location().path()))
+        .filter(location -> !BlobStores.isRemote(location))
+        .forEach(location -> {
+          try {
+            var _ =
+                blobStore.findInfo(location).orElseThrow(() -> new NoSuchFileException(location));
+          } catch (IOException failure) {
+            throw new QueryException(
+                SqlState.IO_ERROR,
+                "the master cannot find a file that a worker has written; check that every node has mounted the warehouse: "
+                    + failure,
+                failure);
+          }
+        });
   }
 
   private VersionWriter startVersion(String baseLocation) {

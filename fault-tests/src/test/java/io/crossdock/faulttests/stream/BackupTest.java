@@ -1,11 +1,14 @@
 package io.crossdock.faulttests.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crossdock.bench.cluster.ClusterNode;
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
+import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +77,25 @@ class BackupTest {
       assertThat(fixture.queryRows("SELECT rolname FROM pg_roles")).contains("ana");
       assertThat(fixture.queryRows("SELECT name FROM system.jobs")).contains("yearly");
       assertThat(fixture.queryRows("SELECT name FROM system.tables")).doesNotContain("later");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the copy has started")
+  void keepsTheOriginalsTablesIfACopyStartsFirst(@TempDir Path backupDirectory) throws Exception {
+    try (TestCluster cluster = TestCluster.start("copy", "--masters=1", "--workers=1")) {
+      Path clusterDirectory = cluster.getCommands().getDirectory();
+      Path archive = backupDirectory.resolve("copy.tar");
+      cluster.executeSql("CREATE TABLE routes AS SELECT 7 AS id");
+      cluster.killNode("master-1");
+      runTar("--create", archive, clusterDirectory, List.of("nodes/master-1"));
+      Files.move(
+          clusterDirectory.resolve("nodes/master-1"), clusterDirectory.resolve("nodes/original"));
+      runTar("--extract", archive, clusterDirectory, List.of("nodes/master-1"));
+
+      assertThat(catchThrowable(() -> cluster.startNodes("master-1")))
+          .withFailMessage("the copy has started, and can drop the original's tables")
+          .isNotNull();
     }
   }
 

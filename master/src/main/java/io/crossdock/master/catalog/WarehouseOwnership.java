@@ -1,31 +1,53 @@
 package io.crossdock.master.catalog;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.FileLocations;
 import io.crossdock.master.MasterConfig;
+import io.crossdock.master.cluster.PeriodicTask;
 import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.vector.QueryException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a copy of a cluster, and any other cluster, from writing and deleting in its warehouse.
  * Each master stores a claim there when it starts, and stops if it contradicts the existing claims.
- * A restore replaces the claims together with the log, so it passes.
+ * The leader renews its claim, which makes every earlier copy of the log contradict it. A restore
+ * replaces the claims together with the log, so it passes.
  */
-public final class WarehouseOwnership {
+public final class WarehouseOwnership implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarehouseOwnership.class);
   static final Keyspace<ClusterId> KEYSPACE = new Keyspace<>("cluster", ClusterId.class);
+  static final Keyspace<Generation> GENERATIONS =
+      new Keyspace<>("claim_generation", Generation.class);
   private static final String ID_KEY = "id";
   private static final String CLAIM_SUFFIX = ".claim";
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** How often a master gives another one with TRUST_LOCAL_LOG time to accept an older log. */
+  private static final int OLDER_LOG_RETRY_COUNT = 10;
 
   /** The warehouse is not this master's. Trying again does not help. */
   public static final class ForeignWarehouseException extends IOException {
@@ -36,20 +58,55 @@ public final class WarehouseOwnership {
 
   record ClusterId(String value) {}
 
-  /** Where a master last started, and the index that its cluster's log had reached then. */
+  /**
+   * Counts the claims and renewals of all masters. Unlike the log index, it does not advance with
+   * the elections of a copy that is refused.
+   *
+   * @param hasMarker whether the warehouse is known to have the marker file
+   */
+  record Generation(long value, boolean hasMarker) {}
+
+  /**
+   * Where a master last started, and the index that its cluster's log had reached then.
+   *
+   * @param generation that of the last renewal; 0 in the claims of earlier releases
+   */
   record Claim(
-      ClusterId clusterId, String masterName, String host, String dataDirectory, long logIndex) {}
+      ClusterId clusterId,
+      String masterName,
+      String host,
+      String dataDirectory,
+      long logIndex,
+      long generation) {
+    Claim withGeneration(long value) {
+      return new Claim(clusterId, masterName, host, dataDirectory, logIndex, value);
+    }
+  }
 
   private final MasterConfig config;
   private final MetadataLog log;
   private final BlobStore blobStore;
   private final String claimDirectory;
+  private final String ownClaimLocation;
+
+  /** An empty file that stays when an operator deletes a claim. */
+  private final String markerLocation;
+
+  private final PeriodicTask renewal = new PeriodicTask();
+
+  /** Held during the write of a renewal, and permanently after {@link #close}. */
+  private final Semaphore writePermit = new Semaphore(1);
+
+  private volatile @Nullable Claim ownClaim;
+  private int olderLogAttemptCount;
 
   public WarehouseOwnership(MasterConfig config, MetadataLog log, BlobStore blobStore) {
     this.config = config;
     this.log = log;
     this.blobStore = blobStore;
     claimDirectory = config.resolveInWarehouse("_owner");
+    ownClaimLocation = claimDirectory + "/" + config.name() + CLAIM_SUFFIX;
+    markerLocation = claimDirectory + "/warehouse";
   }
 
   /**
@@ -63,6 +120,9 @@ public final class WarehouseOwnership {
     String host = config.getLocalAddress().host();
     String dataDirectory = config.dataDirectory().toRealPath().toString();
     checkLocation(snapshot);
+    if (claims.isEmpty()) {
+      checkContents(snapshot);
+    }
     for (Map.Entry<String, Claim> entry : claims.entrySet()) {
       Claim claim = entry.getValue();
       if (!snapshot.get(KEYSPACE, ID_KEY).equals(Optional.of(claim.clusterId()))) {
@@ -80,21 +140,107 @@ public final class WarehouseOwnership {
             entry.getKey());
       }
     }
+    long claimedGeneration = claims.values().stream().mapToLong(Claim::generation).max().orElse(0);
+    checkGeneration(getGeneration(snapshot).value(), claimedGeneration);
+
     // The write advances the log index beyond that of every earlier backup.
-    ClusterId clusterId =
+    long generation =
         log.updateAndGet(transaction -> {
-          ClusterId id =
+          transaction.put(
+              KEYSPACE,
+              ID_KEY,
               transaction
                   .get(KEYSPACE, ID_KEY)
-                  .orElseGet(() -> new ClusterId(UUID.randomUUID().toString()));
-          transaction.put(KEYSPACE, ID_KEY, id);
-          return id;
+                  .orElseGet(() -> new ClusterId(UUID.randomUUID().toString())));
+          return advanceGeneration(transaction, claimedGeneration, false);
         });
-    blobStore.writeAll(
-        claimDirectory + "/" + config.name() + CLAIM_SUFFIX,
-        RecordCodec.encode(
-            new Claim(
-                clusterId, config.name(), host, dataDirectory, log.getLocalSnapshot().getIndex())));
+    ClusterId clusterId = log.getLocalSnapshot().get(KEYSPACE, ID_KEY).orElseThrow();
+    Claim claim =
+        new Claim(
+            clusterId,
+            config.name(),
+            host,
+            dataDirectory,
+            log.getLocalSnapshot().getIndex(),
+            generation);
+    blobStore.writeAll(markerLocation, new byte[0]);
+    blobStore.replaceAll(ownClaimLocation, RecordCodec.encode(claim));
+    ownClaim = claim;
+  }
+
+  /** Requires that {@link #claimWarehouse} has succeeded. */
+  public void startRenewal() {
+    renewal.start("warehouse-claim-renewal", RENEWAL_INTERVAL, this::renewClaim);
+  }
+
+  void renewClaim() {
+    try {
+      // A claim below an empty mount point would make the next start accept that directory.
+      if (log.isLeader() && blobStore.findInfo(markerLocation).isPresent()) {
+        Claim claim =
+            requireNonNull(ownClaim)
+                .withGeneration(
+                    log.updateAndGet(transaction -> advanceGeneration(transaction, 0, true)));
+        if (writePermit.tryAcquire()) {
+          try {
+            blobStore.writeAll(ownClaimLocation, RecordCodec.encode(claim));
+          } finally {
+            writePermit.release();
+          }
+        }
+      }
+    } catch (IOException | QueryException e) {
+      LOGGER.warn(
+          "The renewal of {} failed and will be repeated: {}", ownClaimLocation, e.getMessage());
+    }
+  }
+
+  private static Generation getGeneration(MetadataView view) {
+    return view.get(GENERATIONS, ID_KEY).orElse(new Generation(0, false));
+  }
+
+  /**
+   * Returns a new generation, which exceeds {@code minimum}. It is logged before a claim has it.
+   */
+  private static long advanceGeneration(
+      MetadataTransaction transaction, long minimum, boolean hasMarker) {
+    Generation previous = getGeneration(transaction);
+    long value = Math.max(previous.value(), minimum) + 1;
+    transaction.put(GENERATIONS, ID_KEY, new Generation(value, hasMarker || previous.hasMarker()));
+    return value;
+  }
+
+  private void checkGeneration(long loggedGeneration, long claimedGeneration) throws IOException {
+    if (claimedGeneration > loggedGeneration
+        && config.startupMode() != MasterConfig.StartupMode.TRUST_LOCAL_LOG) {
+      String reason =
+          "it has been claimed %d times, but this log records %d and is an older copy"
+              .formatted(claimedGeneration, loggedGeneration);
+      throw config.masters().size() > 1 && olderLogAttemptCount++ < OLDER_LOG_RETRY_COUNT
+          ? new IOException(reason)
+          : createRefusal(reason, claimDirectory);
+    }
+  }
+
+  /** The mount point of a file system that is not mounted has the right path, but no files. */
+  private void checkContents(MetadataSnapshot snapshot) throws IOException {
+    List<String> metadataLocations =
+        snapshot.list(Relations.KEYSPACE).values().stream()
+            .map(Relation::metadataLocation)
+            .filter(Objects::nonNull)
+            .toList();
+    if (metadataLocations.isEmpty() && !getGeneration(snapshot).hasMarker()) {
+      return;
+    }
+    // The marker is last, because a master that has started meanwhile can replace the other files.
+    for (String location : Iterables.concat(metadataLocations, List.of(markerLocation))) {
+      if (blobStore.findInfo(location).isPresent()) {
+        return;
+      }
+    }
+    throw new ForeignWarehouseException(
+        "master %s cannot use the warehouse %s: it has none of this cluster's tables and claims. Check that it is mounted or restored. If its files are lost, create the empty file %s and start again"
+            .formatted(config.name(), config.warehouseLocation(), markerLocation));
   }
 
   private Map<String, Claim> readClaims() throws IOException {
@@ -131,5 +277,12 @@ public final class WarehouseOwnership {
     return new ForeignWarehouseException(
         "master %s cannot use the warehouse %s: %s. If that owner will never run again, delete %s and start again"
             .formatted(config.name(), config.warehouseLocation(), reason, claimLocation));
+  }
+
+  /** Stops the renewals, and waits a limited time for one that is writing to the warehouse. */
+  @Override
+  public void close() {
+    renewal.close();
+    var _ = Uninterruptibles.tryAcquireUninterruptibly(writePermit, CLOSE_TIMEOUT);
   }
 }

@@ -109,6 +109,9 @@ final class TableCommit {
   }
 
   private Prepared prepareVersion(Relation table, @Nullable CommittedVersion committed) {
+    if (edit instanceof TableEdit.WriteFiles write) {
+      tableStore.checkFilesVisible(write.change());
+    }
     String baseLocation = requireNonNull(table.metadataLocation());
     TableStore.PreparedVersion version =
         tableStore.prepareEdit(

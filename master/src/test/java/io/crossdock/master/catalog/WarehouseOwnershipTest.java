@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.master.MasterConfig;
 import io.crossdock.master.metadata.InMemoryMetadataLog;
+import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobStores;
+import io.crossdock.storage.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +63,109 @@ class WarehouseOwnershipTest {
         .hasMessageContaining("older copy");
   }
 
-  private void claimWarehouse(MetadataLog masterLog, String host, String dataDirectoryName)
+  /** Returns a log with the same index and the same entries of {@link WarehouseOwnership}. */
+  private MetadataLog copyLog() {
+    MetadataLog copy = new InMemoryMetadataLog();
+    while (copy.readSnapshot().getIndex() < log.readSnapshot().getIndex()) {
+      copy.update(transaction -> {
+        copyEntries(WarehouseOwnership.KEYSPACE, transaction);
+        copyEntries(WarehouseOwnership.GENERATIONS, transaction);
+      });
+    }
+    return copy;
+  }
+
+  private <V> void copyEntries(Keyspace<V> keyspace, MetadataTransaction transaction) {
+    log.readSnapshot()
+        .list(keyspace)
+        .forEach((key, value) -> transaction.put(keyspace, key, value));
+  }
+
+  @Test
+  void refusesAnOlderLogWhoseIndexElectionsHaveAdvanced() throws IOException {
+    MetadataLog copy = copyLog();
+    claimWarehouse(log, HOST, "original");
+    for (int i = 0; i < 10; i++) {
+      copy.update(transaction -> transaction.remove(Garbage.KEYSPACE, "none"));
+    }
+    assertThatThrownBy(() -> claimWarehouse(copy, HOST, "original"))
+        .isInstanceOf(WarehouseOwnership.ForeignWarehouseException.class)
+        .hasMessageContaining("older copy");
+  }
+
+  @Test
+  void refusesAWarehouseWithoutClaimsAndTables() throws IOException {
+    Path warehouse = directory.resolve("warehouse");
+    Path metadataFile =
+        Files.createFile(
+            Files.createDirectories(warehouse.resolve("t/metadata")).resolve("0.json"));
+    log.update(transaction ->
+        Relations.putRelation(
+            transaction,
+            new Relation(
+                "t",
+                "public",
+                "t",
+                Relation.Kind.TABLE,
+                "admin",
+                warehouse + "/t",
+                metadataFile.toString(),
+                null,
+                null)));
+
+    Path unmounted = Files.move(warehouse, directory.resolve("unmounted"));
+    assertThatThrownBy(() -> claimWarehouse(log, HOST, "original"))
+        .isInstanceOf(WarehouseOwnership.ForeignWarehouseException.class)
+        .hasMessageContaining("mounted");
+    assertThat(warehouse).doesNotExist();
+
+    Files.move(unmounted, warehouse);
+    LocalFiles.deleteRecursively(warehouse.resolve("_owner"));
+    claimWarehouse(log, HOST, "original");
+  }
+
+  @Test
+  void refusesACopyOfARunningCluster() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    MetadataLog copy = copyLog();
+    original.renewClaim();
+    assertThatThrownBy(() -> claimWarehouse(copy, HOST, "original"))
+        .hasMessageContaining("older copy");
+    claimWarehouse(log, HOST, "original");
+  }
+
+  @Test
+  void acceptsATrustedLogThatLacksRenewals() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    MetadataLog survivor = copyLog();
+    original.renewClaim();
+    original.renewClaim();
+    claimWarehouse(survivor, HOST, "original", MasterConfig.StartupMode.TRUST_LOCAL_LOG);
+    claimWarehouse(survivor, HOST, "original");
+    assertThatThrownBy(() -> claimWarehouse(log, HOST, "original"))
+        .hasMessageContaining("older copy");
+  }
+
+  @Test
+  void refusesAnEmptyWarehouseOfAClusterWithoutTablesUntilItIsMarked() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    original.renewClaim();
+    LocalFiles.deleteRecursively(directory.resolve("warehouse"));
+    original.renewClaim();
+    assertThatThrownBy(() -> claimWarehouse(log, HOST, "original")).hasMessageContaining("mounted");
+
+    Files.createFile(
+        Files.createDirectories(directory.resolve("warehouse/_owner")).resolve("warehouse"));
+    claimWarehouse(log, HOST, "original");
+  }
+
+  private WarehouseOwnership claimWarehouse(
+      MetadataLog masterLog, String host, String dataDirectoryName) throws IOException {
+    return claimWarehouse(masterLog, host, dataDirectoryName, MasterConfig.StartupMode.JOIN);
+  }
+
+  private WarehouseOwnership claimWarehouse(
+      MetadataLog masterLog, String host, String dataDirectoryName, MasterConfig.StartupMode mode)
       throws IOException {
     MasterConfig config =
         new MasterConfig(
@@ -72,8 +177,11 @@ class WarehouseOwnershipTest {
             "test-secret",
             "admin",
             "test-password",
-            MasterConfig.StartupMode.JOIN,
+            mode,
             MasterConfig.AdmissionLimits.DEFAULT);
-    new WarehouseOwnership(config, masterLog, BlobStores.create(null)).claimWarehouse();
+    WarehouseOwnership ownership =
+        new WarehouseOwnership(config, masterLog, BlobStores.create(null));
+    ownership.claimWarehouse();
+    return ownership;
   }
 }

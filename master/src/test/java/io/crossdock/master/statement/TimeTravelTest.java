@@ -180,6 +180,20 @@ class TimeTravelTest {
     runSql("DROP TABLE damaged");
   }
 
+  @Test
+  void commitsNoVersionWithAFileThatTheMasterDoesNotSee() throws IOException {
+    runSql("CREATE TABLE t (id int)");
+    for (Path file : writeFiles(".parquet", "BEGIN; INSERT INTO t SELECT generate_series(1, 2)")) {
+      Files.delete(file);
+    }
+    // The concurrent write makes the commit prepare its version again.
+    try (Session other = cluster.openSession("master-1")) {
+      InProcessCluster.runSql(other, "INSERT INTO t VALUES (3)");
+    }
+    assertSqlState(session, "COMMIT", "58030");
+    assertThat(readRows("")).containsExactly("3");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void retainsEveryCommitOfRandomTransactions(int seed) {
