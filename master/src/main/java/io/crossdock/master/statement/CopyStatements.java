@@ -149,7 +149,8 @@ final class CopyStatements {
         return rowCount;
       }
       Procedures.checkOutsideWarehouse(copy.path(), scope);
-      try (BlobWriter writer = scope.services().context().blobStore().createWriter(copy.path());
+      try (BlobWriter writer =
+              scope.services().context().blobStore().createReplacingWriter(copy.path());
           GZIPOutputStream gzip =
               TextInput.hasGzipSuffix(copy.path())
                   ? new GZIPOutputStream(writer, BUFFER_BYTES)
