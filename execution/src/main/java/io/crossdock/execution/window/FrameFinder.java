@@ -2,6 +2,7 @@ package io.crossdock.execution.window;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import io.crossdock.execution.expression.ConstantFolder;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
@@ -20,8 +21,16 @@ final class FrameFinder {
   static final int FRAME_LENGTH = 6;
 
   @FunctionalInterface
-  private interface BoundFinder {
+  interface BoundFinder {
     int findBound(int row);
+
+    /**
+     * Returns positions whose minimum is at most the bound of any row from {@code row} on, and
+     * whose maximum is at least that of any row up to it.
+     */
+    default IntStream findExtremeBounds(int row) {
+      return IntStream.of(findBound(row));
+    }
   }
 
   private final Partitions partitions;
@@ -70,11 +79,12 @@ final class FrameFinder {
   IntStream findBoundaries(int row, boolean omitsUnbounded) {
     boolean usesPeers =
         exclusion == WindowCall.Exclusion.GROUP || exclusion == WindowCall.Exclusion.TIES;
-    return IntStream.of(
-        omitsUnbounded && isStartUnbounded ? row : startFinder.findBound(row),
-        omitsUnbounded && isEndUnbounded ? row : endFinder.findBound(row),
-        usesPeers ? partitions.getPeerStart(row) : row,
-        usesPeers ? partitions.getPeerEnd(row) : row + 1);
+    return Streams.concat(
+        omitsUnbounded && isStartUnbounded ? IntStream.of(row) : startFinder.findExtremeBounds(row),
+        omitsUnbounded && isEndUnbounded ? IntStream.of(row) : endFinder.findExtremeBounds(row),
+        IntStream.of(
+            usesPeers ? partitions.getPeerStart(row) : row,
+            usesPeers ? partitions.getPeerEnd(row) : row + 1));
   }
 
   /** Writes the ascending ranges of {@code row} to {@code ranges} at {@code offset}. */
@@ -119,8 +129,7 @@ final class FrameFinder {
         checkOffset(offset, isEnd);
         boolean isPreceding = bound.kind() == WindowCall.BoundKind.PRECEDING;
         if (mode == WindowCall.FrameMode.RANGE) {
-          RangeBound range = new RangeBound(node, offset, isPreceding, isEnd, context);
-          yield row -> range.findBound(partitions, row);
+          yield new RangeBound(node, partitions, offset, isPreceding, isEnd, context);
         }
         long magnitude =
             Math.min(((ScalarValue.LongValue) offset.value()).value(), Integer.MAX_VALUE);

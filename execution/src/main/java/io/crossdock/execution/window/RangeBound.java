@@ -2,6 +2,7 @@ package io.crossdock.execution.window;
 
 import static io.crossdock.vector.text.Dates.MICROS_PER_DAY;
 
+import com.google.common.math.LongMath;
 import io.crossdock.execution.function.datetime.DateTimeArithmetic;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.EvaluationContext;
@@ -20,25 +21,31 @@ import io.crossdock.vector.text.TimeZones;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Finds a {@code RANGE} bound with an offset by binary search for the row's key plus the offset.
  */
-final class RangeBound {
+final class RangeBound implements FrameFinder.BoundFinder {
+  private final Partitions partitions;
   private final SortKey key;
   private final int keyIndex;
   private final Expression.Literal offset;
   private final boolean subtracts;
   private final boolean isEnd;
   private final ZoneId zone;
+  private final long maxRegressionMicros;
 
   RangeBound(
       PlanNode.Window node,
+      Partitions partitions,
       Expression.Literal offset,
       boolean isPreceding,
       boolean isEnd,
       EvaluationContext context) {
+    this.partitions = partitions;
     key = node.sortKeys().getFirst();
     keyIndex = ColumnLayout.getIndex(node.input().getOutputColumns(), key.column());
     this.offset = offset;
@@ -48,14 +55,44 @@ final class RangeBound {
         key.column().type().equals(DataType.TIMESTAMPTZ)
             ? TimeZones.parseZone(context.timeZone())
             : ZoneOffset.UTC;
+    maxRegressionMicros = computeMaxRegressionMicros();
   }
 
-  int findBound(Partitions partitions, int row) {
+  /**
+   * Adding months or days is not monotonic: 30 March 23:00 minus a month is later than 31 March
+   * 00:00 minus a month, and a clock change has a similar effect.
+   */
+  private long computeMaxRegressionMicros() {
+    if (!offset.type().equals(DataType.INTERVAL)
+        || !(offset.value() instanceof ScalarValue.Int128Value(long monthsAndDays, _))
+        || monthsAndDays == 0) {
+      return 0;
+    }
+    long clockChangeMicros =
+        zone.getRules().getTransitions().stream()
+            .mapToLong(transition -> TimeUnit.MICROSECONDS.convert(transition.getDuration().abs()))
+            .max()
+            .orElse(0);
+    return 2 * clockChangeMicros + (Intervals.getMonths(monthsAndDays) == 0 ? 0 : MICROS_PER_DAY);
+  }
+
+  @Override
+  public int findBound(int row) {
+    return searchBound(row, 0);
+  }
+
+  @Override
+  public IntStream findExtremeBounds(int row) {
+    return IntStream.of(
+        searchBound(row, -maxRegressionMicros), searchBound(row, maxRegressionMicros));
+  }
+
+  private int searchBound(int row, long marginMicros) {
     ColumnVector keys = partitions.getBatch().getColumn(keyIndex);
     if (keys.isNull(row)) {
       return isEnd ? partitions.getPeerEnd(row) : partitions.getPeerStart(row);
     }
-    IntUnaryOperator comparison = createComparison(keys, row);
+    IntUnaryOperator comparison = createComparison(keys, row, marginMicros);
     int low = partitions.getPartitionStart(row);
     int high = partitions.getPartitionEnd(row);
     while (low < high) {
@@ -74,7 +111,7 @@ final class RangeBound {
   }
 
   /** Returns a function that compares a row's key with the shifted key of {@code row}. */
-  private IntUnaryOperator createComparison(ColumnVector keys, int row) {
+  private IntUnaryOperator createComparison(ColumnVector keys, int row, long marginMicros) {
     DataType type = keys.getType();
     if (offset.value() instanceof ScalarValue.DoubleValue(double distance)) {
       double value = keys.getDouble(row);
@@ -109,7 +146,8 @@ final class RangeBound {
     long target =
         DateTimeArithmetic.shiftTimestamp(
             readTimestamp(keys, row), interval.high(), interval.low(), subtracts, zone);
-    return other -> Long.compare(readTimestamp(keys, other), target);
+    return other ->
+        Long.compare(readTimestamp(keys, other), LongMath.saturatedAdd(target, marginMicros));
   }
 
   private static long readTimestamp(ColumnVector keys, int row) {
