@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * A total order of rows: the sort keys, then all other columns. The sorted sequence therefore does
@@ -28,17 +27,31 @@ record RowOrder(SortTerm[] terms) {
       int index = ColumnLayout.getIndex(columns, key.column());
       terms.putIfAbsent(index, new SortTerm(index, key.isAscending(), key.nullsFirst(), false));
     }
-    List<SortTerm> bitwiseTerms = new ArrayList<>();
-    for (int i = 0; breaksTies && i < columns.size(); i++) {
-      DataType type = columns.get(i).type();
+    List<SortTerm> keyTerms = List.copyOf(terms.values());
+    List<SortTerm> allTerms = new ArrayList<>(keyTerms);
+    if (breaksTies) {
       // Any total order breaks ties, and that of the bytes needs no parsing.
-      terms.putIfAbsent(i, new SortTerm(i, true, false, type.isJson()));
-      if (!type.hasExactEquality() && !type.isNested()) {
-        bitwiseTerms.add(new SortTerm(i, true, false, true));
-      }
+      List<SortTerm> otherTerms =
+          IntStream.range(0, columns.size())
+              .filter(i -> !terms.containsKey(i))
+              .mapToObj(i -> new SortTerm(i, true, false, columns.get(i).type().isJson()))
+              .toList();
+      // Equal values of the last key, such as -0 and 0, then sort as in an ordered-set aggregate.
+      allTerms.addAll(createBitwiseTerms(columns, keyTerms.reversed()));
+      allTerms.addAll(otherTerms);
+      allTerms.addAll(createBitwiseTerms(columns, otherTerms));
     }
-    return new RowOrder(
-        Stream.concat(terms.values().stream(), bitwiseTerms.stream()).toArray(SortTerm[]::new));
+    return new RowOrder(allTerms.toArray(SortTerm[]::new));
+  }
+
+  private static List<SortTerm> createBitwiseTerms(List<Column> columns, List<SortTerm> terms) {
+    return terms.stream()
+        .filter(term -> {
+          DataType type = columns.get(term.columnIndex()).type();
+          return !type.hasExactEquality() && !type.isNested();
+        })
+        .map(term -> new SortTerm(term.columnIndex(), term.isAscending(), false, true))
+        .toList();
   }
 
   /** Compares two rows that are known to be equal in the terms before {@code firstTerm}. */

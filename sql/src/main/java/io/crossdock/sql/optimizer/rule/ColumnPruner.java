@@ -52,6 +52,14 @@ public final class ColumnPruner {
   }
 
   /**
+   * Prunes the input of a node that breaks ties by its other columns. Their order must stay that of
+   * the query, whatever the order of joins and rewritten calls below.
+   */
+  private static PlanNode pruneInOrder(PlanNode node, Set<Column> required) {
+    return pruneToList(node, retainRequired(node.getOutputColumns(), required));
+  }
+
+  /**
    * Returns a node that outputs at least the {@code required} columns among those of {@code node}.
    */
   private static PlanNode pruneNode(PlanNode node, Set<Column> required) {
@@ -110,10 +118,10 @@ public final class ColumnPruner {
       }
       case Sort sort ->
           node.mapInputs(
-              input -> pruneToSet(input, addReferences(required, getColumns(sort.keys()))));
+              input -> pruneInOrder(input, addReferences(required, getColumns(sort.keys()))));
       case TopN topN ->
           node.mapInputs(
-              input -> pruneToSet(input, addReferences(required, getColumns(topN.keys()))));
+              input -> pruneInOrder(input, addReferences(required, getColumns(topN.keys()))));
       case Limit _ -> node.mapInputs(input -> pruneToSet(input, required));
       case Window window -> pruneWindow(window, required);
       case UnionAll union -> {
@@ -184,7 +192,7 @@ public final class ColumnPruner {
       Expressions.collectColumns(call.filter(), used);
     }
     return new Window(
-        pruneToSet(window.input(), used), window.partitionKeys(), window.sortKeys(), calls);
+        pruneInOrder(window.input(), used), window.partitionKeys(), window.sortKeys(), calls);
   }
 
   private static Set<Column> addReferences(

@@ -9,6 +9,7 @@ import io.crossdock.plan.PlanNode.TableScan;
 import io.crossdock.plan.PlanNode.Window;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.sql.decorrelation.PlanCopier;
+import io.crossdock.sql.decorrelation.Repeatability;
 import io.crossdock.sql.optimizer.analysis.Determinism;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import io.crossdock.sql.optimizer.cost.CostModel;
@@ -90,12 +91,17 @@ public final class SubplanSharing {
     return input instanceof Aggregate;
   }
 
-  /** Each evaluation of a volatile function has its own value. A limit may yet become a top-N. */
+  /**
+   * Each evaluation of a volatile function has its own value. A limit may yet become a top-N. A
+   * shared window would break ties also by the columns that nothing reads.
+   */
   private static boolean isShareable(PlanNode node) {
     return !node.getOutputColumns().isEmpty()
         && node.findNodes(PlanNode.class).stream()
             .noneMatch(child ->
                 child instanceof Limit
+                    || (child instanceof Window window
+                        && !window.calls().stream().allMatch(Repeatability::ignoresTies))
                     || child instanceof PlanNode.ExchangeRead
                     || Determinism.hasVolatileCall(child));
   }
