@@ -11,4 +11,5 @@ found the next relation on the search path.
 **Fix.** The statement resolves all its names first, and drops each distinct relation once, as PostgreSQL does. For tables and views, the
 owner is also checked on the relation that is dropped. There is no cost.
 
-**Test.** `TransactionConflictTest.repeatedNameInDropTableMeansOneTable` and `repeatedNameInDropViewMeansOneView`.
+**Test.** `TransactionConflictTest.repeatedNameInDropTableMeansOneTable` and `repeatedNameInDropViewMeansOneView`;
+`TransactionInterleavingTest.repeatedNameInDropMeansOneMaterializedView`.

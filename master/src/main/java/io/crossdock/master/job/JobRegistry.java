@@ -58,6 +58,8 @@ public final class JobRegistry {
     private volatile @Nullable RunningJob running;
     private volatile DemandQueue.@Nullable Permit permit;
     private @Nullable JobPlan plan;
+    private @Nullable QueryException cancellationError;
+    private boolean isCommitting;
 
     private TrackedJob(
         String jobId,
@@ -91,6 +93,25 @@ public final class JobRegistry {
       job.getCompletion().whenComplete((_, _) -> releasePermits());
       job.getFirstClientWait().thenRun(this::releasePermits);
       return job;
+    }
+
+    /** Throws if the job was cancelled, also after its statement ended. Afterwards it cannot be. */
+    public synchronized void startCommit() {
+      if (cancellationError != null) {
+        throw cancellationError;
+      }
+      isCommitting = true;
+    }
+
+    private boolean tryCancel(QueryException error) {
+      synchronized (this) {
+        if (isCommitting) {
+          return false;
+        }
+        cancellationError = error;
+      }
+      cancellation.cancel(error);
+      return true;
     }
 
     private void waitForPermit(JobPlan plan) {
@@ -204,9 +225,8 @@ public final class JobRegistry {
     if (job == null || (request.userName() != null && !request.userName().equals(job.userName))) {
       return false;
     }
-    job.cancellation.cancel(
+    return job.tryCancel(
         new QueryException(SqlState.QUERY_CANCELED, "canceling statement due to CANCEL JOB"));
-    return true;
   }
 
   /** Enqueues a job, which the caller must finish. Throws 53000 if the queue is full. */

@@ -88,11 +88,14 @@ public final class MetadataSnapshot implements MetadataView {
     return withContents(keyspace, older.getContents(keyspace.name()));
   }
 
-  /** Like {@link #withKeyspaceOf}, but only for the keys that this snapshot lacks. */
-  public MetadataSnapshot withRemovedEntriesOf(MetadataSnapshot older, Keyspace<?> keyspace) {
+  /**
+   * Returns a snapshot for reading only, in which {@code keyspace} also has {@code valuesByKey}.
+   */
+  public <V> MetadataSnapshot withEntries(Keyspace<V> keyspace, Map<String, V> valuesByKey) {
     Contents current = getContents(keyspace.name());
-    SortedMap<String, Entry> entries = new TreeMap<>(older.getContents(keyspace.name()).entries());
-    entries.putAll(current.entries());
+    SortedMap<String, Entry> entries = new TreeMap<>(current.entries());
+    valuesByKey.forEach(
+        (key, value) -> entries.put(key, new Entry(current.version(), RecordCodec.encode(value))));
     return withContents(keyspace, new Contents(current.version(), entries));
   }
 

@@ -1,5 +1,7 @@
 package io.crossdock.master.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.rpc.RecordCodec;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -7,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataTransaction implements MetadataView {
   private record Key(String keyspace, String key) {}
 
-  /** A key of the snapshot, and the id of the {@link CatalogObject} that it resolved to. */
+  /** A name, and the id of the committed {@link CatalogObject} or column that it resolved to. */
   public record Binding(String keyspace, String key, @Nullable String id) {
     /** Returns whether {@code other} resolves the same key to another object. */
     public boolean contradicts(Binding other) {
@@ -37,6 +38,7 @@ public final class MetadataTransaction implements MetadataView {
   private final Map<Key, Optional<Object>> writes = new LinkedHashMap<>();
 
   private @Nullable Set<Binding> bindings;
+  private Consumer<CatalogObject> resolutionListener = _ -> {};
 
   public MetadataTransaction(MetadataSnapshot snapshot) {
     this.snapshot = snapshot;
@@ -49,15 +51,33 @@ public final class MetadataTransaction implements MetadataView {
   @Override
   public <V> Optional<V> get(Keyspace<V> keyspace, String key) {
     Key writeKey = new Key(keyspace.name(), key);
-    if (writes.containsKey(writeKey)) {
-      return writes.get(writeKey).map(keyspace.valueType()::cast);
+    boolean isWritten = writes.containsKey(writeKey);
+    if (!isWritten) {
+      addCondition(keyspace, key);
     }
-    addCondition(keyspace, key);
-    Optional<V> value = snapshot.get(keyspace, key);
-    if (bindings != null && value.orElse(null) instanceof CatalogObject object) {
-      bindings.add(new Binding(keyspace.name(), key, object.id()));
+    Optional<V> value =
+        isWritten
+            ? requireNonNull(writes.get(writeKey)).map(keyspace.valueType()::cast)
+            : snapshot.get(keyspace, key);
+    if (value.orElse(null) instanceof CatalogObject object) {
+      resolutionListener.accept(object);
+      if (!isWritten) {
+        addBinding(new Binding(keyspace.name(), key, object.id()));
+      }
     }
     return value;
+  }
+
+  /** {@code listener} receives every object that {@link #get} returns, committed or not. */
+  public void setResolutionListener(Consumer<CatalogObject> listener) {
+    resolutionListener = listener;
+  }
+
+  /** Adds {@code binding} to the result of the running {@link #applyChange}, if there is one. */
+  public void addBinding(Binding binding) {
+    if (bindings != null) {
+      bindings.add(binding);
+    }
   }
 
   /**
@@ -74,13 +94,17 @@ public final class MetadataTransaction implements MetadataView {
     }
   }
 
-  /** Returns the keys of {@code keyspace} that {@link #get} has read from the snapshot. */
-  public List<String> listReadKeys(Keyspace<?> keyspace) {
-    return conditions.stream()
-        .filter(condition -> condition.keyspace().equals(keyspace.name()))
-        .map(MetadataCommand.Condition::key)
-        .filter(Objects::nonNull)
-        .toList();
+  /** Returns a copy of this transaction on {@code later}, unless something that it read differs. */
+  public Optional<MetadataTransaction> tryRebase(MetadataSnapshot later) {
+    if (conditions.stream()
+        .anyMatch(condition ->
+            later.getVersion(condition.keyspace(), condition.key()) != condition.version())) {
+      return Optional.empty();
+    }
+    MetadataTransaction copy = new MetadataTransaction(later);
+    copy.conditions.addAll(conditions);
+    copy.writes.putAll(writes);
+    return Optional.of(copy);
   }
 
   @Override

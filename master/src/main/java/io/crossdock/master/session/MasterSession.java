@@ -9,6 +9,7 @@ import io.crossdock.master.statement.SqlTransaction;
 import io.crossdock.master.statement.StatementExecutor;
 import io.crossdock.master.statement.StatementScope;
 import io.crossdock.master.statement.StatementServices;
+import io.crossdock.master.statement.WritePlan;
 import io.crossdock.plan.Expression;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.Statement;
@@ -51,6 +52,13 @@ final class MasterSession implements Session {
       Set<OpenResult> openResults,
       long cursorCount) {}
 
+  /** A row change, the result that its client has, and the state that precedes it. */
+  private record Rewrite(
+      ParsedStatement parsed,
+      List<Expression.Literal> parameters,
+      String commandTag,
+      SqlTransaction.Mark mark) {}
+
   /** The open implicit or explicit transaction. */
   private final class OpenTransaction {
     final SqlTransaction changes = new SqlTransaction(services.context(), Instant.now(), user);
@@ -59,6 +67,13 @@ final class MasterSession implements Session {
     final Cursors cursors = new Cursors();
     final SessionSettings settingsAfterRollback = settings;
     SessionSettings settingsAfterCommit = settings;
+
+    /** The last statement, if it is a row change in an implicit READ COMMITTED transaction. */
+    @Nullable Rewrite lastRewrite;
+
+    OpenTransaction() {
+      changes.setSessionCheck(temporaryTables::checkSchemaRegistered);
+    }
   }
 
   private final StatementServices services;
@@ -164,6 +179,9 @@ final class MasterSession implements Session {
       throw new QueryException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parsed.parameterCount());
     }
+    if (transaction != null) {
+      transaction.lastRewrite = null;
+    }
     if (StatementExecutor.isParameterizedInsert(parsed)) {
       StatementResult result = tryBufferInsert(parsed, parameters);
       if (result != null) {
@@ -247,8 +265,20 @@ final class MasterSession implements Session {
           MaterializedResult.ofRows(getShowColumns(show), getShowRows(show), "SHOW");
       case Statement.Deallocate deallocate ->
           MaterializedResult.ofCommand(deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE");
+      case Statement.ChangeRows _ -> executeRewrite(parsed, parameters);
       default -> startStatement(parsed, parameters);
     };
+  }
+
+  private StatementResult executeRewrite(
+      ParsedStatement parsed, List<Expression.Literal> parameters) {
+    OpenTransaction open = getTransaction();
+    SqlTransaction.Mark mark = open.changes.createMark();
+    StatementResult result = startStatement(parsed, parameters);
+    if (!open.changes.isExplicit() && !settings.isRepeatableRead()) {
+      open.lastRewrite = new Rewrite(parsed, parameters, result.getCommandTag(), mark);
+    }
+    return result;
   }
 
   private void discardTemporaryTables() {
@@ -351,6 +381,10 @@ final class MasterSession implements Session {
         throw new QueryException(
             SqlState.ACTIVE_SQL_TRANSACTION,
             "WAIT FOR JOB cannot follow a write in a transaction block; commit first");
+      } else if (!getTransaction().changes.hasOnlyJobChanges()) {
+        throw new QueryException(
+            SqlState.ACTIVE_SQL_TRANSACTION,
+            "WAIT FOR JOB cannot follow a write other than a job statement in one query or pipeline; send the write separately, or add COMMIT after it");
       }
       commitTransaction();
     }
@@ -386,13 +420,14 @@ final class MasterSession implements Session {
     if (!changes.hasSnapshot()) {
       changes.setRepeatableRead(settings.isRepeatableRead());
     }
+    changes.startStatement(statement, isExecution);
     if (isExecution) {
       temporaryTables.prepareSchema(statement, changes, user.name());
     }
     StatementScope scope =
         new StatementScope(
             services,
-            changes.startStatement(statement, isExecution),
+            changes.getView(),
             user.name(),
             settings,
             changes.getStartTime(),
@@ -486,7 +521,7 @@ final class MasterSession implements Session {
     try {
       open.cursors.closeCursorsFrom(0);
       flushInserts();
-      open.changes.commit();
+      commitChanges(open);
     } catch (RuntimeException e) {
       QueryException error = QueryException.from(e);
       rollBackTransaction(error);
@@ -494,6 +529,43 @@ final class MasterSession implements Session {
     }
     settings = open.settingsAfterCommit;
     transaction = null;
+  }
+
+  /**
+   * A last rewrite that conflicts with another starts again. The commit fails if its row count then
+   * differs from the one that the client has.
+   */
+  private void commitChanges(OpenTransaction open) {
+    Rewrite rewrite = open.lastRewrite;
+    for (int attempt = 1; ; attempt++) {
+      Cancellation cancellation = startCancellation();
+      try {
+        open.changes.commit(cancellation);
+        return;
+      } catch (WritePlan.RewriteConflictException conflict) {
+        if (rewrite == null || attempt == StatementExecutor.MAX_REWRITE_ATTEMPTS) {
+          throw conflict;
+        }
+        open.changes.rollBackTo(rewrite.mark(), conflict);
+        if (!startStatement(rewrite.parsed(), rewrite.parameters())
+            .getCommandTag()
+            .equals(rewrite.commandTag())) {
+          throw conflict;
+        }
+      } finally {
+        cancellation.close();
+      }
+    }
+  }
+
+  /** Returns the cancellation that the client's request and the statement timeout now trigger. */
+  private Cancellation startCancellation() {
+    Cancellation cancellation = new Cancellation();
+    currentCancellation = cancellation;
+    if (!settings.getStatementTimeout().isZero()) {
+      cancellation.cancelAfter(settings.getStatementTimeout());
+    }
+    return cancellation;
   }
 
   private void rollBackTransaction(QueryException reason) {
@@ -604,7 +676,7 @@ final class MasterSession implements Session {
   /** Holds a statement's snapshot pin and cancellation until its result has been read or closed. */
   private final class OpenResult implements StatementResult {
     final SnapshotPins.Pin pin = getTransaction().changes.acquireStatementPin();
-    final Cancellation cancellation = new Cancellation();
+    final Cancellation cancellation = startCancellation();
     StatementResult delegate = MaterializedResult.ofCommand("");
 
     /** The client can continue after a savepoint, and must not read a truncated result. */
@@ -612,10 +684,6 @@ final class MasterSession implements Session {
 
     OpenResult() {
       openResults.add(this);
-      currentCancellation = cancellation;
-      if (!settings.getStatementTimeout().isZero()) {
-        cancellation.cancelAfter(settings.getStatementTimeout());
-      }
     }
 
     @Override

@@ -3,19 +3,18 @@ package io.crossdock.master.session;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.catalog.TemporarySchema;
+import io.crossdock.master.metadata.BackgroundUpdates;
+import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.master.statement.SqlTransaction;
 import io.crossdock.master.statement.StatementScope;
 import io.crossdock.master.statement.StatementServices;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
-import io.crossdock.vector.QueryException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Creates a session's {@link TemporarySchema} on first use, and drops it. Not thread-safe. */
 final class TemporaryTables {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TemporaryTables.class);
 
   private final StatementServices services;
   private @Nullable TemporarySchema schema;
@@ -26,6 +25,13 @@ final class TemporaryTables {
 
   boolean hasSchema() {
     return schema != null;
+  }
+
+  /** Throws 55000 if the leader has dropped the tables. */
+  void checkSchemaRegistered(MetadataView view) {
+    if (schema != null) {
+      schema.checkRegistered(view);
+    }
   }
 
   /** Stages the creation of the schema if {@code statement} creates a temporary table. */
@@ -61,7 +67,7 @@ final class TemporaryTables {
     if (schema == null) {
       return scope;
     }
-    schema.checkRegistered(scope.transaction());
+
     boolean outlivesSession =
         statement instanceof Statement.CreateView
             || statement instanceof Statement.CreateMaterializedView
@@ -72,18 +78,11 @@ final class TemporaryTables {
         new StatementScope.TemporaryAccess(schema.name(), !outlivesSession));
   }
 
-  /** Without a quorum, the tables remain until this master's incarnation ends. */
   void dropTables() {
     TemporarySchema dropped = schema;
     schema = null;
     if (dropped != null) {
-      Thread.startVirtualThread(() -> {
-        try {
-          services.context().log().update(dropped::dropSchema);
-        } catch (QueryException e) {
-          LOGGER.warn("Could not drop schema {}: {}", dropped.name(), e.getMessage());
-        }
-      });
+      BackgroundUpdates.startUpdates(services.context().log(), List.of(dropped::dropSchema));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.query.RunningJob;
 import io.crossdock.master.query.StageMetrics;
@@ -99,9 +100,14 @@ final class AnalyzedPlanPrinter {
   }
 
   private static boolean canSelect(String qualifiedName, StatementScope scope) {
-    return scope.transaction().list(Relations.KEYSPACE).values().stream()
-        .filter(relation -> relation.getQualifiedName().equals(qualifiedName))
-        .allMatch(scope.getAccessControl()::canSelect);
+    List<Relation> relations =
+        scope.transaction().list(Relations.KEYSPACE).values().stream()
+            .filter(relation -> relation.getQualifiedName().equals(qualifiedName))
+            .toList();
+    // A scan has a name that no relation has if it reads a renamed table's predecessor.
+    return relations.isEmpty()
+        ? scope.getAccessControl().canActAs(null)
+        : relations.stream().allMatch(scope.getAccessControl()::canSelect);
   }
 
   /** Prints the node's own time, without that of its inputs. */

@@ -2,6 +2,8 @@ package io.crossdock.master.statement;
 
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.metadata.MetadataTransaction.Binding;
 import io.crossdock.master.stream.ColumnUsers;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.table.TableColumn;
@@ -29,6 +31,11 @@ final class ColumnStatements {
 
   static void alterColumns(
       Statement.AlterColumns alter, StatementScope scope, SqlTransaction transaction) {
+    Relation table = scope.getWritableTable(alter.table());
+    if (alter.edits().stream().anyMatch(TableEdit.DropColumn.class::isInstance)
+        && transaction.getReads().hasAccessedRows(table)) {
+      transaction.stageDiscardCheck(table);
+    }
     for (TableEdit.ColumnEdit edit : alter.edits()) {
       TableCommit commit =
           new TableCommit(transaction, scope.services().context().tableStore(), edit);
@@ -41,7 +48,7 @@ final class ColumnStatements {
 
   private static void applyEdit(
       Relation table, TableEdit.ColumnEdit edit, TableCommit commit, StatementScope scope) {
-    Optional<TableColumn> column = scope.loadTable(table).findColumn(edit.columnName());
+    Optional<TableColumn> column = bindColumn(table, edit.columnName(), scope);
     if (column.isEmpty() && edit instanceof TableEdit.DropColumn drop && drop.ifExists()) {
       scope.addNotice("column \"%s\" does not exist, skipping".formatted(edit.columnName()));
       return;
@@ -61,12 +68,34 @@ final class ColumnStatements {
       }
     }
     commit.applyTo(scope.transaction(), table);
+    if (edit instanceof TableEdit.AddColumn) {
+      // The data files of later statements have the new field id.
+      bindColumn(
+          Relations.getRelation(scope.transaction(), table.schemaName(), table.name()),
+          edit.columnName(),
+          scope);
+    }
     // A view is stored as text, whose names could now fail or refer to other columns.
     validViews.forEach((view, columns) -> {
       if (!planView(view, scope).equals(Optional.of(columns))) {
         throw createDependencyError(edit, "view " + view.getQualifiedName());
       }
     });
+  }
+
+  /** Resolves {@code columnName}, and binds the staged change to the column's field id. */
+  private static Optional<TableColumn> bindColumn(
+      Relation table, String columnName, StatementScope scope) {
+    Optional<TableColumn> column = scope.loadTable(table).findColumn(columnName);
+    column.ifPresent(found ->
+        scope
+            .transaction()
+            .addBinding(
+                new Binding(
+                    "columns",
+                    table.getQualifiedName() + "." + columnName,
+                    Integer.toString(found.fieldId()))));
+    return column;
   }
 
   /** Returns nothing if the view is invalid. */

@@ -7,6 +7,7 @@ import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,6 +35,9 @@ public final class CommitQueue {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitQueue.class);
 
+  /** A statement's commit fails once waiters have removed this many of its tickets. */
+  private static final int MAX_TICKET_COUNT = 5;
+
   /** A request to commit next. Its position in the queue is the log index of its entry. */
   record Ticket(List<String> relationKeys, String masterName, long masterIncarnation) {}
 
@@ -56,15 +60,35 @@ public final class CommitQueue {
 
   /**
    * Commits {@code firstAttempt}, or after a conflict what {@code nextAttempt} builds on a new
-   * snapshot.
+   * snapshot. Throws 40001 if that repeatedly takes longer than other commits wait.
    */
   void commitInOrder(MetadataTransaction firstAttempt, Supplier<MetadataTransaction> nextAttempt) {
+    commitInOrder(firstAttempt, nextAttempt, MAX_TICKET_COUNT);
+  }
+
+  private void commitInOrder(
+      MetadataTransaction firstAttempt,
+      Supplier<MetadataTransaction> nextAttempt,
+      int maxTicketCount) {
     List<String> relationKeys = firstAttempt.listWrittenKeys(Relations.KEYSPACE);
     boolean hasWaiters =
         findPredecessor(log.getLocalSnapshot(), relationKeys, Long.MAX_VALUE).isPresent();
     if (!firstAttempt.hasWrites() || (!hasWaiters && log.commit(firstAttempt))) {
       return;
     }
+    for (int ticketCount = 1; !commitWithTicket(relationKeys, nextAttempt); ticketCount++) {
+      if (ticketCount == maxTicketCount) {
+        throw new QueryException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not commit: in %d attempts, other commits changed the same tables before this transaction had applied its statements again; use smaller transactions"
+                .formatted(ticketCount));
+      }
+    }
+  }
+
+  /** Returns false if a waiter removed the ticket, and the attempt of that time had a conflict. */
+  private boolean commitWithTicket(
+      List<String> relationKeys, Supplier<MetadataTransaction> nextAttempt) {
     String ticketId = UUID.randomUUID().toString();
     try {
       log.update(transaction -> {
@@ -77,11 +101,14 @@ public final class CommitQueue {
         transaction.put(KEYSPACE, ticketId, new Ticket(relationKeys, masterName, incarnation));
       });
       awaitPredecessors(relationKeys, log.getLocalSnapshot().getVersion(KEYSPACE.name(), ticketId));
-      MetadataTransaction attempt;
       do {
-        attempt = nextAttempt.get();
+        MetadataTransaction attempt = nextAttempt.get();
         attempt.remove(KEYSPACE, ticketId);
-      } while (!log.commit(attempt));
+        if (log.commit(attempt)) {
+          return true;
+        }
+      } while (log.getLocalSnapshot().get(KEYSPACE, ticketId).isPresent());
+      return false;
     } catch (RuntimeException failure) {
       executor.execute(() -> tryRemoveTicket(ticketId));
       throw failure;
@@ -96,7 +123,7 @@ public final class CommitQueue {
           body.accept(transaction);
           return transaction;
         };
-    commitInOrder(attempt.get(), attempt);
+    commitInOrder(attempt.get(), attempt, Integer.MAX_VALUE);
   }
 
   private void awaitPredecessors(List<String> relationKeys, long ticketIndex) {

@@ -3,17 +3,13 @@ package io.crossdock.master.statement;
 import io.crossdock.master.MasterContext;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
-import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The tables whose rows a transaction may have copied: it has scanned them, and then written
@@ -22,6 +18,7 @@ import java.util.stream.Stream;
  */
 public final class CopiedTables {
   private final MasterContext context;
+  private final TransactionReads reads;
 
   /** The committed entry of each table at its first scan, by id. */
   private final Map<String, Relation> scannedVersions = new HashMap<>();
@@ -29,7 +26,8 @@ public final class CopiedTables {
   private final Map<String, Relation> copiedVersions = new HashMap<>();
   private final Set<String> sinkTableIds = new HashSet<>();
 
-  CopiedTables(MasterContext context) {
+  CopiedTables(MasterContext context, TransactionReads reads) {
+    this.reads = reads;
     this.context = context;
   }
 
@@ -42,24 +40,14 @@ public final class CopiedTables {
     checkCopy(tableId);
   }
 
-  /** Records the scans of {@code plan}, whose names were resolved in {@code view}. */
-  void addScans(DistributedPlan plan, MetadataTransaction view) {
-    List<String> locations = plan.listScannedVersions();
-    List<String> readKeys = view.listReadKeys(Relations.KEYSPACE);
-    Set<String> scannedIds =
-        Stream.concat(readKeys.stream(), view.listWrittenKeys(Relations.KEYSPACE).stream())
-            .flatMap(key -> view.get(Relations.KEYSPACE, key).stream())
-            .filter(table -> locations.contains(table.metadataLocation()))
-            .map(Relation::id)
-            .collect(Collectors.toSet());
-    readKeys.stream()
-        .flatMap(key -> view.getSnapshot().get(Relations.KEYSPACE, key).stream())
-        .filter(table -> scannedIds.contains(table.id()))
+  void addScans(DistributedPlan plan) {
+    plan.listScannedVersions().stream()
+        .flatMap(location -> reads.findCommittedBase(location).stream())
         .forEach(table -> scannedVersions.putIfAbsent(table.id(), table));
   }
 
-  void addWrite(WritePlan plan, MetadataTransaction view) {
-    addScans(plan.job().plan(), view);
+  void addWrite(WritePlan plan) {
+    addScans(plan.job().plan());
     scannedVersions.forEach((tableId, version) -> {
       if (!tableId.equals(plan.table().id())) {
         copiedVersions.putIfAbsent(tableId, version);

@@ -1,6 +1,8 @@
 package io.crossdock.master.statement;
 
 import io.crossdock.master.catalog.Relation;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.LogicalPlan;
@@ -11,7 +13,11 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -69,20 +75,56 @@ final class InsertBuffer {
   WritePlan planWrite(String writeId, StatementScope scope) {
     StatementAuthorizer.authorizeStatement(firstStatement.statement(), scope);
     Relation table = getTarget(firstStatement, scope);
-    if (!hasSameTarget(firstStatement, scope)) {
-      throw new QueryException(
-          SqlState.SERIALIZATION_FAILURE,
-          "could not serialize access: another transaction replaced or altered table \"%s\""
-              .formatted(table.name()));
+    if (!table.id().equals(tableId)) {
+      throw createConflict("replaced table", table.name());
     }
     LogicalPlan first = firstQuery.logical();
-    PlanNode values =
+    PlanNode.Values values =
         new PlanNode.Values(
             first.root().getOutputColumns(), LocalEvaluator.readRows(rows.getBatch()));
-    PlannedQuery query =
-        new PlannedQuery(
-            new LogicalPlan(values, first.fields(), List.of()), firstQuery.ids(), false);
+    List<TableColumn> currentColumns = scope.loadTable(table).getColumns();
+    LogicalPlan plan =
+        new LogicalPlan(
+            currentColumns.equals(columns) ? values : convertRows(values, currentColumns),
+            currentColumns.stream()
+                .map(column -> new DataType.Field(column.name(), column.type()))
+                .toList(),
+            List.of());
+    PlannedQuery query = new PlannedQuery(plan, firstQuery.ids(), false);
     return WritePlan.buildPlan(writeId, WritePlan.Mode.APPEND, table, query, null, scope);
+  }
+
+  /** Applies the column changes of other transactions to {@code values}, by field id. */
+  private PlanNode convertRows(PlanNode.Values values, List<TableColumn> currentColumns) {
+    Map<Integer, Column> inputsByFieldId = new HashMap<>();
+    for (int i = 0; i < columns.size(); i++) {
+      int index = i;
+      TableColumn column = columns.get(index);
+      if (currentColumns.stream().noneMatch(current -> current.fieldId() == column.fieldId())
+          && values.rows().stream().anyMatch(row -> !row.get(index).isNull())) {
+        throw createConflict("dropped column", column.name());
+      }
+      inputsByFieldId.put(column.fieldId(), values.getOutputColumns().get(index));
+    }
+    List<PlanNode.Assignment> assignments = new ArrayList<>();
+    for (TableColumn column : currentColumns) {
+      Expression input =
+          Objects.requireNonNullElse(
+              inputsByFieldId.get(column.fieldId()), Expression.Literal.ofNull(column.type()));
+      assignments.add(
+          new PlanNode.Assignment(
+              firstQuery.ids().createColumn(column.name(), column.type()),
+              input.type().equals(column.type())
+                  ? input
+                  : new Expression.Cast(input, column.type())));
+    }
+    return new PlanNode.Project(values, assignments);
+  }
+
+  private static QueryException createConflict(String action, String name) {
+    return new QueryException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access: another transaction %s \"%s\"".formatted(action, name));
   }
 
   private boolean violatesNotNull(List<ScalarValue> row) {

@@ -8,17 +8,21 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
-import io.crossdock.catalog.TableStore;
 import io.crossdock.master.MasterContext;
 import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.Role;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.catalog.WriteIntent;
+import io.crossdock.master.job.Cancellation;
+import io.crossdock.master.job.JobRegistry.TrackedJob;
+import io.crossdock.master.metadata.BackgroundUpdates;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.metadata.MetadataTransaction.Binding;
+import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.sql.Statement;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
@@ -27,23 +31,25 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A SQL transaction: a list of staged metadata changes that commit as one log entry.
  *
  * <p>Each statement reads a snapshot with the staged changes applied to it. A change is a function,
  * so after a conflict it is applied again to the newer snapshot. Once its statement has finished,
- * it must resolve its names to the same objects. Not thread-safe.
+ * it must resolve its names to the same objects and columns. Only the last statement of an implicit
+ * transaction can resolve them anew, which orders it after the other commit. Not thread-safe.
  */
 public final class SqlTransaction {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SqlTransaction.class);
 
   /** A view this many log entries old is renewed before the commit, well within deduplication. */
   private static final int MAX_VIEW_AGE = 1000;
@@ -54,62 +60,76 @@ public final class SqlTransaction {
   /**
    * A change, and the objects that it resolved.
    *
-   * @param toleratesCreation whether the statement is a CREATE with IF NOT EXISTS
+   * @param usedTableIds the tables whose earlier writes the change must see
+   * @param isFileWrite whether the change adds a write to {@link FileWrites}
+   * @param toleratesCreation whether the statement creates an empty object with IF NOT EXISTS
+   * @param controlsJob whether the statement creates, executes, cancels or drops a job
    */
   private record StagedChange(
-      Consumer<MetadataTransaction> action, Set<Binding> bindings, boolean toleratesCreation) {
+      Consumer<MetadataTransaction> action,
+      Set<Binding> bindings,
+      Set<String> usedTableIds,
+      boolean isFileWrite,
+      boolean toleratesCreation,
+      boolean controlsJob) {
     void checkBindings(Set<Binding> current) {
       Set<Binding> changed =
           toleratesCreation
               ? Sets.filter(bindings, binding -> current.stream().anyMatch(binding::contradicts))
-              : Sets.symmetricDifference(bindings, current);
+              : Sets.symmetricDifference(current, bindings);
       if (!changed.isEmpty()) {
         throw new QueryException(
             SqlState.SERIALIZATION_FAILURE,
-            "could not serialize access: another transaction created, dropped or renamed \"%s\""
+            "could not serialize access: another transaction changed what \"%s\" refers to"
                 .formatted(changed.iterator().next().key().replace('\0', '.')));
       }
     }
   }
 
   /** The position to which {@link #rollBackTo} returns. */
-  public record Mark(int changeCount, int writeCount, int listenerCount) {}
+  public record Mark(int changeCount, int writeCount, int jobCount) {}
 
   private final MetadataLog log;
   private final SnapshotPins pins;
   private final BlobStore blobStore;
-  private final TableStore tableStore;
+
   private final CommitQueue commitQueue;
   private final Instant startTime;
   private final @Nullable Role user;
-  private final TransactionReads reads = new TransactionReads();
+  private final TransactionReads reads;
+  private final FileWrites fileWrites;
   private final List<StagedChange> changes = new ArrayList<>();
 
   /** By the index of their change, which can prepare more files whenever it is applied again. */
   private final ListMultimap<Integer, String> preparedFiles = ArrayListMultimap.create();
 
   private final List<String> writeIds = new ArrayList<>();
-  private final List<Consumer<Optional<QueryException>>> endListeners = new ArrayList<>();
+  private final List<TrackedJob> jobs = new ArrayList<>();
+  private Consumer<MetadataView> sessionCheck = _ -> {};
+  private @Nullable FixedSnapshot fixedSnapshot;
   private @Nullable MetadataTransaction view;
   private SnapshotPins.@Nullable Pin statementPin;
   private boolean isExplicit;
   private boolean isRepeatableRead;
 
-  /** The view in which the current statement resolves the tables that it reads. */
-  private @Nullable MetadataTransaction statementView;
+  /** Null while a statement other than a query is only described. */
+  private @Nullable Statement currentStatement;
 
   /** The target of the current statement, if that is a row change. */
   private @Nullable String changedTableId;
 
-  private boolean statementToleratesCreation;
+  /** The relations that the change that is being applied has resolved. */
+  private final Set<String> resolvedIds = new HashSet<>();
 
   /** How many of the changes belong to finished statements. */
   private int boundChangeCount;
 
-  /** The index of the change that is being applied again, if any. */
-  private @Nullable Integer reappliedChangeIndex;
+  /** The index of the change to which newly prepared files belong; null for the next change. */
+  private @Nullable Integer preparingChangeIndex;
 
-  /** Whether {@code view} contains changes that were rolled back. */
+  private boolean isReapplying;
+
+  /** Whether {@code view} is not the result of exactly the staged changes. */
   private boolean isViewStale;
 
   /** {@code user} is the role that logged in; null for a job, whose role cannot be dropped. */
@@ -118,7 +138,8 @@ public final class SqlTransaction {
     log = context.log();
     pins = context.pins();
     blobStore = context.blobStore();
-    tableStore = context.tableStore();
+    reads = new TransactionReads(context.tableStore());
+    fileWrites = new FileWrites(this, context.tableStore());
     commitQueue =
         new CommitQueue(
             log, context.config().name(), COMMIT_TICKET_TIMEOUT, Thread::startVirtualThread);
@@ -143,6 +164,11 @@ public final class SqlTransaction {
     isRepeatableRead = isEnabled;
   }
 
+  /** Makes {@code check} a precondition of every statement and of the commit. */
+  public void setSessionCheck(Consumer<MetadataView> check) {
+    sessionCheck = check;
+  }
+
   /** Returns whether a statement has read the metadata. */
   public boolean hasSnapshot() {
     return view != null;
@@ -150,11 +176,16 @@ public final class SqlTransaction {
 
   /** Returns whether the transaction delays a compaction or the deletion of files. */
   public boolean holdsResources() {
-    return !writeIds.isEmpty() || reads.hasFixedSnapshot();
+    return !writeIds.isEmpty() || fixedSnapshot != null;
   }
 
   public boolean hasChanges() {
     return !changes.isEmpty();
+  }
+
+  /** Returns whether every staged change creates, executes, cancels or drops a job. */
+  public boolean hasOnlyJobChanges() {
+    return changes.stream().allMatch(StagedChange::controlsJob);
   }
 
   /**
@@ -174,55 +205,80 @@ public final class SqlTransaction {
    * pin, and has called {@link MetadataLog#readSnapshot} since it received the statement.
    */
   public MetadataTransaction startStatement(Statement statement, boolean isExecution) {
-    if (statementView != null) {
-      reads.addStatement(statementView, changedTableId);
-    }
+    reads.finishStatement(
+        currentStatement != null && accessesRows(currentStatement), changedTableId);
     changedTableId = null;
-    if (isRepeatableRead
-        && !reads.hasFixedSnapshot()
-        && !(statement instanceof Statement.WaitForJob)) {
-      reads.fixSnapshot(pins.acquirePin(), log.getLocalSnapshot());
+    if (isRepeatableRead && fixedSnapshot == null && !(statement instanceof Statement.WaitForJob)) {
+      fixedSnapshot = new FixedSnapshot(pins.acquirePin(), log.getLocalSnapshot());
     }
-    boundChangeCount = changes.size();
-    statementToleratesCreation =
-        switch (statement) {
-          case Statement.CreateTable create -> create.ifNotExists();
-          case Statement.CreateTableAs create -> create.ifNotExists();
-          case Statement.CreateSchema create -> create.ifNotExists();
-          default -> false;
-        };
-    MetadataTransaction next = refreshView();
+    bindChanges();
     // The execution of a query can reuse the plan of its description.
-    statementView = isExecution || statement instanceof Statement.Query ? next : null;
-    return next;
+    currentStatement = isExecution || statement instanceof Statement.Query ? statement : null;
+    return refreshView();
+  }
+
+  private static boolean accessesRows(Statement statement) {
+    return WritePlan.isTableWrite(statement)
+        || statement instanceof Statement.Query
+        || statement instanceof Statement.CopyTo
+        || statement instanceof Statement.Explain;
+  }
+
+  /** Makes it a conflict if a change that is staged now resolves a name differently later. */
+  void bindChanges() {
+    boundChangeCount = changes.size();
   }
 
   /** Returns a later view for the current statement. The caller holds a snapshot pin. */
   public MetadataTransaction refreshView() {
-    return applyChanges(reads.selectSnapshot(log.getLocalSnapshot()));
+    MetadataSnapshot latest = log.getLocalSnapshot();
+    MetadataSnapshot snapshot = fixedSnapshot == null ? latest : fixedSnapshot.combineWith(latest);
+    MetadataTransaction rebased =
+        view == null || isViewStale || changes.isEmpty()
+            ? null
+            : view.tryRebase(snapshot).orElse(null);
+    if (rebased == null) {
+      return applyChanges(snapshot, new Cancellation());
+    }
+    openView(rebased);
+    view = rebased;
+    return rebased;
   }
 
-  private MetadataTransaction buildCommitAttempt() {
-    return applyChanges(log.readSnapshot());
+  /** Returns the latest view of the current statement. */
+  public MetadataTransaction getView() {
+    return requireNonNull(view);
   }
 
-  private MetadataTransaction applyChanges(MetadataSnapshot snapshot) {
-    MetadataTransaction next = new MetadataTransaction(snapshot);
+  /** Every relation that a statement resolves, in any of its views, passes this listener. */
+  private void openView(MetadataTransaction next) {
+    next.setResolutionListener(object -> {
+      if (object instanceof Relation relation) {
+        resolvedIds.add(relation.id());
+        if (!isReapplying && currentStatement != null) {
+          reads.addRead(relation, next.getSnapshot());
+        }
+      }
+    });
     if (user != null) {
       user.checkNotDropped(next);
     }
+    sessionCheck.accept(next);
+  }
+
+  private MetadataTransaction applyChanges(MetadataSnapshot snapshot, Cancellation cancellation) {
+    MetadataTransaction next = new MetadataTransaction(snapshot);
+    openView(next);
+    isViewStale = true;
+    isReapplying = true;
+    fileWrites.clearPendingWrites();
     try {
       for (int i = 0; i < changes.size(); i++) {
-        StagedChange change = changes.get(i);
-        reappliedChangeIndex = i;
-        Set<Binding> bindings = next.applyChange(change.action());
-        if (i < boundChangeCount) {
-          change.checkBindings(bindings);
-        } else {
-          // The client has no result yet, so the statement can be ordered after the other commit.
-          changes.set(i, new StagedChange(change.action(), bindings, change.toleratesCreation()));
-        }
+        cancellation.throwIfCancelled();
+        preparingChangeIndex = i;
+        reapplyChange(next, i);
       }
+      fileWrites.flushAllTables(next);
     } catch (QueryException e) {
       if (isExplicit && e.getSqlState().getCode().startsWith("42")) {
         throw new QueryException(
@@ -232,37 +288,109 @@ public final class SqlTransaction {
       }
       throw e;
     } finally {
-      reappliedChangeIndex = null;
+      isReapplying = false;
+      preparingChangeIndex = null;
     }
     view = next;
     isViewStale = false;
     return next;
   }
 
+  private void reapplyChange(MetadataTransaction next, int index) {
+    StagedChange change = changes.get(index);
+    change.usedTableIds().forEach(tableId -> fileWrites.flushTable(next, tableId));
+    if (index < boundChangeCount) {
+      change.checkBindings(next.applyChange(change.action()));
+      return;
+    }
+    // The client has no result yet, so the statement can be ordered after the other commit.
+    if (!change.isFileWrite()) {
+      fileWrites.flushAllTables(next);
+    }
+    changes.set(index, applyNewChange(next, change.action()));
+  }
+
+  /** Applies {@code action} as a change of the current statement. */
+  private StagedChange applyNewChange(
+      MetadataTransaction target, Consumer<MetadataTransaction> action) {
+    resolvedIds.clear();
+    Set<Binding> bindings = target.applyChange(action);
+    Optional<String> writtenTableId = fileWrites.findPendingTableId(getPreparingChangeIndex());
+    writtenTableId.ifPresent(resolvedIds::remove);
+    return new StagedChange(
+        action,
+        bindings,
+        Set.copyOf(resolvedIds),
+        writtenTableId.isPresent(),
+        switch (currentStatement) {
+          case Statement.CreateTable create -> create.ifNotExists();
+          case Statement.CreateSchema create -> create.ifNotExists();
+          case null, default -> false;
+        },
+        switch (currentStatement) {
+          case Statement.CreateJob _, Statement.ExecuteJob _, Statement.CancelJob _ -> true;
+          case Statement.Drop drop -> drop.kind() == Statement.ObjectKind.JOB;
+          case null, default -> false;
+        });
+  }
+
   /** Applies {@code change} to the latest view and stages it. After a failure, roll back. */
   public void stageChange(Consumer<MetadataTransaction> change) {
-    changes.add(
-        new StagedChange(
-            change, requireNonNull(view).applyChange(change), statementToleratesCreation));
+    checkState(!isViewStale, "the view must be refreshed after a failure or a rollback");
+    isViewStale = true;
+    StagedChange staged = applyNewChange(getView(), change);
+    fileWrites.flushAllTables(getView());
+    changes.add(staged);
+    isViewStale = false;
   }
 
   /**
-   * Precedes a change that discards all rows of {@code table}, so that it cannot discard a row that
-   * an earlier statement, which may have copied the table, did not see.
+   * Precedes a change that discards data of the tables that {@code tableLister} resolves, so that
+   * it cannot discard a row that an earlier statement, which may have copied the table, did not
+   * see.
    */
-  void stageDiscardCheck(Relation table) {
-    stageChange(reads.buildDiscardCheck(table, tableStore));
+  void stageDiscardCheck(Function<MetadataTransaction, List<Relation>> tableLister) {
+    BiConsumer<MetadataSnapshot, Relation> check = reads.buildDiscardCheck(fixedSnapshot != null);
+    stageChange(
+        next -> tableLister.apply(next).forEach(table -> check.accept(next.getSnapshot(), table)));
   }
 
-  /** See {@link TransactionReads#hasQueried}. */
-  boolean hasQueried(Relation table) {
-    return reads.hasQueried(table);
+  /** Stages the check for the relation that has the name of {@code table}. */
+  void stageDiscardCheck(Relation table) {
+    stageDiscardCheck(
+        next -> Relations.findRelation(next, table.schemaName(), table.name()).stream().toList());
+  }
+
+  FileWrites getFileWrites() {
+    return fileWrites;
+  }
+
+  TransactionReads getReads() {
+    return reads;
   }
 
   /** Registers metadata files that a rollback deletes. */
   void addPreparedFiles(List<String> files) {
-    preparedFiles.putAll(
-        reappliedChangeIndex == null ? changes.size() : reappliedChangeIndex, files);
+    preparedFiles.putAll(getPreparingChangeIndex(), files);
+  }
+
+  /** Returns the index of the change that is being applied again, or else of the next change. */
+  int getPreparingChangeIndex() {
+    return preparingChangeIndex == null ? changes.size() : preparingChangeIndex;
+  }
+
+  /** Runs {@code action} for the change at {@code changeIndex}, and returns its prepared files. */
+  List<String> prepareFilesOf(int changeIndex, Runnable action) {
+    Integer previousIndex = preparingChangeIndex;
+    List<String> files = preparedFiles.get(changeIndex);
+    int previousCount = files.size();
+    preparingChangeIndex = changeIndex;
+    try {
+      action.run();
+    } finally {
+      preparingChangeIndex = previousIndex;
+    }
+    return List.copyOf(files.subList(previousCount, files.size()));
   }
 
   /** Returns {@code garbage} of {@code table} as entries of bounded size, for a change to add. */
@@ -299,39 +427,47 @@ public final class SqlTransaction {
     return later;
   }
 
-  /** Calls {@code listener} at the end, with the error unless the transaction committed. */
-  void addEndListener(Consumer<Optional<QueryException>> listener) {
-    endListeners.add(listener);
+  /** Finishes {@code job} with this transaction, which cannot commit if the job is cancelled. */
+  void addJob(TrackedJob job) {
+    jobs.add(job);
   }
 
   /** Commits the staged changes. After a failure, roll back. */
   public void commit() {
+    commit(new Cancellation());
+  }
+
+  /** Like {@link #commit()}. {@code cancellation} can end it while it prepares another attempt. */
+  public void commit(Cancellation cancellation) {
+    jobs.forEach(TrackedJob::startCommit);
     if (hasChanges()) {
       try (SnapshotPins.Pin _ = pins.acquirePin()) {
-        if (isExplicit || reads.hasFixedSnapshot()) {
-          boundChangeCount = changes.size();
+        if (isExplicit || fixedSnapshot != null) {
+          bindChanges();
         }
-        MetadataTransaction attempt = requireNonNull(view);
-        if (isViewStale
-            || reads.hasFixedSnapshot()
-            || log.getLocalSnapshot().getIndex() - attempt.getSnapshot().getIndex()
-                > MAX_VIEW_AGE) {
-          attempt = buildCommitAttempt();
-        }
-        commitAttempt(attempt);
+        Supplier<MetadataTransaction> nextAttempt =
+            () -> applyChanges(log.readSnapshot(), cancellation);
+        boolean needsNewView =
+            isViewStale
+                || fixedSnapshot != null
+                || log.getLocalSnapshot().getIndex() - getView().getSnapshot().getIndex()
+                    > MAX_VIEW_AGE;
+        commitAttempt(needsNewView ? nextAttempt.get() : getView(), nextAttempt);
       }
+      startCleanup(List.of(), fileWrites.listSupersededFiles());
     }
-    reads.close();
-    endListeners.forEach(listener -> listener.accept(Optional.empty()));
+    releaseSnapshot();
+    jobs.forEach(job -> job.finish(null));
   }
 
   /**
    * Afterwards, a rollback deletes the prepared files only if the commit is known to have failed.
    */
-  private void commitAttempt(MetadataTransaction attempt) {
+  private void commitAttempt(
+      MetadataTransaction attempt, Supplier<MetadataTransaction> nextAttempt) {
     boolean mayBeCommitted = true;
     try {
-      commitQueue.commitInOrder(attempt, this::buildCommitAttempt);
+      commitQueue.commitInOrder(attempt, nextAttempt);
     } catch (QueryException e) {
       mayBeCommitted = e.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
       throw e;
@@ -345,12 +481,18 @@ public final class SqlTransaction {
   /** Discards the changes. Safe after a commit of unknown outcome: an abort needs the intent. */
   public void rollBack(QueryException reason) {
     rollBackTo(new Mark(0, 0, 0), reason);
-    reads.close();
+    releaseSnapshot();
+  }
+
+  private void releaseSnapshot() {
+    if (fixedSnapshot != null) {
+      fixedSnapshot.close();
+    }
   }
 
   /** Requires that no statement is staging changes. */
   public Mark createMark() {
-    return new Mark(changes.size(), writeIds.size(), endListeners.size());
+    return new Mark(changes.size(), writeIds.size(), jobs.size());
   }
 
   private static <T> List<T> removeTail(List<T> elements, int startIndex) {
@@ -365,29 +507,25 @@ public final class SqlTransaction {
 
   /** Discards the changes after {@code mark}. What their statements read still causes conflicts. */
   public void rollBackTo(Mark mark, QueryException reason) {
-    removeTail(endListeners, mark.listenerCount())
-        .forEach(listener -> listener.accept(Optional.of(reason)));
+    removeTail(jobs, mark.jobCount()).forEach(job -> job.finish(reason));
     changes.subList(mark.changeCount(), changes.size()).clear();
-    boundChangeCount = changes.size();
+    bindChanges();
     isViewStale = true;
     List<String> abortedIds = removeTail(writeIds, mark.writeCount());
     List<String> unusedFiles =
         drainElements(
             Multimaps.filterKeys(preparedFiles, index -> index >= mark.changeCount()).values());
-    if (abortedIds.isEmpty() && unusedFiles.isEmpty()) {
-      return;
+    startCleanup(abortedIds, unusedFiles);
+  }
+
+  private void startCleanup(List<String> abortedIds, List<String> unusedFiles) {
+    List<Consumer<MetadataTransaction>> updates = new ArrayList<>();
+    for (List<String> ids : Lists.partition(abortedIds, MAX_FILES_PER_LOG_ENTRY)) {
+      updates.add(entry -> ids.forEach(writeId -> WriteIntent.abortWrite(entry, writeId)));
     }
-    // If this fails for lack of a quorum, the leader aborts the writes when this incarnation ends.
-    Thread.startVirtualThread(() -> {
-      try {
-        log.update(transaction ->
-            abortedIds.forEach(writeId -> WriteIntent.abortWrite(transaction, writeId)));
-        for (List<String> files : Lists.partition(unusedFiles, MAX_FILES_PER_LOG_ENTRY)) {
-          log.update(transaction -> Garbage.addFiles(transaction, files));
-        }
-      } catch (QueryException e) {
-        LOGGER.warn("Could not abort writes {}: {}", abortedIds, e.getMessage());
-      }
-    });
+    for (List<String> files : Lists.partition(unusedFiles, MAX_FILES_PER_LOG_ENTRY)) {
+      updates.add(entry -> Garbage.addFiles(entry, files));
+    }
+    BackgroundUpdates.startUpdates(log, updates);
   }
 }

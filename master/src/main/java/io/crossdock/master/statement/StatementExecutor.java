@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes the statements of one transaction, except for SET, SHOW and transaction control. */
 public final class StatementExecutor {
-  private static final int MAX_REWRITE_ATTEMPTS = 5;
+  public static final int MAX_REWRITE_ATTEMPTS = 5;
   private static final List<ResultColumn> EXPLAIN_COLUMNS =
       List.of(new ResultColumn("QUERY PLAN", DataType.TEXT));
 
@@ -60,7 +60,7 @@ public final class StatementExecutor {
     this.copyChannel = copyChannel;
     this.services = services;
     this.transaction = transaction;
-    copiedTables = new CopiedTables(services.context());
+    copiedTables = new CopiedTables(services.context(), transaction.getReads());
   }
 
   /** Returns whether a read-only transaction allows {@code statement}. */
@@ -108,8 +108,7 @@ public final class StatementExecutor {
       StatementScope scope,
       Cancellation cancellation) {
     StatementAuthorizer.authorizeStatement(parsed.statement(), scope);
-    TableReplacement.listDiscardedTables(parsed.statement(), scope)
-        .forEach(transaction::stageDiscardCheck);
+    TableReplacement.stageDiscardCheck(parsed.statement(), scope, transaction);
     return switch (parsed.statement()) {
       case Statement.Query query ->
           executeQuery(parsed.sql(), query, parameters, scope, cancellation);
@@ -252,7 +251,7 @@ public final class StatementExecutor {
       return MaterializedResult.ofRows(query.getColumns(), rows, "SELECT " + rows.size());
     }
     transaction.getStatementPin().narrowTo(plan.listScannedVersions());
-    copiedTables.addScans(plan, scope.transaction());
+    copiedTables.addScans(plan);
     return QueryResult.startQuery(
         sql, query.getColumns(), plan, WorkloadClass.INTERACTIVE, scope, cancellation);
   }
@@ -273,8 +272,11 @@ public final class StatementExecutor {
       }
       WritePlan plan = planned.get();
       try {
-        return plan.formatCommandTag(
-            runWrite(parsed.sql(), plan, plan.job(), scope, cancellation).getCompletion().join());
+        WriteResult result =
+            runWrite(parsed.sql(), plan, plan.job(), scope, cancellation).getCompletion().join();
+        return plan.isSkipped(transaction.getView())
+            ? "CREATE TABLE AS"
+            : plan.formatCommandTag(result);
       } catch (WritePlan.RewriteConflictException conflict) {
         if (attempt == MAX_REWRITE_ATTEMPTS) {
           throw conflict;
@@ -301,7 +303,7 @@ public final class StatementExecutor {
       JobPlan jobPlan,
       StatementScope scope,
       Cancellation cancellation) {
-    copiedTables.addWrite(plan, scope.transaction());
+    copiedTables.addWrite(plan);
     transaction.beginWrite(
         plan.writeId(),
         services.createIntent(plan.getAbortDirectory(), plan.getRewrittenTableId()));
@@ -315,7 +317,7 @@ public final class StatementExecutor {
                 scope.userName(),
                 sql,
                 cancellation);
-    transaction.addEndListener(error -> tracked.finish(error.orElse(null)));
+    transaction.addJob(tracked);
     RunningJob job = tracked.start(jobPlan);
     WriteResult result = cancellation.waitFor(job.getCompletion());
     job.release();
@@ -331,6 +333,10 @@ public final class StatementExecutor {
     } catch (QueryException e) {
       tracked.finish(e);
       throw e;
+    }
+    if (plan.mode() == WritePlan.Mode.CREATE_IF_NOT_EXISTS) {
+      // The command tag tells the client whether the table has the rows.
+      transaction.bindChanges();
     }
     return job;
   }

@@ -17,26 +17,41 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What CREATE OR REPLACE TABLE keeps of a table, and which statements discard a table's rows. */
 final class TableReplacement {
   private TableReplacement() {}
 
-  /** Returns the existing relations of which {@code statement} discards all rows. */
-  static List<Relation> listDiscardedTables(Statement statement, StatementScope scope) {
+  /**
+   * Stages the check for the relations of which {@code statement} discards all rows, if it does.
+   */
+  static void stageDiscardCheck(
+      Statement statement, StatementScope scope, SqlTransaction transaction) {
+    Function<StatementScope, List<Relation>> lister = findDiscardLister(statement);
+    if (lister != null) {
+      transaction.stageDiscardCheck(view -> lister.apply(scope.withTransaction(view)));
+    }
+  }
+
+  private static @Nullable Function<StatementScope, List<Relation>> findDiscardLister(
+      Statement statement) {
     return switch (statement) {
       case Statement.Explain explain when explain.isAnalyze() ->
-          listDiscardedTables(explain.statement(), scope);
-      case Statement.CreateTableAs create -> findReplacedTable(create, scope).stream().toList();
+          findDiscardLister(explain.statement());
+      case Statement.CreateTableAs create when create.orReplace() ->
+          scope -> findReplacedTable(create, scope).stream().toList();
       case Statement.Insert insert when insert.isOverwrite() ->
-          findRelations(List.of(insert.table()), scope);
-      case Statement.Truncate truncate -> findRelations(truncate.tables(), scope);
+          scope -> findRelations(List.of(insert.table()), scope);
+      case Statement.Truncate truncate -> scope -> findRelations(truncate.tables(), scope);
       case Statement.Drop drop when drop.kind() == ObjectKind.TABLE ->
-          findRelations(drop.names(), scope);
+          scope -> findRelations(drop.names(), scope);
       case Statement.Drop drop when drop.kind() == ObjectKind.SCHEMA ->
-          Relations.listRelations(
-              scope.transaction(), drop.names().stream().map(QualifiedName::name).toList());
-      default -> List.of();
+          scope ->
+              Relations.listRelations(
+                  scope.transaction(), drop.names().stream().map(QualifiedName::name).toList());
+      default -> null;
     };
   }
 

@@ -1,71 +1,83 @@
 package io.crossdock.master.statement;
 
 import io.crossdock.catalog.TableStore;
-import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
-import io.crossdock.master.catalog.ReplacedTables;
-import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.metadata.MetadataSnapshot;
-import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The table versions that the statements of one transaction read. Not thread-safe. */
-final class TransactionReads implements AutoCloseable {
-  private record FixedSnapshot(SnapshotPins.Pin pin, MetadataSnapshot snapshot) {}
+/** The relations that the statements of one transaction resolved. Not thread-safe. */
+final class TransactionReads {
+  /**
+   * The first resolution of a relation or a name.
+   *
+   * @param committed the relation's committed entry at that time; null if it had none
+   */
+  private record Read(String relationId, @Nullable Relation committed, int statementIndex) {}
 
-  /** The committed entry of each relation when a finished statement first resolved it, by id. */
-  private final Map<String, Relation> firstVersions = new HashMap<>();
-
+  private final TableStore tableStore;
+  private final Map<String, Read> readsById = new HashMap<>();
+  private final Map<QualifiedName, Read> readsByName = new HashMap<>();
+  private final Map<String, Relation> committedByLocation = new HashMap<>();
+  private final Set<Relation> statementRelations = new HashSet<>();
   private final Set<String> queriedIds = new HashSet<>();
-  private @Nullable FixedSnapshot fixed;
+  private final Set<String> accessedIds = new HashSet<>();
+  private final Set<QualifiedName> accessedNames = new HashSet<>();
+  private int statementIndex;
 
-  /** Starts REPEATABLE READ. Takes ownership of {@code pin}, which protects {@code snapshot}. */
-  void fixSnapshot(SnapshotPins.Pin pin, MetadataSnapshot snapshot) {
-    fixed = new FixedSnapshot(pin, snapshot);
+  TransactionReads(TableStore tableStore) {
+    this.tableStore = tableStore;
   }
 
-  boolean hasFixedSnapshot() {
-    return fixed != null;
-  }
-
-  /**
-   * Returns what a statement reads. Roles and grants are always those of {@code latest}, so that a
-   * revocation applies at once. A relation that was dropped keeps the grants of the fixed snapshot.
-   */
-  MetadataSnapshot selectSnapshot(MetadataSnapshot latest) {
-    return fixed == null
-        ? latest
-        : latest
-            .withKeyspaceOf(fixed.snapshot(), Relations.KEYSPACE)
-            .withKeyspaceOf(fixed.snapshot(), Relations.SCHEMAS)
-            .withKeyspaceOf(fixed.snapshot(), Relations.LAST_REWRITES)
-            .withKeyspaceOf(fixed.snapshot(), ReplacedTables.KEYSPACE)
-            .withRemovedEntriesOf(fixed.snapshot(), Grants.KEYSPACE);
-  }
-
-  /**
-   * Records the relations that a finished statement resolved in {@code view}. {@code
-   * changedTableId} is the target of a row change.
-   */
-  void addStatement(MetadataTransaction view, @Nullable String changedTableId) {
-    for (String key : view.listReadKeys(Relations.KEYSPACE)) {
-      view.getSnapshot()
-          .get(Relations.KEYSPACE, key)
-          .ifPresent(relation -> {
-            firstVersions.putIfAbsent(relation.id(), relation);
-            if (!relation.id().equals(changedTableId)) {
-              queriedIds.add(relation.id());
-            }
-          });
+  /** Records that the current statement resolved {@code relation} in a view of {@code snapshot}. */
+  void addRead(Relation relation, MetadataSnapshot snapshot) {
+    Read read =
+        new Read(relation.id(), findCommitted(snapshot, relation).orElse(null), statementIndex);
+    Relation firstVersion = readsById.computeIfAbsent(relation.id(), _ -> read).committed();
+    readsByName.putIfAbsent(getName(relation), read);
+    statementRelations.add(relation);
+    String location = relation.metadataLocation();
+    if (firstVersion != null && location != null) {
+      findCommitted(snapshot, firstVersion)
+          .ifPresent(committed -> committedByLocation.putIfAbsent(location, committed));
     }
+  }
+
+  /**
+   * Returns the committed entry on which the resolved table version at {@code location} is based.
+   */
+  Optional<Relation> findCommittedBase(String location) {
+    return Optional.ofNullable(committedByLocation.get(location));
+  }
+
+  /**
+   * Ends the current statement.
+   *
+   * @param accessesRows false if the statement used only the metadata of its relations
+   * @param changedTableId the target of a row change
+   */
+  void finishStatement(boolean accessesRows, @Nullable String changedTableId) {
+    for (Relation relation : statementRelations) {
+      if (!relation.id().equals(changedTableId)) {
+        queriedIds.add(relation.id());
+      }
+      if (accessesRows) {
+        accessedIds.add(relation.id());
+        accessedNames.add(getName(relation));
+      }
+    }
+    statementRelations.clear();
+    statementIndex++;
   }
 
   /**
@@ -75,34 +87,55 @@ final class TransactionReads implements AutoCloseable {
     return queriedIds.contains(table.id());
   }
 
+  /** Returns whether a finished query or table write resolved {@code table} or its name. */
+  boolean hasAccessedRows(Relation table) {
+    return accessedIds.contains(table.id()) || accessedNames.contains(getName(table));
+  }
+
   /**
-   * Returns the check for a statement that discards all rows of {@code table}. It throws 40001 if
-   * the transaction has read the table, and another has changed it since.
+   * Returns the check for a table whose data the current statement discards. It throws 40001 if an
+   * earlier statement, or with {@code includesCurrentStatement} this one, resolved the table or its
+   * name, and the committed state in the snapshot is no longer what that statement saw.
    */
-  Consumer<MetadataTransaction> buildDiscardCheck(Relation table, TableStore tableStore) {
-    Relation read =
-        fixed == null || firstVersions.containsKey(table.id())
-            ? firstVersions.get(table.id())
-            : Relations.findRelation(fixed.snapshot(), table.schemaName(), table.name())
-                .orElse(null);
-    return view -> {
-      if (read != null
-          && Relations.findRelation(view.getSnapshot(), read.schemaName(), read.name())
-              .filter(current ->
-                  tableStore.hasSameContent(read.metadataLocation(), current.metadataLocation()))
-              .isEmpty()) {
+  BiConsumer<MetadataSnapshot, Relation> buildDiscardCheck(boolean includesCurrentStatement) {
+    int endIndex = includesCurrentStatement ? statementIndex + 1 : statementIndex;
+    return (snapshot, table) -> {
+      if (table.metadataLocation() != null
+          && hasChanged(snapshot, table, read -> read.statementIndex() < endIndex)) {
         throw new QueryException(
             SqlState.SERIALIZATION_FAILURE,
             "could not serialize access: table \"%s\" has changed since this transaction read it"
-                .formatted(read.name()));
+                .formatted(table.name()));
       }
     };
   }
 
-  @Override
-  public void close() {
-    if (fixed != null) {
-      fixed.pin().close();
+  private boolean hasChanged(
+      MetadataSnapshot snapshot, Relation table, Predicate<Read> isIncluded) {
+    Optional<Read> read = Optional.ofNullable(readsById.get(table.id())).filter(isIncluded);
+    Optional<Relation> readVersion = read.map(Read::committed);
+    // The transaction can have renamed the table since the read.
+    Relation current = findCommitted(snapshot, readVersion.orElse(table)).orElse(null);
+    if (current == null) {
+      return readVersion.isPresent();
     }
+    Read nameRead = readsByName.get(getName(current));
+    if (nameRead != null
+        && isIncluded.test(nameRead)
+        && !nameRead.relationId().equals(table.id())) {
+      return true;
+    }
+    return read.isPresent()
+        && !tableStore.hasSameContent(
+            readVersion.map(Relation::metadataLocation).orElse(null), current.metadataLocation());
+  }
+
+  private static Optional<Relation> findCommitted(MetadataSnapshot snapshot, Relation relation) {
+    return Relations.findRelation(snapshot, relation.schemaName(), relation.name())
+        .filter(committed -> committed.id().equals(relation.id()));
+  }
+
+  private static QualifiedName getName(Relation relation) {
+    return new QualifiedName(relation.schemaName(), relation.name());
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableChange;
-import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.Relation;
@@ -31,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +78,7 @@ public record WritePlan(
   }
 
   /** Another write changed the rows that a REPLACE read. The statement can be run again. */
-  static final class RewriteConflictException extends QueryException {
+  public static final class RewriteConflictException extends QueryException {
     RewriteConflictException(String tableName) {
       super(
           SqlState.SERIALIZATION_FAILURE,
@@ -155,7 +155,7 @@ public record WritePlan(
             ? Mode.CREATE_OR_REPLACE
             : create.ifNotExists() ? Mode.CREATE_IF_NOT_EXISTS : Mode.CREATE;
     try {
-      return Optional.of(buildPlan(writeId, mode, table, query, null, scope));
+      return Optional.of(buildPlan(writeId, mode, table, query, null, queryScope));
     } catch (RuntimeException e) {
       scope
           .services()
@@ -231,6 +231,12 @@ public record WritePlan(
     return mode == Mode.REPLACE ? table.id() : null;
   }
 
+  /** Returns whether the staged commit found a table that was created while the tasks ran. */
+  boolean isSkipped(MetadataTransaction view) {
+    return mode == Mode.CREATE_IF_NOT_EXISTS
+        && !Relations.getRelation(view, table.schemaName(), table.name()).id().equals(table.id());
+  }
+
   public String formatCommandTag(WriteResult result) {
     if (commandTag != null) {
       return commandTag;
@@ -259,12 +265,15 @@ public record WritePlan(
     List<WrittenFile> files = result.files();
     List<String> removedFiles =
         Stream.concat(replacedFiles.stream(), result.replacedFiles().stream()).toList();
-    TableCommit commit =
-        new TableCommit(
-            owner,
-            tableStore,
-            new TableEdit.WriteFiles(
-                new TableChange(files, removedFiles, List.of(), mode == Mode.OVERWRITE)));
+    FileWrites fileWrites = owner.getFileWrites();
+    FileWrites.Write write =
+        new FileWrites.Write(
+            owner.getPreparingChangeIndex(),
+            new TableChange(files, removedFiles, List.of(), mode == Mode.OVERWRITE));
+    List<TableColumn> filledColumns =
+        tableStore.loadTable(requireNonNull(table.metadataLocation())).getColumns().stream()
+            .filter(column -> files.stream().anyMatch(file -> mayHaveValues(file, column)))
+            .toList();
     List<Garbage> strayFiles =
         mayHaveStrayFiles
             ? owner.prepareGarbage(
@@ -274,10 +283,13 @@ public record WritePlan(
                     files.stream().map(WrittenFile::path).toList()),
                 table)
             : List.of();
-    boolean hasKnownReads = hasAllScans && !owner.hasQueried(table);
+    boolean hasKnownReads = hasAllScans && !owner.getReads().hasQueried(table);
     return transaction -> {
       if (transaction.get(WriteIntent.KEYSPACE, writeId).isEmpty()) {
         throw createConflict("its master lost contact with the others, which aborted the write");
+      }
+      if (mode == Mode.OVERWRITE || (mode == Mode.REPLACE && followsOtherRewrite(transaction))) {
+        fileWrites.flushTable(transaction, table.id());
       }
       Optional<Relation> current =
           Relations.findRelation(transaction, table.schemaName(), table.name());
@@ -297,18 +309,43 @@ public record WritePlan(
       }
       if (createsTable()) {
         Relations.checkNameAvailable(transaction, table.schemaName(), table.name());
+      } else {
+        IcebergTable version = tableStore.loadTable(requireNonNull(target.metadataLocation()));
+        checkColumnsExist(filledColumns, version);
+        if (mode == Mode.REPLACE) {
+          // The flush of pending writes fails if a file that they do not add is missing.
+          recordRewrite(
+              transaction,
+              fileWrites.hasPendingWrites(table.id()) ? List.of() : removedFiles,
+              hasKnownReads,
+              version);
+        }
       }
-      if (mode == Mode.REPLACE) {
-        recordRewrite(
-            transaction,
-            removedFiles,
-            hasKnownReads,
-            tableStore.loadTable(requireNonNull(target.metadataLocation())));
-      }
-      commit.applyTo(transaction, target);
+      fileWrites.addWrite(transaction, target, write);
       transaction.remove(WriteIntent.KEYSPACE, writeId);
       strayFiles.forEach(garbage -> garbage.addTo(transaction));
     };
+  }
+
+  private static boolean mayHaveValues(WrittenFile file, TableColumn column) {
+    return file.columns().stream()
+        .noneMatch(metrics ->
+            metrics.fieldId() == column.fieldId() && metrics.nullCount() == file.rowCount());
+  }
+
+  /**
+   * The transaction that dropped a column can have copied its values, without those of this write.
+   */
+  private void checkColumnsExist(List<TableColumn> columns, IcebergTable current) {
+    Set<Integer> fieldIds =
+        current.getColumns().stream().map(TableColumn::fieldId).collect(Collectors.toSet());
+    for (TableColumn column : columns) {
+      if (!fieldIds.contains(column.fieldId())) {
+        throw mode == Mode.REPLACE
+            ? new RewriteConflictException(table.name())
+            : createConflict("another transaction dropped column \"%s\"".formatted(column.name()));
+      }
+    }
   }
 
   private Relation checkTarget(Optional<Relation> current, TableStore tableStore) {
@@ -336,16 +373,18 @@ public record WritePlan(
       boolean hasKnownReads,
       IcebergTable current) {
     Set<String> removedPaths = Set.copyOf(removedFiles);
-    boolean followsOtherRewrite =
-        !transaction
-            .getSnapshot()
-            .get(Relations.LAST_REWRITES, table.id())
-            .equals(Optional.ofNullable(lastRewrite));
-    if ((followsOtherRewrite && !(hasKnownReads && hasSameInput(current)))
+    if ((followsOtherRewrite(transaction) && !(hasKnownReads && hasSameInput(current)))
         || current.describeFiles(removedPaths).size() < removedPaths.size()) {
       throw new RewriteConflictException(table.name());
     }
     transaction.put(Relations.LAST_REWRITES, table.id(), new Relations.Rewrite(writeId));
+  }
+
+  private boolean followsOtherRewrite(MetadataTransaction transaction) {
+    return !transaction
+        .getSnapshot()
+        .get(Relations.LAST_REWRITES, table.id())
+        .equals(Optional.ofNullable(lastRewrite));
   }
 
   private boolean hasSameInput(IcebergTable current) {

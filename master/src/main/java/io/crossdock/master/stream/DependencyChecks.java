@@ -31,9 +31,17 @@ public final class DependencyChecks {
             ? transaction.getSnapshot()
             : (MetadataSnapshot) view;
     try {
+      // Under REPEATABLE READ, the error table outlives its output, whose inputs are then unknown.
+      RelationIndex relations = new RelationIndex(snapshot);
       snapshot.list(StreamCatalog.OUTPUTS).values().stream()
           .filter(output -> output.errorTableId().equals(errorTable.id()))
-          .forEach(output -> checkInputsSelectable(access, new RelationIndex(snapshot), output));
+          .findFirst()
+          .ifPresentOrElse(
+              output -> checkInputsSelectable(access, relations, output),
+              () ->
+                  relations
+                      .findById(errorTable.id())
+                      .ifPresent(_ -> access.checkSuperuser("read the input of a dropped stream")));
     } catch (QueryException e) {
       throw new QueryException(
           e.getSqlState(),

@@ -571,7 +571,8 @@ class SessionTest {
     runSql(session, "CANCEL JOB ratios; WAIT FOR JOB ratios");
 
     assertSqlState(session, failingRun + lastRun, "22012");
-    runSql(session, "UPDATE divisors SET d = 0;" + failingRun + "WAIT FOR JOB ratios");
+    runSql(session, "UPDATE divisors SET d = 0");
+    runSql(session, failingRun + "WAIT FOR JOB ratios");
     assertThat(runSql(other, stateQuery)).containsExactly("succeeded");
     runSql(session, "DROP JOB ratios");
   }

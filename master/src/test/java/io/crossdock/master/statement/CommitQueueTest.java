@@ -10,9 +10,12 @@ import io.crossdock.master.metadata.InMemoryMetadataLog;
 import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -118,5 +121,23 @@ class CommitQueueTest {
                 }))
         .hasMessage("the table was dropped");
     waitUntil(() -> countTickets() == 0);
+  }
+
+  @Test
+  void failsACommitThatAlwaysOutlastsItsTicket() {
+    CommitQueue shortTimeoutQueue = new CommitQueue(log, "master-1", Duration.ZERO, Runnable::run);
+    Supplier<MetadataTransaction> slowAttempt =
+        () -> {
+          MetadataTransaction attempt = prepareAppend("t", "b");
+          assertThat(log.readSnapshot().getIndex()).isLessThan(1000);
+          commitAppend(shortTimeoutQueue, "t", "a");
+          return attempt;
+        };
+    assertThatThrownBy(() -> queue.commitInOrder(slowAttempt.get(), slowAttempt))
+        .isInstanceOfSatisfying(
+            QueryException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE));
+    assertThat(getHistory("t")).isEqualTo("aaaaaa");
+    assertThat(countTickets()).isZero();
   }
 }

@@ -1,0 +1,60 @@
+package io.crossdock.master.statement;
+
+import io.crossdock.master.catalog.Grants;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.ReplacedTables;
+import io.crossdock.master.catalog.SnapshotPins;
+import io.crossdock.master.catalog.ViewBinding;
+import io.crossdock.master.metadata.MetadataSnapshot;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The snapshot of a REPEATABLE READ transaction, and the pin that protects its files. */
+record FixedSnapshot(SnapshotPins.Pin pin, MetadataSnapshot snapshot) implements AutoCloseable {
+  /**
+   * Returns what a statement reads. Roles and grants are always those of {@code latest}, so that a
+   * revocation applies at once.
+   */
+  MetadataSnapshot combineWith(MetadataSnapshot latest) {
+    return latest
+        .withKeyspaceOf(snapshot, Relations.KEYSPACE)
+        .withKeyspaceOf(snapshot, Relations.SCHEMAS)
+        .withKeyspaceOf(snapshot, Relations.LAST_REWRITES)
+        .withKeyspaceOf(snapshot, ReplacedTables.KEYSPACE)
+        .withKeyspaceOf(snapshot, ViewBinding.KEYSPACE)
+        .withEntries(Grants.KEYSPACE, deriveGrantsOfRemovedRelations(latest));
+  }
+
+  /**
+   * Returns, by relation id, the grants that a removed relation had in the snapshot and that its
+   * owner's current relation of that name has too.
+   */
+  private Map<String, Grants> deriveGrantsOfRemovedRelations(MetadataSnapshot latest) {
+    Map<String, Grants> grantsById = new HashMap<>();
+    Map<String, Relation> currentRelations = latest.list(Relations.KEYSPACE);
+    currentRelations.forEach((key, current) ->
+        snapshot
+            .get(Relations.KEYSPACE, key)
+            .filter(old ->
+                !old.id().equals(current.id()) && old.ownerName().equals(current.ownerName()))
+            .ifPresent(old -> {
+              List<Grants.Grant> currentGrants = Grants.getGrants(latest, current.id()).entries();
+              grantsById.put(
+                  old.id(),
+                  new Grants(
+                      Grants.getGrants(snapshot, old.id()).entries().stream()
+                          .filter(currentGrants::contains)
+                          .toList()));
+            }));
+    // A renamed relation still has grants of its own.
+    currentRelations.values().forEach(current -> grantsById.remove(current.id()));
+    return grantsById;
+  }
+
+  @Override
+  public void close() {
+    pin.close();
+  }
+}
