@@ -171,12 +171,12 @@ class OperationsTest {
   @Test
   void preparedStatementFailsAfterItsColumnNamesChange() throws Exception {
     try (Connection connection = CLUSTER.connectAdmin()) {
-      executeSql(connection, "CREATE TABLE parcels AS SELECT 20 AS weight, 300 AS price");
-      executeSql(connection, "PREPARE all_parcels AS SELECT * FROM parcels");
-      assertThat(queryRows(connection, "EXECUTE all_parcels")).containsExactly("20|300");
+      executeSql(connection, "CREATE TABLE tariffs AS SELECT 20 AS weight, 300 AS price");
+      executeSql(connection, "PREPARE all_tariffs AS SELECT * FROM tariffs");
+      assertThat(queryRows(connection, "EXECUTE all_tariffs")).containsExactly("20|300");
       executeSql(
-          connection, "CREATE OR REPLACE TABLE parcels AS SELECT price, weight FROM parcels");
-      assertSqlState(connection, "EXECUTE all_parcels", "0A000");
+          connection, "CREATE OR REPLACE TABLE tariffs AS SELECT price, weight FROM tariffs");
+      assertSqlState(connection, "EXECUTE all_tariffs", "0A000");
     }
   }
 
