@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.MasterConfig;
 import io.crossdock.master.catalog.SnapshotPins;
+import io.crossdock.master.metadata.LogLineage;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.rpc.Connection;
@@ -215,6 +216,7 @@ public final class MasterGroup implements AutoCloseable {
               MasterRegistration.KEYSPACE,
               config.name(),
               new MasterRegistration(config.name(), next, true));
+          LogLineage.addMarker(transaction, config.name());
           return next;
         });
     LOGGER.info("Master {} registered as incarnation {}", config.name(), incarnation);

@@ -26,6 +26,9 @@ public sealed interface RaftMessage {
   /** Asks for the receiver's {@link LogPosition}. */
   record GetLogPosition() implements RaftMessage {}
 
+  /** Asks for the receiver's {@code LogLineage}. */
+  record GetLogLineage() implements RaftMessage {}
+
   /** Asks the leader to append the {@code MetadataCommand} in the payload. */
   record AppendCommand() implements RaftMessage {}
 

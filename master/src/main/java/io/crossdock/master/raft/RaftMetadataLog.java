@@ -1,17 +1,20 @@
 package io.crossdock.master.raft;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.master.MasterConfig;
 import io.crossdock.master.MasterConfig.StartupMode;
+import io.crossdock.master.metadata.LogLineage;
 import io.crossdock.master.metadata.MetadataCommand;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.metadata.MetadataStore;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.raft.RaftMessage.AppendCommand;
+import io.crossdock.master.raft.RaftMessage.GetLogLineage;
 import io.crossdock.master.raft.RaftMessage.GetLogPosition;
 import io.crossdock.master.raft.RaftMessage.GetReadState;
 import io.crossdock.master.raft.RaftMessage.LeaderReply;
@@ -19,6 +22,7 @@ import io.crossdock.master.raft.RaftMessage.LeaderState;
 import io.crossdock.master.raft.RaftMessage.RaftCall;
 import io.crossdock.master.raft.RaftMessage.RaftCallPart;
 import io.crossdock.master.raft.RaftMessage.ReadState;
+import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.RecordCodec;
@@ -37,10 +41,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -96,6 +102,8 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   private final Map<String, BatchedRequest<ReadState>> peerStateRequests = new TreeMap<>();
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final long startupCommitIndex;
+  private final Set<String> divergedPeerNames = ConcurrentHashMap.newKeySet();
   private final CallAssembler callAssembler = new CallAssembler();
   private final AtomicReference<@Nullable Throwable> writeFailure = new AtomicReference<>();
   private final ClientId clientId = ClientId.randomId();
@@ -153,6 +161,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
             .setParameters(parameters);
     server = startOrDiscardLog(builder, directory);
     division = server.getDivision(GROUP_ID);
+    startupCommitIndex = division.getRaftLog().getLastCommittedIndex();
     transport.registerHandler(RaftMessage.class, this::handleMessage);
     executor.execute(this::openGuard);
   }
@@ -246,10 +255,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
           .masters()
           .forEach((name, address) -> {
             if (!name.equals(config.name())) {
-              transport
-                  .getConnection(address)
-                  .request(Lane.CONTROL, new GetLogPosition(), LogPosition.class, ATTEMPT_TIMEOUT)
-                  .thenAccept(response -> guard.recordPeerPosition(name, response.message()));
+              compareLogs(name, transport.getConnection(address));
             }
           });
       if (round % 200 == 0) {
@@ -260,6 +266,29 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
       }
       Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
     }
+  }
+
+  /** Gives the guard the position of a peer, unless its log has another history. */
+  private void compareLogs(String peerName, Connection peer) {
+    peer.request(Lane.CONTROL, new GetLogLineage(), LogLineage.class, ATTEMPT_TIMEOUT)
+        .thenAcceptBoth(
+            peer.request(Lane.CONTROL, new GetLogPosition(), LogPosition.class, ATTEMPT_TIMEOUT),
+            (lineage, position) -> {
+              if (!lineage.message().divergesFrom(getLogLineage())) {
+                guard.recordPeerPosition(peerName, position.message());
+              } else if (divergedPeerNames.add(peerName)) {
+                LOGGER.error("The log of master {} has another history than this one", peerName);
+              }
+            });
+  }
+
+  /** Fails while the entries that were committed before the start are being applied. */
+  private LogLineage getLogLineage() {
+    checkState(
+        division.getInfo().getLastAppliedIndex() >= startupCommitIndex,
+        "the log is not applied up to index %s",
+        startupCommitIndex);
+    return LogLineage.readFrom(store.getSnapshot());
   }
 
   private LogPosition getLogPosition() {
@@ -282,6 +311,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
       case AppendCommand _ ->
           executor.execute(() -> sendReply(appendLocally(context.getPayload()), context));
       case GetLogPosition _ -> executor.execute(() -> context.reply(getLogPosition()));
+      case GetLogLineage _ -> context.reply(getLogLineage());
       case RaftCall call -> serveCall(call, context.getPayload(), context);
       case RaftCallPart part ->
           callAssembler
@@ -484,8 +514,14 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
   }
 
-  /** Returns why this replica can no longer write or apply its log. Only a restart repairs that. */
+  /** Returns why this replica cannot use its log. It does not recover while it runs. */
   public Optional<IOException> findFailure() {
+    if (divergedPeerNames.size() > config.masters().size() / 2) {
+      return Optional.of(
+          new IOException(
+              "the metadata log in %s contradicts those of %s: it is from another cluster, or from before a restore. Start this master with an empty data directory"
+                  .formatted(config.dataDirectory(), divergedPeerNames)));
+    }
     Throwable cause = writeFailure.get();
     if (cause == null && division.getInfo().isAlive()) {
       return Optional.empty();

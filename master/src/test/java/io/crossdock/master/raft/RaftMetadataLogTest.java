@@ -9,6 +9,7 @@ import io.crossdock.master.MasterConfig;
 import io.crossdock.master.MasterConfig.StartupMode;
 import io.crossdock.master.TestConfigs;
 import io.crossdock.master.metadata.Keyspace;
+import io.crossdock.master.metadata.LogLineage;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.TransportConfig;
@@ -167,6 +168,30 @@ class RaftMetadataLogTest {
 
     startMaster("c", StartupMode.JOIN);
     assertThat(readCounter("c")).isEqualTo(80);
+  }
+
+  @Test
+  void logOfAnotherHistoryIsRefused() throws IOException {
+    logs.get("a").update(transaction -> LogLineage.addMarker(transaction, "a"));
+    incrementCounter("c", 60);
+    stopCluster();
+    Files.move(directory.resolve("c"), directory.resolve("foreign"));
+    for (String name : List.of("a", "b")) {
+      MoreFiles.deleteRecursively(directory.resolve(name), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    createCluster();
+    logs.get("a").update(transaction -> LogLineage.addMarker(transaction, "a"));
+    incrementCounter("b", 5);
+    stopMaster("c");
+    MoreFiles.deleteRecursively(directory.resolve("c"), RecursiveDeleteOption.ALLOW_INSECURE);
+    Files.move(directory.resolve("foreign"), directory.resolve("c"));
+
+    startMaster("c", StartupMode.JOIN);
+    waitUntil(() ->
+        logs.get("c").findFailure().isPresent() || logs.get("c").findLeaderName().isPresent());
+    assertThat(logs.get("c").findLeaderName()).isEmpty();
+    assertThat(logs.get("c").findFailure().orElseThrow()).hasMessageContaining("another cluster");
+    assertThat(readCounter("a")).isEqualTo(5);
   }
 
   @Test
