@@ -182,6 +182,7 @@ public final class MasterServer implements AutoCloseable {
     streams.getSystemTables().forEach(systemCatalog::addTable);
 
     OverloadController overload = new OverloadController(masters, streams, admission, scheduler);
+    WarehouseOwnership warehouse = new WarehouseOwnership(config, log, blobStore);
     PeriodicTask warehouseClaim = new PeriodicTask();
     PeriodicTask supervisor = new PeriodicTask();
     PeriodicTask initializer = new PeriodicTask();
@@ -189,6 +190,7 @@ public final class MasterServer implements AutoCloseable {
     resources.addAll(
         List.of(
             warehouseClaim,
+            warehouse,
             supervisor,
             initializer,
             schedulerTimer,
@@ -207,7 +209,6 @@ public final class MasterServer implements AutoCloseable {
     transport.registerHandler(WorkerMessage.class, this::handleWorkerMessage);
     transport.startAccepting();
     workers.start();
-    WarehouseOwnership warehouse = new WarehouseOwnership(config, log, blobStore);
     warehouseClaim.start(
         "warehouse-claim",
         CLAIM_RETRY_DELAY,
@@ -215,6 +216,7 @@ public final class MasterServer implements AutoCloseable {
           if (tryClaimWarehouse(warehouse)) {
             new CatalogUpgrade(services).upgradeCatalog();
             warehouseClaim.close();
+            warehouse.startRenewal();
             masters.start();
             leases.start();
             collector.start();

@@ -81,9 +81,12 @@ final class IcebergStreamTables implements StreamTables {
     return new PreparedCommit(expiry.metadataLocation(), expiry.unreferencedFiles());
   }
 
-  private static TableChange toTableChange(FileChanges changes) {
-    return new TableChange(
-        changes.addedFiles(), changes.removedFiles(), changes.deletionVectors(), false);
+  private TableChange toTableChange(FileChanges changes) {
+    TableChange change =
+        new TableChange(
+            changes.addedFiles(), changes.removedFiles(), changes.deletionVectors(), false);
+    store.checkFilesVisible(change);
+    return change;
   }
 
   @Override
