@@ -14,6 +14,11 @@ public interface RelationResolver {
   /** Returns the relation, or nothing if it does not exist. */
   Optional<Relation> findRelation(QualifiedName name);
 
+  /** Returns whether the statement is a materialized view or sink, whose plan outlives it. */
+  default boolean isStreaming() {
+    return false;
+  }
+
   /** Returns the schema and name by which a column reference can qualify an existing relation. */
   default QualifiedName qualifyName(QualifiedName name) {
     return name;

@@ -307,6 +307,8 @@ public final class WorkerServer implements AutoCloseable {
    * Tells the masters which attempts were running when the heap was exhausted, and waits for them.
    */
   public void reportHeapExhaustion() {
+    // These reports use the same lane, so they precede the one that is acknowledged.
+    streams.reportHeapExhaustion();
     WorkerMessage.HeapExhausted report = tasks.createHeapExhaustedReport();
     CompletableFuture.allOf(
             listMasters().stream()

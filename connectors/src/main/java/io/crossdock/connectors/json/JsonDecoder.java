@@ -11,7 +11,9 @@ import io.crossdock.vector.text.JsonScanner;
 import io.crossdock.vector.text.TextBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,9 +144,12 @@ public final class JsonDecoder {
     hasDeclaredMember = false;
     hasSkippedMember = false;
     try {
-      decodeMembers(data, start, start + length);
+      decodeMembers(data, start, start + length, null);
     } catch (QueryException e) {
-      return new RecordError(recordIndex, e.getSqlState(), e.getMessage());
+      QueryException error = decodeEffectiveMembers(data, start, start + length, e);
+      if (error != null) {
+        return new RecordError(recordIndex, error.getSqlState(), error.getMessage());
+      }
     }
     if (isSource && hasSkippedMember && !hasDeclaredMember) {
       return createError(recordIndex, "no field of the event is a column of the source");
@@ -163,7 +168,31 @@ public final class JsonDecoder {
             "the event time column \"%s\" is missing or null".formatted(requiredField.getName()));
   }
 
-  private void decodeMembers(byte[] data, int start, int end) {
+  /**
+   * Decodes a record again after {@code firstError}, without the members that a later one
+   * overrides. Returns the error that remains, if any.
+   */
+  private @Nullable QueryException decodeEffectiveMembers(
+      byte[] data, int start, int end, QueryException firstError) {
+    recordNumber++;
+    Map<FieldDecoder, Integer> valueStarts = new LinkedHashMap<>();
+    try {
+      decodeMembers(data, start, end, valueStarts);
+    } catch (QueryException _) {
+      return firstError;
+    }
+    try {
+      valueStarts.forEach(
+          (field, valueStart) -> field.decodeValue(recordNumber, scanner, valueStart, end));
+      return null;
+    } catch (QueryException e) {
+      return e;
+    }
+  }
+
+  /** With {@code valueStarts}, only collects the position of each field's value in it. */
+  private void decodeMembers(
+      byte[] data, int start, int end, @Nullable Map<FieldDecoder, Integer> valueStarts) {
     scanner.reset(data, start, end - start);
     int position = start;
     for (int member = 0; ; member++) {
@@ -180,14 +209,18 @@ public final class JsonDecoder {
       }
       int fieldIndex = prefix.getFieldIndex();
       if (fieldIndex >= 0 && fields[fieldIndex].acceptName(recordNumber, prefix.isExactName())) {
-        position = fields[fieldIndex].decodeValue(recordNumber, scanner, valueStart, end);
         hasDeclaredMember = true;
+        if (valueStarts == null) {
+          position = fields[fieldIndex].decodeValue(recordNumber, scanner, valueStart, end);
+          continue;
+        }
+        valueStarts.put(fields[fieldIndex], valueStart);
       } else {
         hasSkippedMember = true;
-        scanner.setPosition(valueStart);
-        scanner.skipValue();
-        position = scanner.getPosition();
       }
+      scanner.setPosition(valueStart);
+      scanner.skipValue();
+      position = scanner.getPosition();
     }
   }
 

@@ -169,6 +169,8 @@ final class JsonValueConverter {
         namesByRowType.computeIfAbsent(output.getType(), type -> new FieldNames(type.fields()));
     int row = output.getSize();
     BitSet exactFields = new BitSet();
+    // A member that a later one overrides is not converted. No value starts at position 0.
+    int[] valuePositions = new int[output.getFields().size()];
     for (boolean hasMember = scanner.enterContainer('{');
         hasMember;
         hasMember = scanner.advanceMember('}')) {
@@ -176,21 +178,26 @@ final class JsonValueConverter {
       scanner.expectToken(':');
       int exactIndex = names.findExact(text.toString());
       int index = exactIndex >= 0 ? exactIndex : names.findIgnoringCase(text.toString());
-      if (index < 0 || (exactIndex < 0 && exactFields.get(index))) {
-        scanner.skipValue();
-      } else {
+      if (index >= 0 && (exactIndex >= 0 || !exactFields.get(index))) {
         exactFields.set(index, exactIndex >= 0);
-        truncateRows(output.getFields().get(index), row);
+        valuePositions[index] = scanner.getPosition();
+      }
+      scanner.skipValue();
+    }
+    int end = scanner.getPosition();
+    for (int index = 0; index < valuePositions.length; index++) {
+      if (valuePositions[index] == 0) {
+        output.getFields().get(index).appendNull();
+      } else {
+        scanner.setPosition(valuePositions[index]);
         appendValue(scanner, output.getFields().get(index));
       }
     }
-    output.getFields().stream()
-        .filter(field -> field.getSize() == row)
-        .forEach(FlatVector::appendNull);
+    scanner.setPosition(end);
     output.resize(row + 1);
   }
 
-  /** Discards the earlier value of a repeated field. */
+  /** Discards a repeated key. */
   private static void truncateRows(FlatVector vector, int rowCount) {
     vector.resize(rowCount);
     if (vector instanceof RowVector rows) {

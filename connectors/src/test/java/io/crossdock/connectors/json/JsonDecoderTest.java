@@ -59,6 +59,9 @@ class JsonDecoderTest {
           {"event_time":"2026-03-01T10:00:00.123456789Z"}     | ,2026-03-01 10:00:00.123457,,,,,
           {"temperature_in_celsius":-0.0,"note":"\\u00e9\\ud83d\\ude00"} | ,,,,-0,é😀,
           {"note":{"a":1},"tags":[{"on":true},null,{}]}       | ,,,,,{"a":1},{(t),NULL,()}
+          {"HUB":"a-17","hub":1,"id":"unknown","id":2}        | 2,,1,,,,
+          {"tags":[{"ON":"x","on":[],"on":true}]}             | ,,,,,,{(t)}
+          {"hub":"x","hub":null,"id":"x","ID":1}              | column "id": invalid input syntax for type bigint: "x"
           {"hub":2147483648}                                  | column "hub": value "2147483648" is out of range for type integer
           {"hub":1.5}                                         | column "hub": invalid input syntax for type integer: "1.5"
           {"charge":9999.995}                                 | column "charge": numeric field overflow: the value does not fit type numeric(6,2)

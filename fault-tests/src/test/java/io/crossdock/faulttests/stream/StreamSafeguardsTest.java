@@ -111,6 +111,45 @@ class StreamSafeguardsTest {
   }
 
   @Test
+  void replacedSinkRunsWithThePrivilegesOfItsOwner() throws Exception {
+    fixture.createSource("owned", 1, "v INTEGER");
+    String sink = "CREATE OR REPLACE SINK owned_sink INTO owned_rows AS SELECT v FROM ";
+    fixture.executeSql(
+        "CREATE TABLE owned_rows (v INTEGER)",
+        "CREATE VIEW owned_view AS SELECT v FROM owned",
+        "GRANT SELECT, INSERT ON owned_view, owned_rows TO ana");
+    executeAsUser(sink + "owned_view");
+    assertRefused(sink + "owned", "42501");
+    for (String privilege : List.of("SELECT ON owned_view", "INSERT ON owned_rows")) {
+      fixture.executeSql(sink + "owned_view");
+      fixture.sendValues("owned", 1);
+      fixture.waitUntilCommitted("owned_sink");
+      fixture.executeSql("REVOKE %s FROM ana".formatted(privilege));
+      assertThat(fixture.waitForFailure("owned_sink")).contains("permission denied");
+      fixture.executeSql("GRANT %s TO ana".formatted(privilege));
+    }
+  }
+
+  @Test
+  void reportsOnlyEventsWhoseWindowsHaveAllExpired() throws Exception {
+    fixture.createSource("visits", 1, "times TIMESTAMP[]");
+    fixture.executeSql(
+        """
+        CREATE MATERIALIZED VIEW recent_visits WITH (retention = '1 day') AS
+        WITH expanded AS (SELECT visit_time FROM visits, unnest(times) AS u (visit_time))
+        SELECT window_start, count(*) AS n FROM TABLE(TUMBLE(TABLE expanded, DESCRIPTOR(visit_time), INTERVAL '1' HOUR)) GROUP BY 1\
+        """);
+    fixture.sendEvents(
+        "visits",
+        0,
+        "{'ts': '2026-01-01', 'times': ['2000-01-01', '2999-01-01']}",
+        "{'ts': '2026-01-01', 'times': ['2000-01-01', '2001-01-01']}");
+    fixture.waitUntilCommitted("recent_visits");
+    fixture.assertRows("SELECT n FROM recent_visits", "1");
+    fixture.assertRows("SELECT \"offset\" FROM recent_visits_errors", "1");
+  }
+
+  @Test
   void stopsWhenRecordsOfAnAddedPartitionWereDeleted() throws Exception {
     fixture.createSource("grown", 1, "v INTEGER");
     fixture.executeSql("CREATE MATERIALIZED VIEW grown_view AS SELECT sum(v) AS total FROM grown");

@@ -567,6 +567,16 @@ class StreamSemanticsTest {
             "SELECT avg(DISTINCT k * INTERVAL '1 hour')::text FROM refused",
             "SELECT k FROM refused WHERE ts > now()",
             "SELECT k FROM refused WHERE ts > CURRENT_DATE",
+            "SELECT k, max(now()) FROM refused GROUP BY k",
+            "SELECT k, seen FROM refused, (VALUES (now())) clock (seen)",
+            "SELECT k FROM refused WHERE ts::date IN (current_date, current_date - 1)",
+            "SELECT k, day FROM refused, generate_series(localtimestamp, localtimestamp, INTERVAL '1 day') days (day)",
+            "SELECT k FROM refused WHERE ts > 'yesterday'",
+            "SELECT k, 'now'::timestamp AS seen FROM refused",
+            "SELECT age(ts)::text FROM refused",
+            "SELECT k FROM refused JOIN information_schema.tables ON table_name = k::text",
+            "SELECT k FROM refused JOIN pg_class ON relname = k::text",
+            "SELECT k FROM refused, system.nodes",
             "SELECT k FROM refused WHERE random() < 0.5")) {
       assertSqlState("CREATE MATERIALIZED VIEW refused_view AS " + query, "0A000");
     }

@@ -56,7 +56,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
   private final String sessionUserName;
 
   /** Null unless a stream is being planned. */
-  private final @Nullable BiConsumer<Relation, String> readListener;
+  private final @Nullable BiConsumer<Relation, Optional<String>> readListener;
 
   private final Map<QualifiedName, Scan> internalScans = new HashMap<>();
   private final Map<QualifiedName, QualifiedName> tableNamesByScanName = new HashMap<>();
@@ -73,7 +73,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
   }
 
   /** See {@link StatementContext#createRelationResolver}. */
-  CatalogResolver(StatementScope scope, BiConsumer<Relation, String> readListener) {
+  CatalogResolver(StatementScope scope, BiConsumer<Relation, Optional<String>> readListener) {
     this(scope, scope.userName(), readListener, null);
   }
 
@@ -81,7 +81,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
   private CatalogResolver(
       StatementScope scope,
       String sessionUserName,
-      @Nullable BiConsumer<Relation, String> readListener,
+      @Nullable BiConsumer<Relation, Optional<String>> readListener,
       @Nullable ViewBinding binding) {
     this.readListener = readListener;
     this.binding = binding;
@@ -140,7 +140,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
     if (internalScans.containsKey(name)) {
       return Optional.of(internalScans.get(name));
     } else if (PostgresCatalog.isCatalogName(name)) {
-      hasUnversionedInput = true;
+      addUnversionedInput("the catalog relation " + name.name());
       return new PostgresCatalog(scope.transaction(), scope.services().systemCatalog(), this)
           .findRelation(name);
     }
@@ -150,7 +150,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
           .map(relation -> {
             scope.getAccessControl().checkRelation(relation, Statement.Privilege.SELECT);
             if (readListener != null) {
-              readListener.accept(relation, scope.userName());
+              readListener.accept(relation, Optional.empty());
             }
             Optional<Set<String>> boundNames =
                 findBoundInput(name).map(input -> Set.copyOf(input.columnNames()));
@@ -169,7 +169,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
           })
           .or(() -> findSnapshotListing(name));
     }
-    hasUnversionedInput = true;
+    addUnversionedInput("the system table " + name.name());
     SystemCatalog catalog = scope.services().systemCatalog();
     return catalog
         .findColumns(name.name())
@@ -195,12 +195,21 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
     return createScan(version.table().withMetadataLocation(version.point().metadataLocation()));
   }
 
-  private TableVersions loadVersions(QualifiedName name) {
-    if (readListener != null) {
-      throw QueryException.createUnsupported(
-          "the snapshots of a table in a materialized view or sink");
+  @Override
+  public boolean isStreaming() {
+    return readListener != null;
+  }
+
+  /** A stream would keep the rows that the input has when it is planned. */
+  private void addUnversionedInput(String description) {
+    if (isStreaming()) {
+      throw QueryException.createUnsupported(description + " in a materialized view or sink");
     }
     hasUnversionedInput = true;
+  }
+
+  private TableVersions loadVersions(QualifiedName name) {
+    addUnversionedInput("the snapshots of a table");
     Relation table = Relations.getRelation(scope.transaction(), resolveSchema(name), name.name());
     scope.getAccessControl().checkRelation(table, Statement.Privilege.SELECT);
     return new TableVersions(table, scope);
@@ -267,6 +276,14 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
         scope.loadTable(relation).getColumns());
   }
 
+  private @Nullable BiConsumer<Relation, Optional<String>> createViewListener(Relation view) {
+    BiConsumer<Relation, Optional<String>> listener = readListener;
+    return listener == null
+        ? null
+        : (relation, innerOwner) ->
+            listener.accept(relation, Optional.of(innerOwner.orElse(view.ownerName())));
+  }
+
   View convertView(Relation view, Predicate<String> columnFilter) {
     hasUnversionedInput = true;
     Optional<ViewBinding> viewBinding = scope.transaction().get(ViewBinding.KEYSPACE, view.id());
@@ -280,7 +297,10 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
             new ParsedQuery.SelectColumns(
                 requireNonNull(view.viewColumnNames()).stream().filter(columnFilter).toList())),
         new CatalogResolver(
-            scope.enterView(view), sessionUserName, readListener, viewBinding.orElse(null)),
+            scope.enterView(view),
+            sessionUserName,
+            createViewListener(view),
+            viewBinding.orElse(null)),
         viewBinding.map(ViewBinding::timeZone).orElse(null));
   }
 

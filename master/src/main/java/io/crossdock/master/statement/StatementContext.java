@@ -6,6 +6,7 @@ import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.RelationResolver;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** The session's view of the cluster while one statement is staged. */
@@ -21,9 +22,10 @@ public interface StatementContext {
   /**
    * Returns the planner's view of the names in this transaction.
    *
-   * @param readListener receives each resolved relation, and the role whose privilege allowed it
+   * @param readListener receives each resolved relation, and the owner of the view that names it,
+   *     if any
    */
-  RelationResolver createRelationResolver(BiConsumer<Relation, String> readListener);
+  RelationResolver createRelationResolver(BiConsumer<Relation, Optional<String>> readListener);
 
   /** Returns the statistics and splits of the sources that the resolver returns. */
   ScanPlanner getScanPlanner();

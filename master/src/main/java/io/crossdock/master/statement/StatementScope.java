@@ -226,7 +226,8 @@ public record StatementScope(
   }
 
   @Override
-  public RelationResolver createRelationResolver(BiConsumer<Relation, String> readListener) {
+  public RelationResolver createRelationResolver(
+      BiConsumer<Relation, Optional<String>> readListener) {
     return new CatalogResolver(this, readListener);
   }
 

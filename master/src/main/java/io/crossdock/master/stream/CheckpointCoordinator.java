@@ -255,8 +255,12 @@ final class CheckpointCoordinator {
             intervalMillis,
             new JoinedTableTracker(log, tables, outputs),
             new CompactionScheduler(log, tables, job, epochStart));
-    interval =
-        buildInterval(epochStart.progress().nextCheckpointId(), epochStart.progress().nowMicros());
+    history
+        .getRetentionClock()
+        .restoreValue(
+            TimeUnit.MICROSECONDS.toMillis(epochStart.progress().nowMicros()),
+            environment.getMonotonicMillis());
+    interval = buildInterval(epochStart.progress().nextCheckpointId(), readRetentionMicros());
     List<List<StreamCommand.OutputState>> outputStates =
         outputs.stream()
             .map(output -> getDeployment().buildOutputStates(epochStart.snapshot(), output))
@@ -295,9 +299,14 @@ final class CheckpointCoordinator {
         .forEach(worker -> environment.sendCommand(worker, stop));
   }
 
-  private CheckpointInterval buildInterval(long checkpointId, long previousNowMicros) {
-    long nowMicros =
-        Math.max(previousNowMicros, TimeUnit.MILLISECONDS.toMicros(environment.getEpochMillis()));
+  private long readRetentionMicros() {
+    return TimeUnit.MILLISECONDS.toMicros(
+        history
+            .getRetentionClock()
+            .advanceClock(environment.getEpochMillis(), environment.getMonotonicMillis()));
+  }
+
+  private CheckpointInterval buildInterval(long checkpointId, long nowMicros) {
     return new CheckpointInterval(
         checkpointId,
         nowMicros,
@@ -310,7 +319,8 @@ final class CheckpointCoordinator {
     nextTriggerMillis = environment.getMonotonicMillis() + current.intervalMillis();
     long startMillis = environment.getEpochMillis();
     long checkpointId = interval.checkpointId();
-    interval = buildInterval(checkpointId + 1, interval.nowMicros());
+    interval =
+        buildInterval(checkpointId + 1, Math.max(interval.nowMicros(), readRetentionMicros()));
     pending =
         new PendingCheckpoint(
             checkpointId,
@@ -358,10 +368,12 @@ final class CheckpointCoordinator {
     Deployment current = getDeployment();
     Supplier<CheckpointSummary> summary =
         () -> checkpoint.buildSummary(environment.getEpochMillis(), null);
+    List<String> advancedOutputIds = checkpoint.listAdvancedOutputIds(log.getLocalSnapshot());
     checkpointLog.commitCheckpoint(
         current.outputs(), checkpoint, summary, current.compactions().getFinishedCompaction());
     pending = null;
     history.recordCheckpoint(summary.get());
+    advancedOutputIds.forEach(history::recordOutputProgress);
     // A task without events does not hold the watermark back, and does not advance it.
     checkpoint.getSources().stream()
         .mapToLong(StreamReport.SourceCheckpointed::watermarkMicros)
@@ -375,7 +387,8 @@ final class CheckpointCoordinator {
         history.excludeSlowWorker(current.workers().get(index), environment.getMonotonicMillis());
       }
     }
-    if (current.isOutdated(getUsableWorkers())) {
+    // Only the tasks of a new epoch can use an earlier retention clock.
+    if (current.isOutdated(getUsableWorkers()) || readRetentionMicros() < interval.nowMicros()) {
       // Right after a commit, a restart repeats the least work.
       endEpoch();
       return;

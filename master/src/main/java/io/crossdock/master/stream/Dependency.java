@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A relation that a materialized view or sink uses, as it was when the query was planned.
  *
- * @param roleName the role that needs {@code privilege}: the statement's user, or the owner of the
+ * @param roleName the role that needs {@code privilege}: the output's owner, or the owner of the
  *     view that names the relation
  * @param viewSql the query of a plain view, which the output's plan contains; otherwise null
  */

@@ -12,9 +12,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What one master remembers about a job across its epochs. No result depends on it. Thread-safe.
- */
+/** What one master remembers about a job across its epochs. Thread-safe. */
 final class JobHistory {
   private static final int RETAINED_CHECKPOINT_COUNT = 1000;
   private static final Duration INITIAL_CHECKPOINT_TIMEOUT = Duration.ofSeconds(20);
@@ -29,18 +27,27 @@ final class JobHistory {
 
   private static final Duration MAX_SLOW_EXCLUSION_PERIOD = Duration.ofHours(1);
 
+  /** A few checkpoints can complete before a restarted output reaches the event that fails it. */
+  private static final int RECOVERY_CHECKPOINT_COUNT = 20;
+
   private record SlowExclusion(long endMillis, long periodMillis) {}
 
   private final Deque<CheckpointSummary> checkpoints = new ArrayDeque<>();
   private final Map<NodeAddress, Long> exclusionEndMillis = new HashMap<>();
   private final Map<NodeAddress, SlowExclusion> slowExclusions = new HashMap<>();
   private final Map<String, Integer> outputFailureCounts = new HashMap<>();
+  private final RetentionClock retentionClock = new RetentionClock();
   private int consecutiveFailureCount;
+  private long consecutiveCheckpointCount;
   private int timeoutDoublings;
   private @Nullable String lastError;
   private long taskCount;
   private long restartedTaskCount;
   private long cpuNanos;
+
+  RetentionClock getRetentionClock() {
+    return retentionClock;
+  }
 
   synchronized void recordDeployment(int deployedTaskCount) {
     taskCount = deployedTaskCount;
@@ -58,7 +65,9 @@ final class JobHistory {
     checkpoints.addLast(summary);
     if (summary.error() == null) {
       consecutiveFailureCount = 0;
-      outputFailureCounts.clear();
+      if (++consecutiveCheckpointCount >= RECOVERY_CHECKPOINT_COUNT) {
+        outputFailureCounts.clear();
+      }
       lastError = null;
       if (timeoutDoublings > 0 && summary.durationMs() < getCheckpointTimeout().toMillis() / 4) {
         timeoutDoublings--;
@@ -68,15 +77,19 @@ final class JobHistory {
 
   synchronized void recordFailure(String error) {
     consecutiveFailureCount++;
+    consecutiveCheckpointCount = 0;
     lastError = error;
   }
 
   /**
-   * Returns the number of failures of the output since the last completed checkpoint, this one
-   * included.
+   * Returns the number of failures of the output since it last made progress, this one included.
    */
   synchronized int recordOutputFailure(String outputId) {
     return outputFailureCounts.merge(outputId, 1, Integer::sum);
+  }
+
+  synchronized void recordOutputProgress(String outputId) {
+    outputFailureCounts.remove(outputId);
   }
 
   /**

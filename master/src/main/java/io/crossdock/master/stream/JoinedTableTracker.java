@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.protocol.stream.CheckpointInterval;
@@ -50,7 +51,10 @@ final class JoinedTableTracker implements AutoCloseable {
       pins.remove().close();
     }
     pins.add(tables.acquirePin());
-    RelationIndex index = new RelationIndex(log.readSnapshot());
+    MetadataSnapshot snapshot = log.readSnapshot();
+    // The error of a join can quote a row, and can precede the check of the next commit.
+    DependencyChecks.checkOutputs(snapshot, joiningOutputs);
+    RelationIndex index = new RelationIndex(snapshot);
     List<String> loadedLocations = new ArrayList<>();
     for (StreamOutput output : joiningOutputs) {
       List<PlanNode.TableScan> scans = output.spec().plan().getTableScans();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.master.MasterContext;
+import io.crossdock.master.catalog.AccessControl;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.metadata.MetadataTransaction;
@@ -35,6 +36,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +56,9 @@ final class OutputCreator {
   private final Map<String, String> joinedTableIds = new TreeMap<>();
   private final SqlPlanner planner;
 
+  /** The role with whose privileges the output runs. A replaced sink keeps it. */
+  private String ownerName;
+
   OutputCreator(
       MasterContext master,
       StagedStatement staged,
@@ -66,12 +71,21 @@ final class OutputCreator {
     this.context = context;
     this.sql = sql;
     transaction = context.getTransaction();
+    ownerName = context.getEvaluationContext().userName();
     planner =
         new SqlPlanner(
-            context.createRelationResolver((relation, roleName) ->
-                dependencies.add(Dependency.of(relation, roleName, Privilege.SELECT))),
+            context.createRelationResolver(this::addReadDependency),
             context.getEvaluationContext(),
             ids);
+  }
+
+  private void addReadDependency(Relation relation, Optional<String> viewOwnerName) {
+    addDependency(relation, viewOwnerName.orElse(ownerName), Privilege.SELECT);
+  }
+
+  private void addDependency(Relation relation, String roleName, Privilege privilege) {
+    new AccessControl(transaction, roleName).checkRelation(relation, privilege);
+    dependencies.add(Dependency.of(relation, roleName, privilege));
   }
 
   static String getErrorTableName(String outputName) {
@@ -127,6 +141,7 @@ final class OutputCreator {
   /** Returns a sink with the id, and so the offsets, of {@code previous}. */
   StreamOutput replaceSink(
       StreamOutput previous, Statement.CreateSink statement, Relation table, Relation errorTable) {
+    ownerName = errorTable.ownerName();
     StreamPlan plan = planSink(statement, table);
     if (!findJobId(plan).equals(previous.spec().jobId())) {
       throw QueryException.createUnsupported("CREATE OR REPLACE SINK with another source");
@@ -172,8 +187,7 @@ final class OutputCreator {
           "a sink that reads its target \"%s\": it cannot deduplicate, because a join does not see the rows of the latest checkpoints; WITH (%s = true) accepts that"
               .formatted(table.name(), StreamOptions.ALLOW_DUPLICATES));
     }
-    dependencies.add(
-        Dependency.of(table, context.getEvaluationContext().userName(), Privilege.INSERT));
+    addDependency(table, ownerName, Privilege.INSERT);
     return plan;
   }
 

@@ -2,7 +2,9 @@ package io.crossdock.master.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.master.stream.SlowWorkerDetector.TaskTime;
+import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.protocol.stream.StreamReport.Acknowledgement;
 import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
 import io.crossdock.protocol.stream.StreamReport.SourceCheckpointed;
@@ -76,6 +78,17 @@ final class PendingCheckpoint {
 
   long getId() {
     return id;
+  }
+
+  /** Returns the outputs that have read beyond their offsets in {@code committed}. */
+  List<String> listAdvancedOutputIds(MetadataView committed) {
+    return getSources().stream()
+        .flatMap(source -> source.outputs().stream())
+        .filter(progress ->
+            progress.offsets().isPast(StreamCatalog.getOffsets(committed, progress.outputId())))
+        .map(StreamReport.OutputProgress::outputId)
+        .distinct()
+        .toList();
   }
 
   /** Returns the time up to which this checkpoint has expired windows. */

@@ -50,7 +50,7 @@ import java.util.stream.LongStream;
  * master keeps running for a while.
  */
 final class CheckpointSimulation {
-  private static final String JOB_ID = "job";
+  static final String JOB_ID = "job";
   private static final long FAULT_PHASE_MILLIS = 60_000;
   private static final long END_MILLIS = FAULT_PHASE_MILLIS + 300_000;
   private static final List<String> OUTPUT_IDS = List.of("sink", "view");
@@ -82,7 +82,7 @@ final class CheckpointSimulation {
   }
 
   void run() {
-    store.update(this::createJob);
+    store.update(CheckpointSimulation::createJob);
     for (long time = 0; time < FAULT_PHASE_MILLIS; time += 200 + random.nextInt(8000)) {
       schedule(time, this::injectFault);
     }
@@ -113,7 +113,7 @@ final class CheckpointSimulation {
                 == getLogEndOffset() * SimulatedWorkers.PARTITION_COUNT);
   }
 
-  private void createJob(MetadataTransaction transaction) {
+  static void createJob(MetadataTransaction transaction) {
     SourceDefinition source = new SourceDefinition("source", List.of(), null, 0, Map.of());
     transaction.put(StreamCatalog.SOURCES, JOB_ID, source);
     transaction.put(StreamCatalog.PROGRESS, JOB_ID, JobProgress.INITIAL);
@@ -125,32 +125,7 @@ final class CheckpointSimulation {
             null,
             new EvaluationContext(0, 0, "UTC", "test"));
     for (String id : OUTPUT_IDS) {
-      OutputSpec spec =
-          new OutputSpec(
-              id,
-              JOB_ID,
-              plan,
-              WriteTarget.of(id + "_data", List.of()),
-              WriteTarget.of(id + "_errors", List.of()),
-              id + "_state",
-              id.equals("view") ? 3 : 0,
-              0,
-              false);
-      transaction.put(
-          StreamCatalog.OUTPUTS,
-          id,
-          new StreamOutput(
-              spec,
-              null,
-              id,
-              id + "_errors",
-              Map.of(),
-              List.of(),
-              "test",
-              "",
-              0,
-              StreamOutput.Status.RUNNING,
-              null));
+      transaction.put(StreamCatalog.OUTPUTS, id, createOutput(id, plan, Map.of(), List.of()));
       Relations.putRelation(
           transaction,
           new Relation(
@@ -164,6 +139,36 @@ final class CheckpointSimulation {
               null,
               null));
     }
+  }
+
+  static StreamOutput createOutput(
+      String id,
+      StreamPlan plan,
+      Map<String, String> joinedTableIds,
+      List<Dependency> dependencies) {
+    OutputSpec spec =
+        new OutputSpec(
+            id,
+            JOB_ID,
+            plan,
+            WriteTarget.of(id + "_data", List.of()),
+            WriteTarget.of(id + "_errors", List.of()),
+            id + "_state",
+            id.equals("view") ? 3 : 0,
+            0,
+            false);
+    return new StreamOutput(
+        spec,
+        null,
+        id,
+        id + "_errors",
+        joinedTableIds,
+        dependencies,
+        "test",
+        "",
+        0,
+        StreamOutput.Status.RUNNING,
+        null);
   }
 
   private void injectFault() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.SnapshotPins;
+import io.crossdock.master.metadata.InMemoryMetadataLog;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.table.FileSplit;
@@ -107,6 +108,6 @@ final class SimulatedTables implements StreamTables {
 
   @Override
   public SnapshotPins.Pin acquirePin() {
-    throw new AssertionError("the simulated outputs have no joins");
+    return new SnapshotPins(new InMemoryMetadataLog()).acquirePin();
   }
 }

@@ -8,7 +8,7 @@ import java.util.List;
  * The values that are fixed from one barrier to the next.
  *
  * @param checkpointId the checkpoint that ends the interval
- * @param nowMicros the clock that retention uses; it never goes back
+ * @param nowMicros the clock that retention uses; it never goes back within an epoch
  * @param watermarkMicros windows that end before it may leave memory
  * @param changedTables the tables of each output that has a joined table with a new snapshot
  */

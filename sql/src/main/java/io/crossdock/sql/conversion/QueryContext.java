@@ -11,6 +11,7 @@ import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.decorrelation.Decorrelator;
 import io.crossdock.sql.decorrelation.Materializer;
 import io.crossdock.sql.decorrelation.PlanSize;
+import io.crossdock.sql.stream.StreamPlanner;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.validation.AlgebraNodes;
 import io.crossdock.sql.validation.AlgebraNodes.RecursiveUnion;
@@ -223,11 +224,19 @@ final class QueryContext {
     if (!Expressions.findColumns(expression).isEmpty()) {
       throw QueryException.createUnsupported("columns in " + description);
     }
+    checkFoldable(expression);
     return new Expression.Literal(
         expression.type(), ConstantFolder.evaluateConstant(expression, evaluationContext));
   }
 
   Expression foldConstants(Expression expression) {
+    checkFoldable(expression);
     return ConstantFolder.foldConstants(expression, evaluationContext);
+  }
+
+  private void checkFoldable(Expression expression) {
+    if (resolver.isStreaming()) {
+      StreamPlanner.checkFunctions(expression);
+    }
   }
 }

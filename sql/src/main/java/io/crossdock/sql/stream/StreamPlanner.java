@@ -2,6 +2,8 @@ package io.crossdock.sql.stream;
 
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.execution.function.cast.Casts;
+import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
@@ -208,9 +210,19 @@ public final class StreamPlanner {
     node.getInputs().forEach(StreamPlanner::checkFunctions);
   }
 
-  private static void checkFunctions(Expression expression) {
+  /** Also precedes each evaluation of constants, which would hide such a function. */
+  public static void checkFunctions(Expression expression) {
+    if (expression instanceof Expression.Cast(Expression.Literal literal, DataType type)
+        && TypeCoercion.canCastImplicitly(type, DataType.TIMESTAMPTZ)
+        && Casts.isRelativeTime(literal.value().toString())) {
+      throw refuse("the time '%s'".formatted(literal.value()));
+    }
     if (expression instanceof Expression.Call call
         && (CLOCK_FUNCTIONS.contains(call.name())
+            || (call.name().equals("age") && call.arguments().size() == 1)
+            || (call.name().equals("date")
+                && call.arguments().getFirst() instanceof Expression.Literal literal
+                && Casts.isRelativeTime(literal.value().toString()))
             || !FunctionRegistry.isDeterministic(call.name()))) {
       throw refuse("the function " + call.name());
     }

@@ -171,6 +171,24 @@ final class DeployedJob {
     }
   }
 
+  /** Counts the imminent exit of the worker against the outputs whose work is running. */
+  void reportHeapExhaustion() {
+    List<String> outputIds =
+        tasks.stream()
+            .filter(StreamTask::isInQuantum)
+            .flatMap(task -> task.getActiveOutputIds().stream())
+            .distinct()
+            .toList();
+    if (!outputIds.isEmpty()) {
+      reportFailure(
+          outputIds,
+          new QueryException(
+              SqlState.OUT_OF_MEMORY,
+              "out of memory: the heap of worker %s is exhausted"
+                  .formatted(worker.config().name())));
+    }
+  }
+
   private CompletableFuture<Void> submitTask(WorkloadClass workloadClass, CooperativeTask task) {
     TaskHandle handle =
         worker.cpuScheduler().submit(getEpoch().jobId() + "-" + workloadClass, workloadClass, task);

@@ -163,7 +163,9 @@ final class EventPipeline implements AutoCloseable {
     while (firstRow < events.rows().rowCount() && events.recordIndexes()[firstRow] < firstRecord) {
       firstRow++;
     }
-    operators.processBatch(selectColumns(events), firstRow, new EventListener(events, output));
+    EventListener listener = new EventListener(events, output);
+    operators.processBatch(selectColumns(events), firstRow, listener);
+    listener.reportExpiredEvents();
     if (sender != null) {
       sender.addSendStep(steps);
     }
@@ -232,7 +234,8 @@ final class EventPipeline implements AutoCloseable {
   private final class EventListener implements IsolatingPipeline.Listener {
     private final SharedReader.Events events;
     private final IntervalFiles output;
-    private final BitSet failedRows = new BitSet();
+    private final BitSet expiredEvents = new BitSet();
+    private final BitSet retainedEvents = new BitSet();
 
     EventListener(SharedReader.Events events, IntervalFiles output) {
       this.events = events;
@@ -250,11 +253,15 @@ final class EventPipeline implements AutoCloseable {
 
     @Override
     public void onError(int inputRow, String reason) {
-      // A join can give one event several expired rows.
-      if (!failedRows.get(inputRow)) {
-        failedRows.set(inputRow);
-        output.errors().addEventError(events.chunk(), events.recordIndexes()[inputRow], reason);
-      }
+      output.errors().addEventError(events.chunk(), events.recordIndexes()[inputRow], reason);
+    }
+
+    /** A join or UNNEST can give one event several rows, in different windows. */
+    void reportExpiredEvents() {
+      expiredEvents.andNot(retainedEvents);
+      expiredEvents.stream()
+          .forEach(inputRow ->
+              onError(inputRow, "the event's windows are older than the view's retention"));
     }
 
     private RowBatch removeExpiredRows(RowBatch rows, long[] slices) {
@@ -263,12 +270,12 @@ final class EventPipeline implements AutoCloseable {
       int[] retainedRows = new int[rows.rowCount()];
       int count = 0;
       for (int row = 0; row < rows.rowCount(); row++) {
+        int inputRow = rows.columns().getLast().getInt(row);
         if (slices[row] >= firstSlice) {
           retainedRows[count++] = row;
+          retainedEvents.set(inputRow);
         } else {
-          onError(
-              rows.columns().getLast().getInt(row),
-              "the event's windows are older than the view's retention");
+          expiredEvents.set(inputRow);
         }
       }
       return count == rows.rowCount()

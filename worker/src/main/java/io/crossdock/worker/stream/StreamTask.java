@@ -17,6 +17,7 @@ abstract class StreamTask implements CooperativeTask {
       new AtomicReference<>();
   private final AtomicReference<CompletableFuture<Void>> wakeup =
       new AtomicReference<>(new CompletableFuture<>());
+  private volatile boolean isInQuantum;
   private boolean isOpen;
   private long cpuNanos;
 
@@ -38,6 +39,11 @@ abstract class StreamTask implements CooperativeTask {
     wakeUp();
   }
 
+  /** Returns whether a quantum is running or has thrown. Thread-safe. */
+  final boolean isInQuantum() {
+    return isInQuantum;
+  }
+
   /** Ends the current or next wait. Thread-safe. */
   final void wakeUp() {
     requireNonNull(wakeup.get()).complete(null);
@@ -56,6 +62,7 @@ abstract class StreamTask implements CooperativeTask {
 
   @Override
   public final @Nullable CompletableFuture<?> runQuantum(long deadlineNanos) {
+    isInQuantum = true;
     long startNanos = System.nanoTime();
     // The future is replaced before any state is read, so a later change completes the new one.
     CompletableFuture<Void> signal = new CompletableFuture<>();
@@ -71,6 +78,7 @@ abstract class StreamTask implements CooperativeTask {
       madeProgress = makeProgress(blockers);
     } while (madeProgress && System.nanoTime() - deadlineNanos < 0);
     cpuNanos += System.nanoTime() - startNanos;
+    isInQuantum = false;
     blockers.add(signal);
     return madeProgress
         ? null

@@ -36,6 +36,11 @@ public final class StreamWorker implements AutoCloseable {
     return !jobs.isEmpty();
   }
 
+  /** See {@link DeployedJob#reportHeapExhaustion}. */
+  public synchronized void reportHeapExhaustion() {
+    jobs.values().forEach(DeployedJob::reportHeapExhaustion);
+  }
+
   @Override
   public synchronized void close() {
     List.copyOf(jobs.keySet()).forEach(this::stopJob);

@@ -1,0 +1,56 @@
+package io.crossdock.master.stream;
+
+import java.time.Duration;
+
+/**
+ * The clock by which a job's views expire their windows. It follows the wall clock, but adopts a
+ * large step only once that has lasted, because expiry cannot be undone. Until then it advances
+ * with the monotonic clock. Thread-safe.
+ */
+final class RetentionClock {
+  private static final long MAX_STEP_MILLIS = Duration.ofMinutes(1).toMillis();
+  private static final long CONFIRMATION_MILLIS = Duration.ofMinutes(5).toMillis();
+
+  private long valueMillis;
+  private long highestValueMillis;
+
+  /** The monotonic time of {@link #valueMillis}. */
+  private long readMillis;
+
+  /** How far the wall clock was ahead at the monotonic time {@link #stepStartMillis}, and since. */
+  private long stepMillis;
+
+  private long stepStartMillis;
+
+  /** Continues at the value of the last checkpoint, if another master has advanced the clock. */
+  synchronized void restoreValue(long storedMillis, long monotonicMillis) {
+    if (storedMillis > highestValueMillis) {
+      setValue(storedMillis, monotonicMillis);
+    }
+  }
+
+  /** Returns a value below the previous one only after a lasting step back. */
+  synchronized long advanceClock(long wallMillis, long monotonicMillis) {
+    long expectedMillis =
+        valueMillis == 0 ? wallMillis : valueMillis + monotonicMillis - readMillis;
+    long differenceMillis = wallMillis - expectedMillis;
+    if (Math.abs(differenceMillis) <= MAX_STEP_MILLIS) {
+      stepMillis = 0;
+      setValue(Math.max(valueMillis, wallMillis), monotonicMillis);
+      return valueMillis;
+    }
+    if (Math.abs(differenceMillis - stepMillis) > MAX_STEP_MILLIS) {
+      stepMillis = differenceMillis;
+      stepStartMillis = monotonicMillis;
+    }
+    boolean isConfirmed = monotonicMillis - stepStartMillis >= CONFIRMATION_MILLIS;
+    setValue(isConfirmed ? wallMillis : expectedMillis, monotonicMillis);
+    return valueMillis;
+  }
+
+  private void setValue(long millis, long monotonicMillis) {
+    valueMillis = millis;
+    highestValueMillis = Math.max(highestValueMillis, millis);
+    readMillis = monotonicMillis;
+  }
+}

@@ -1,0 +1,156 @@
+package io.crossdock.master.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.job.JobLease;
+import io.crossdock.master.metadata.InMemoryMetadataLog;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.vector.SqlState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Runs the job of {@link CheckpointSimulation} on one worker, in simulated time. */
+class CheckpointCoordinatorTest {
+  private static final String JOB_ID = CheckpointSimulation.JOB_ID;
+  private static final NodeAddress WORKER = new NodeAddress("worker", 0);
+  private static final long START_MILLIS = Duration.ofDays(20_000).toMillis();
+
+  private final InMemoryMetadataLog log = new InMemoryMetadataLog();
+  private final SimulatedTables tables = new SimulatedTables(this::injectTableFault);
+  private final SimulatedWorkers workers = new SimulatedWorkers(tables, () -> 1);
+  private final Queue<StreamReport> reports = new ArrayDeque<>();
+  private JobHistory history = new JobHistory();
+  private long nowMillis;
+  private Duration clockOffset = Duration.ZERO;
+  private boolean hasBrokenSinkTable;
+
+  /** The time after the start of each epoch at which the view runs out of memory. */
+  private long failurePeriodMillis = Long.MAX_VALUE;
+
+  @BeforeEach
+  void createJob() {
+    log.update(CheckpointSimulation::createJob);
+  }
+
+  @Test
+  void detachesOutputWhoseTableCannotCommit() {
+    hasBrokenSinkTable = true;
+    runFor(Duration.ofMinutes(1));
+    assertThat(getOutput("sink").error()).contains("the manifest cannot be written");
+    assertThat(StreamCatalog.getOffsets(log.readSnapshot(), "view").getNextOffset(0)).isEqualTo(1);
+  }
+
+  @Test
+  void countsMemoryErrorsAcrossCheckpointsWithoutProgress() {
+    for (Duration period : List.of(Duration.ofMinutes(1), Duration.ofSeconds(2))) {
+      assertThat(getOutput("view").isRunning()).isTrue();
+      failurePeriodMillis = period.toMillis();
+      runFor(period.multipliedBy(20));
+    }
+    assertThat(getOutput("view").error()).isEqualTo("injected");
+  }
+
+  @Test
+  void retentionIgnoresShortClockStep() {
+    runFor(Duration.ofMinutes(1));
+    for (Duration offset : List.of(Duration.ofDays(30), Duration.ofDays(-30), Duration.ZERO)) {
+      clockOffset = offset;
+      runFor(Duration.ofMinutes(1));
+      assertRetentionClockOffset(Duration.ZERO);
+      // Another master takes the job.
+      history = new JobHistory();
+      runFor(Duration.ofMinutes(1));
+      assertRetentionClockOffset(Duration.ZERO);
+    }
+  }
+
+  @Test
+  void retentionFollowsLastingClockStep() {
+    for (Duration offset : List.of(Duration.ZERO, Duration.ofDays(30), Duration.ZERO)) {
+      clockOffset = offset;
+      runFor(Duration.ofMinutes(6));
+      assertRetentionClockOffset(offset);
+    }
+  }
+
+  private void assertRetentionClockOffset(Duration expected) {
+    long micros = log.readSnapshot().get(StreamCatalog.PROGRESS, JOB_ID).orElseThrow().nowMicros();
+    assertThat(Duration.ofMillis(micros / 1000 - START_MILLIS - nowMillis))
+        .isCloseTo(expected, Duration.ofSeconds(10));
+  }
+
+  /** The sink's table is prepared first. */
+  private void injectTableFault() {
+    if (hasBrokenSinkTable && getOutput("sink").isRunning()) {
+      throw new IllegalArgumentException("the manifest cannot be written");
+    }
+  }
+
+  private StreamOutput getOutput(String outputId) {
+    return log.readSnapshot().get(StreamCatalog.OUTPUTS, outputId).orElseThrow();
+  }
+
+  private void runFor(Duration duration) {
+    long endMillis = nowMillis + duration.toMillis();
+    while (nowMillis < endMillis) {
+      log.update(transaction ->
+          transaction.get(JobLease.KEYSPACE, JOB_ID).orElseThrow().advanceEpoch(transaction));
+      CheckpointCoordinator coordinator =
+          new CheckpointCoordinator(
+              log.readSnapshot().get(JobLease.KEYSPACE, JOB_ID).orElseThrow(),
+              new SimulatedEnvironment(),
+              log,
+              tables,
+              _ -> new SourceOffsets("topic", Map.of()),
+              Runnable::run,
+              history);
+      long epochStartMillis = nowMillis;
+      while (coordinator.getState() != CheckpointCoordinator.State.STOPPED
+          && nowMillis < endMillis) {
+        nowMillis = Math.min(endMillis, coordinator.getDeadlineMillis());
+        coordinator.handleEvent(new CheckpointCoordinator.TimerFired());
+        if (nowMillis - epochStartMillis >= failurePeriodMillis) {
+          workers.failTask(WORKER, SqlState.OUT_OF_MEMORY);
+        }
+        while (!reports.isEmpty()) {
+          coordinator.handleEvent(new CheckpointCoordinator.ReportReceived(reports.remove()));
+        }
+      }
+    }
+  }
+
+  private final class SimulatedEnvironment implements CheckpointCoordinator.Environment {
+    @Override
+    public long getMonotonicMillis() {
+      return nowMillis;
+    }
+
+    @Override
+    public long getEpochMillis() {
+      return START_MILLIS + nowMillis + clockOffset.toMillis();
+    }
+
+    @Override
+    public List<NodeAddress> getLiveWorkers() {
+      return List.of(WORKER);
+    }
+
+    @Override
+    public boolean isDraining(NodeAddress worker) {
+      return false;
+    }
+
+    @Override
+    public void sendCommand(NodeAddress worker, StreamCommand command) {
+      workers.handleCommand(worker, command, reports::add);
+    }
+  }
+}
