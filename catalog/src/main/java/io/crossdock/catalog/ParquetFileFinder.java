@@ -108,7 +108,7 @@ final class ParquetFileFinder {
     // A file's own name can contain wildcard characters.
     Optional<BlobInfo> exactMatch =
         pattern.contains("*") ? Optional.empty() : blobStore.findInfo(pattern);
-    if (exactMatch.isPresent()) {
+    if (exactMatch.isPresent() && !isDirectoryMarker(exactMatch.get())) {
       return List.of(exactMatch.get());
     }
     String directory = getDirectory(pattern);
@@ -118,9 +118,14 @@ final class ParquetFileFinder {
           "the file pattern '%s' must start with a directory".formatted(pattern));
     }
     String glob = WILDCARDS.matchesAnyOf(pattern) ? pattern.substring(directory.length()) : "";
-    // As in a shell, "**/" also matches no directory, and a wildcard starts no hidden name.
+    // As in a shell, "**/" also matches no directory, "[^" negates, and a wildcard starts no hidden
+    // name.
     PathMatcher matcher =
-        FileSystems.getDefault().getPathMatcher("glob:" + glob.replace("**/", "{**/,}"));
+        FileSystems.getDefault()
+            .getPathMatcher(
+                "glob:"
+                    + glob.replaceAll("(?<![^/])\\*\\*/", "{**/,}")
+                        .replaceAll("(?<!\\\\)\\[\\^", "[!"));
     List<String> hiddenPrefixes =
         HIDDEN_PREFIX.matcher(glob).results().map(prefix -> prefix.group(1)).toList();
     return blobStore.list(directory.substring(0, directory.length() - 1)).stream()
@@ -134,6 +139,12 @@ final class ParquetFileFinder {
                   .allMatch(hidden -> hiddenPrefixes.stream().anyMatch(hidden.group()::startsWith));
         })
         .toList();
+  }
+
+  /** Some programs omit the slash from the name of a directory's empty object. */
+  private boolean isDirectoryMarker(BlobInfo object) throws IOException {
+    return DIRECTORY_MARKER.matcher(object.location()).find()
+        || (object.sizeBytes() == 0 && !blobStore.list(object.location()).isEmpty());
   }
 
   /** Returns the part of {@code pattern} that has no wildcards, with a slash at the end. */

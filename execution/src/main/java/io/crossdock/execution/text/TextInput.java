@@ -14,7 +14,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * The characters of one file, without a byte order mark. An invalid byte sequence is read as NUL,
@@ -53,7 +53,7 @@ public final class TextInput extends Reader {
       reader =
           new BufferedReader(
               new InputStreamReader(
-                  hasGzipSuffix(location) ? new GZIPInputStream(bytes) : bytes, decoder));
+                  hasGzipSuffix(location) ? decompressGzip(bytes) : bytes, decoder));
       reader.mark(1);
       if (reader.read() != '\uFEFF') {
         reader.reset();
@@ -67,6 +67,14 @@ public final class TextInput extends Reader {
 
   public static boolean hasGzipSuffix(String location) {
     return location.toLowerCase(Locale.ROOT).endsWith(".gz");
+  }
+
+  /** The JDK's stream takes a damaged header of a later member for the end of the file. */
+  private static InputStream decompressGzip(InputStream bytes) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(bytes)
+        .setDecompressConcatenated(true)
+        .get();
   }
 
   private String readSample() throws IOException {

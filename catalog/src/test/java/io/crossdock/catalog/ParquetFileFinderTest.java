@@ -1,0 +1,51 @@
+package io.crossdock.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.crossdock.storage.BlobInfo;
+import io.crossdock.storage.BlobStore;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ParquetFileFinderTest {
+  private static final String BUCKET = "s3://lake/";
+
+  /** As in S3, an empty object can have the name of a directory. */
+  private static final List<BlobInfo> OBJECTS =
+      Stream.of("empty", "routes", "routes/", "routes/a.csv", "routes/b.csv", "routesa.csv")
+          .map(key -> new BlobInfo(BUCKET + key, key.endsWith(".csv") ? 1 : 0, 1))
+          .toList();
+
+  @ParameterizedTest
+  @CsvSource({
+    "routes/, routes/a.csv routes/b.csv",
+    "routes, routes/a.csv routes/b.csv",
+    "empty, empty",
+    "routes**/a.csv, routes/a.csv",
+    "routes/**/a.csv, routes/a.csv",
+    "routes/[^a].csv, routes/b.csv"
+  })
+  void findsTheFilesOfPattern(String pattern, String expectedKeys) {
+    BlobStore store =
+        Reflection.newProxy(
+            BlobStore.class,
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "findInfo" ->
+                      OBJECTS.stream()
+                          .filter(file -> file.location().equals(arguments[0]))
+                          .findFirst();
+                  case "list" ->
+                      OBJECTS.stream()
+                          .filter(file -> file.location().startsWith(arguments[0] + "/"))
+                          .toList();
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
+    assertThat(new ParquetFileFinder(store).findFiles(BUCKET + pattern, _ -> true))
+        .extracting(file -> file.location().substring(BUCKET.length()))
+        .containsExactly(expectedKeys.split(" "));
+  }
+}
