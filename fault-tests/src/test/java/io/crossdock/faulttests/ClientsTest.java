@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.util.PGInterval;
 
 /** psql, pgjdbc, psycopg and the SQL shell against one real cluster. */
 @Timeout(300)
@@ -92,6 +93,54 @@ class ClientsTest {
       assertThat(row.getMetaData().getPrecision(7)).isEqualTo(12);
       assertThat(row.getMetaData().getScale(7)).isEqualTo(3);
     }
+  }
+
+  @Test
+  void cachedDescriptionDoesNotRoundNumbers() throws SQLException {
+    String create =
+        "CREATE OR REPLACE TABLE scaled_prices AS SELECT 19.9912::numeric(10, %d) AS price";
+    cluster.executeSql(create.formatted(2));
+    try (Connection connection =
+            DriverManager.getConnection(cluster.getJdbcUrl() + "&prepareThreshold=1");
+        PreparedStatement product =
+            connection.prepareStatement("SELECT price * ?, price FROM scaled_prices");
+        PreparedStatement sum =
+            connection.prepareStatement("SELECT price + 1 FROM scaled_prices")) {
+      for (String factor : List.of("2", "2", "0.0045")) {
+        product.setBigDecimal(1, new BigDecimal(factor));
+        assertThat(readFirstValue(product))
+            .isEqualTo(new BigDecimal("19.99").multiply(new BigDecimal(factor)));
+        assertThat(readFirstValue(sum)).isEqualTo(new BigDecimal("20.99"));
+      }
+      assertThat(product.getMetaData().getScale(2)).isEqualTo(2);
+      cluster.executeSql(create.formatted(4));
+      assertThat(readFirstValue(sum)).isEqualTo(new BigDecimal("20.9912"));
+    }
+  }
+
+  @Test
+  void bindsPgInterval() throws SQLException {
+    try (Connection connection = cluster.openConnection();
+        PreparedStatement statement = connection.prepareStatement("SELECT ?::text")) {
+      statement.setObject(1, new PGInterval("1 day"));
+      assertThat(readFirstValue(statement)).isEqualTo("1 day");
+    }
+  }
+
+  private static Object readFirstValue(PreparedStatement statement) throws SQLException {
+    try (ResultSet row = statement.executeQuery()) {
+      assertThat(row.next()).isTrue();
+      return row.getObject(1);
+    }
+  }
+
+  @Test
+  void psqlDescribesResultColumnsInOrder() {
+    CommandResult result =
+        cluster.runClient(
+            "SELECT 1 a, 'x' b, true c, 2 d \\gdesc\n", requireCurrentClient("psql"), "-XAt");
+    assertThat(result.output().lines())
+        .containsExactly("a|integer", "b|text", "c|boolean", "d|integer");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.crossdock.sql;
 
+import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.DataType;
 import java.util.List;
@@ -12,4 +13,22 @@ import java.util.List;
  * @param parameterTypes the declared or inferred type of each {@code $n}
  */
 public record LogicalPlan(
-    PlanNode root, List<DataType.Field> fields, List<DataType> parameterTypes) {}
+    PlanNode root, List<DataType.Field> fields, List<DataType> parameterTypes) {
+  /** Returns whether an output column is a column of a scan that no expression has changed. */
+  public boolean isScannedColumn(int fieldIndex) {
+    return isScannedColumn(root, root.getOutputColumns().get(fieldIndex));
+  }
+
+  private static boolean isScannedColumn(PlanNode node, Column column) {
+    return switch (node) {
+      case PlanNode.TableScan scan -> scan.outputs().contains(column);
+      case PlanNode.Project project ->
+          project.assignments().stream()
+              .anyMatch(assignment ->
+                  assignment.column().equals(column)
+                      && assignment.expression() instanceof Column source
+                      && isScannedColumn(project.input(), source));
+      default -> node.getInputs().stream().anyMatch(input -> isScannedColumn(input, column));
+    };
+  }
+}

@@ -135,8 +135,8 @@ final class ClientStatement {
               : session.execute(preparedStatement, parameters);
     }
     if (preparedStatement != null
-        && !listNamesAndOids(result.getColumns())
-            .equals(listNamesAndOids(preparedStatement.resultColumns()))) {
+        && !describeColumns(result.getColumns())
+            .equals(describeColumns(preparedStatement.resultColumns()))) {
       result.close();
       throw new ChangedResultTypeException();
     }
@@ -178,13 +178,18 @@ final class ClientStatement {
     }
   }
 
-  /** A client that caches the description labels the values with its names. */
-  private static List<Map.Entry<String, Integer>> listNamesAndOids(
-      @Nullable List<ResultColumn> columns) {
+  /** What a client caches about a column, and uses to label and decode its values. */
+  private record ColumnDescription(String name, int oid, int modifier) {}
+
+  private static List<ColumnDescription> describeColumns(@Nullable List<ResultColumn> columns) {
     return columns == null
         ? List.of()
         : columns.stream()
-            .map(column -> Map.entry(column.name(), PostgresType.getOid(column.type())))
+            .map(column ->
+                new ColumnDescription(
+                    column.name(),
+                    PostgresType.getOid(column.type()),
+                    RowEncoder.getModifier(column)))
             .toList();
   }
 

@@ -53,9 +53,14 @@ final class RowEncoder {
       // The table OID and the column number are 0: a column is not traced to its table.
       writer.putString(columns.get(index).name()).putInt(0).putShort(0);
       writer.putInt(PostgresType.getOid(type)).putShort(PostgresType.getLength(type));
-      writer.putInt(PostgresType.getModifier(type)).putShort(formats.isBinary(index) ? 1 : 0);
+      writer.putInt(getModifier(columns.get(index))).putShort(formats.isBinary(index) ? 1 : 0);
     }
     writer.endMessage();
+  }
+
+  /** pgjdbc caches the modifier, and rounds the values of later executions to its scale. */
+  static int getModifier(ResultColumn column) {
+    return column.hasFixedScale() ? PostgresType.getModifier(column.type()) : -1;
   }
 
   void writeRow(RowBatch batch, int row) {

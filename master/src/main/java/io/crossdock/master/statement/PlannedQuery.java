@@ -17,6 +17,8 @@ import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.sql.optimizer.Optimizer;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.storage.Defence;
+import io.crossdock.vector.DataType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -73,9 +75,15 @@ record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
   }
 
   List<ResultColumn> getColumns() {
-    return logical.fields().stream()
-        .map(field -> new ResultColumn(field.name(), field.type()))
-        .toList();
+    List<ResultColumn> columns = new ArrayList<>();
+    for (DataType.Field field : logical.fields()) {
+      boolean hasFixedScale =
+          field.type().precision() == 0
+              || logical.parameterTypes().isEmpty()
+              || logical.isScannedColumn(columns.size());
+      columns.add(new ResultColumn(field.name(), field.type(), hasFixedScale));
+    }
+    return columns;
   }
 
   /** Optimizes {@code root}, which is or contains this plan's root, for the live workers. */

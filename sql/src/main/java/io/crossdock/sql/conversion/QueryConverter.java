@@ -9,6 +9,7 @@ import io.crossdock.plan.PlanNode.Assignment;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.RelationResolver;
+import io.crossdock.sql.decorrelation.ElementOrder;
 import io.crossdock.sql.decorrelation.OuterColumns;
 import io.crossdock.sql.validation.AnalyzedQuery;
 import io.crossdock.sql.validation.AnalyzedRowChange;
@@ -39,7 +40,7 @@ public final class QueryConverter {
 
   public LogicalPlan convertClientQuery(AnalyzedQuery query) {
     ConvertedPlan plan = new RelationConverter(context).convertClientResult(query.root());
-    return createPlan(plan.node(), query.columnNames(), plan.fields());
+    return createPlan(ElementOrder.orderResult(plan.node()), query.columnNames(), plan.fields());
   }
 
   /** Returns the type of the only column of a query. */

@@ -100,6 +100,17 @@ public final class ElementOrder {
         : node;
   }
 
+  /** Restores the order of VALUES or an array after the joins that subquery expressions become. */
+  public static PlanNode orderResult(PlanNode node) {
+    List<SortKey> order = findSequenceOrder(node);
+    boolean needsSort =
+        !order.isEmpty()
+            && !node.findNodes(PlanNode.Join.class).isEmpty()
+            && node.findNodes(PlanNode.TableScan.class).stream()
+                .noneMatch(scan -> scan.source() instanceof ScanSource.Series);
+    return needsSort ? new PlanNode.Sort(node, order) : node;
+  }
+
   /** Returns true for the kinds of join that subquery expressions become. */
   private static boolean followsLeftInput(PlanNode.Join join) {
     return join.type() == JoinType.INNER

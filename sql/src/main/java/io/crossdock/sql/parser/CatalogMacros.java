@@ -47,6 +47,8 @@ final class CatalogMacros {
               "CASE WHEN $1 THEN ARRAY['pg_catalog', current_schema] ELSE ARRAY[current_schema] END";
           case "pg_type_is_visible", "pg_function_is_visible", "pg_collation_is_visible" ->
               "$1::oid = $1::oid";
+          // The catalog shows no temporary schema of another session.
+          case "pg_is_other_temp_schema" -> "$1::oid <> $1::oid";
           case "pg_relation_is_publishable" -> "false";
           // No table is a partition of another, and no session can hold an advisory lock.
           case "pg_partition_ancestors" -> "unnest(NULL::oid[])";
