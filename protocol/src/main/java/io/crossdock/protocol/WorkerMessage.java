@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface WorkerMessage {
   /** Raised for any change but the addition of a record component that a receiver may ignore. */
-  int PROTOCOL_VERSION = 2;
+  int PROTOCOL_VERSION = 3;
 
   /** The first message of a connection. A master closes the connection to refuse it. */
   record Register(int protocolVersion, WorkerInfo worker) implements WorkerMessage {}

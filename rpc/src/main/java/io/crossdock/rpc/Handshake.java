@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshake {
   private static final int MAGIC = 0x58444f4b;
-  private static final int WIRE_VERSION = 2;
+  private static final int WIRE_VERSION = 3;
   private static final int NONCE_BYTES = 32;
   private static final int PROOF_BYTES = 32;
   private static final int ADDRESS_BYTES = 264;
