@@ -12,6 +12,12 @@ list_skipped_tests() {
     sed -E 's/^[^:]*\.([^.:]+)\.xml: *<skipped/  \1:/; s/ type=.*Assumption failed://; s/ message="([^"]*)".*/ \1/' | sort -u
 }
 
+if command -v ruff >/dev/null || [[ ${CI:-} == true ]]; then
+  ruff check --no-cache .
+else
+  echo "The Python files are not checked, because ruff is not installed." >&2
+fi
+
 rm -rf ./*/target/surefire-reports
 exit_code=0
 ./mvnw --batch-mode --no-transfer-progress --threads 0.25C spotless:check verify "$@" || exit_code=$?
