@@ -5,6 +5,7 @@ import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
@@ -29,6 +30,16 @@ public record TemporarySchema(String name, String masterName, long masterIncarna
   /** Returns whether {@code schemaName} is {@code pg_temp} or the schema of any session. */
   public static boolean isTemporaryName(String schemaName) {
     return schemaName.equals(QualifiedName.TEMPORARY_SCHEMA) || NAME.matcher(schemaName).matches();
+  }
+
+  /** Returns whether {@code statement} creates a temporary table. */
+  public static boolean isCreationTarget(Statement statement) {
+    return QualifiedName.TEMPORARY_SCHEMA.equals(
+        switch (statement) {
+          case Statement.CreateTable create -> create.name().schema();
+          case Statement.CreateTableAs create -> create.name().schema();
+          default -> null;
+        });
   }
 
   /** Without this check, the name of a lost table could resolve to a permanent table. */

@@ -88,6 +88,12 @@ final class MasterSession implements Session {
   private boolean isFailed;
   private boolean isPipelined;
 
+  /**
+   * Why the failed transaction block could not write acknowledged rows. A driver can have ignored
+   * the first report, if that was the reply to a statement of its own.
+   */
+  private @Nullable QueryException deferredError;
+
   /** Whether the last call of {@link #prepare} has read from a quorum, and no execution since. */
   private boolean hasUnusedQuorumRead;
 
@@ -200,7 +206,14 @@ final class MasterSession implements Session {
         begin.modes().forEach(this::setVariable);
         yield MaterializedResult.ofCommand("BEGIN");
       }
-      case Statement.Commit _ -> endTransactionBlock(!isFailed);
+      case Statement.Commit _ -> {
+        QueryException error = deferredError;
+        StatementResult result = endTransactionBlock(!isFailed);
+        if (error != null) {
+          throw error;
+        }
+        yield result;
+      }
       case Statement.Rollback _ -> endTransactionBlock(false);
       case Statement.Savepoint savepoint -> {
         createSavepoint(savepoint.name());
@@ -212,6 +225,9 @@ final class MasterSession implements Session {
         yield MaterializedResult.ofCommand("RELEASE");
       }
       case Statement.RollbackToSavepoint rollback -> {
+        if (deferredError != null) {
+          throw deferredError;
+        }
         releaseSavepointsAfter(rollback.name(), "ROLLBACK TO SAVEPOINT");
         rollBackToLastSavepoint(
             new QueryException(
@@ -366,9 +382,14 @@ final class MasterSession implements Session {
     if (first != null) {
       // After a failure, the rollback aborts the result, which cancels its job.
       OpenResult result = new OpenResult();
-      getTransaction()
-          .executor
-          .flushInserts(createScope(first.statement(), true), result.cancellation);
+      OpenTransaction open = getTransaction();
+      try {
+        open.executor.flushInserts(createScope(first.statement(), true), result.cancellation);
+      } catch (RuntimeException e) {
+        open.savepoints.clear();
+        deferredError = open.changes.isExplicit() ? QueryException.from(e) : null;
+        throw e;
+      }
       result.close();
     }
   }
@@ -481,6 +502,7 @@ final class MasterSession implements Session {
       notices.add("there is no transaction in progress");
     }
     isFailed = false;
+    deferredError = null;
     if (commits) {
       commitTransaction();
     } else {
@@ -524,6 +546,7 @@ final class MasterSession implements Session {
       commitChanges(open);
     } catch (RuntimeException e) {
       QueryException error = QueryException.from(e);
+      deferredError = null;
       rollBackTransaction(error);
       throw error;
     }

@@ -8,7 +8,6 @@ import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.master.statement.SqlTransaction;
 import io.crossdock.master.statement.StatementScope;
 import io.crossdock.master.statement.StatementServices;
-import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,13 +35,7 @@ final class TemporaryTables {
 
   /** Stages the creation of the schema if {@code statement} creates a temporary table. */
   void prepareSchema(Statement statement, SqlTransaction transaction, String userName) {
-    QualifiedName createdName =
-        switch (statement) {
-          case Statement.CreateTable create -> create.name();
-          case Statement.CreateTableAs create -> create.name();
-          default -> null;
-        };
-    if (createdName == null || !QualifiedName.TEMPORARY_SCHEMA.equals(createdName.schema())) {
+    if (!TemporarySchema.isCreationTarget(statement)) {
       return;
     }
     if (schema == null) {

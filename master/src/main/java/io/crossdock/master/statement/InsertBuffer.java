@@ -4,6 +4,7 @@ import io.crossdock.master.catalog.Relation;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.ParsedStatement;
@@ -63,7 +64,11 @@ final class InsertBuffer {
         || newRows.stream().anyMatch(this::violatesNotNull)) {
       return false;
     }
-    newRows.forEach(rows::appendValues);
+    RowBuffer statementRows = new RowBuffer(getRowTypes(query));
+    newRows.forEach(statementRows::appendValues);
+    // Throws 22003 for this statement, instead of for the write of the whole buffer.
+    StoredNumerics.convertBatch(statementRows.getBatch());
+    rows.appendBatch(statementRows.getBatch());
     return true;
   }
 

@@ -2,6 +2,7 @@ package io.crossdock.master.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.master.catalog.TemporarySchema;
 import io.crossdock.master.job.Cancellation;
 import io.crossdock.master.job.CronSchedule;
 import io.crossdock.master.job.DurableJob;
@@ -40,6 +41,8 @@ final class JobStatements {
     if (!isAllowedInJob(create.statement())) {
       throw QueryException.createUnsupported(
           "a job of a statement other than a query, a table write, CREATE TABLE, TRUNCATE or DROP TABLE");
+    } else if (TemporarySchema.isCreationTarget(create.statement())) {
+      throw QueryException.createUnsupported("a temporary table in a job");
     }
     MetadataTransaction transaction = scope.transaction();
     if (transaction.get(DurableJob.KEYSPACE, create.name()).isPresent()) {

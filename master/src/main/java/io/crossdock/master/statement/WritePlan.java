@@ -271,7 +271,10 @@ public record WritePlan(
             owner.getPreparingChangeIndex(),
             new TableChange(files, removedFiles, List.of(), mode == Mode.OVERWRITE));
     List<TableColumn> filledColumns =
-        tableStore.loadTable(requireNonNull(table.metadataLocation())).getColumns().stream()
+        job.plan().stages().stream()
+            .flatMap(stage -> stage.root().findNodes(PlanNode.TableWrite.class).stream())
+            .flatMap(node -> node.target().columns().stream())
+            .filter(column -> !column.isMetadata())
             .filter(column -> files.stream().anyMatch(file -> mayHaveValues(file, column)))
             .toList();
     List<Garbage> strayFiles =

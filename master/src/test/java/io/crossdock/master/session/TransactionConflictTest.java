@@ -5,12 +5,15 @@ import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.master.InProcessCluster.waitUntil;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.catalog.TemporarySchema;
 import io.crossdock.master.statement.StatementServices;
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -243,6 +246,32 @@ class TransactionConflictTest {
   }
 
   @Test
+  void bufferedInsertReportsANumberThatTheTableCannotStore() {
+    runSql(session, "CREATE TABLE t (price numeric)");
+    assertThatThrownBy(() -> bufferInsert("INSERT INTO t VALUES ($1 * 10000000000000000000)", 1))
+        .isInstanceOfSatisfying(
+            QueryException.class,
+            error ->
+                assertThat(error.getSqlState()).isEqualTo(SqlState.NUMERIC_VALUE_OUT_OF_RANGE));
+  }
+
+  /**
+   * Drivers send these statements by themselves, and ignore their errors or return to a savepoint.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"SAVEPOINT s", "RELEASE s", "DEALLOCATE ALL"})
+  void failedWriteOfAcknowledgedRowsFailsTheCommit(String driverStatement) {
+    runSql(session, "CREATE TABLE t (id int); CREATE TABLE u (id int)");
+    runSql(session, "BEGIN; INSERT INTO u VALUES (1); SAVEPOINT s");
+    bufferInsert("INSERT INTO t VALUES ($1)", 1);
+    runSql(other, "CREATE OR REPLACE TABLE t AS TABLE t");
+    assertSqlState(session, driverStatement, "40001");
+    assertSqlState(session, "ROLLBACK TO s", "40001");
+    assertSqlState(session, "COMMIT", "40001");
+    assertThat(runSql(session, "BEGIN; TABLE u; COMMIT")).containsExactly("BEGIN", "COMMIT");
+  }
+
+  @Test
   void createIfNotExistsThatReportedRowsConflictsWithACreation() {
     runSql(session, "CREATE TABLE t AS SELECT 1 AS id");
     runSql(session, "BEGIN; CREATE TABLE IF NOT EXISTS archive AS TABLE t; DROP TABLE t");
@@ -375,6 +404,15 @@ class TransactionConflictTest {
     assertSqlState(session, "TRUNCATE t; WAIT FOR JOB missing; INSERT INTO t VALUES (2)", "25001");
     assertSqlState(session, "DELETE FROM t; CREATE JOB j AS SELECT 1; WAIT FOR JOB j", "25001");
     assertRows("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(id int)", "AS SELECT 1 AS id"})
+  void jobCannotCreateATemporaryTable(String definition) {
+    assertSqlState(
+        session,
+        "CREATE JOB %s AS CREATE TEMP TABLE t %s".formatted(schemaName, definition),
+        "0A000");
   }
 
   @Test
