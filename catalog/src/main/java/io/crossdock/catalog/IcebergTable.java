@@ -94,7 +94,8 @@ public final class IcebergTable {
                 columns.stream()
                     .noneMatch(
                         column -> column.fieldId() == scanned.fieldId() && !column.equals(scanned)))
-        && listPaths(new SplitPlanner(this, scan).planSplits()).equals(listPaths(splits));
+        && listPaths(new SplitPlanner(this, scan).planSplits(files -> new long[files.size()]))
+            .equals(listPaths(splits));
   }
 
   private static Set<String> listPaths(List<Split> splits) {
@@ -229,10 +230,10 @@ public final class IcebergTable {
   }
 
   /**
-   * Returns the version under which workers cache the contents of {@code file}. The path of a file
-   * outside the table's directory can be reused, so its version differs for each import, also for
-   * one that gets the sequence number of a rolled-back import. It is not negative, so readers do
-   * not compare it with the blob store's version.
+   * Returns the cache version of {@code file} unless {@link AdoptedFileVersions} uses the blob
+   * store's. The path of a file outside the table's directory can be reused, so its version differs
+   * for each import, also for one that gets the sequence number of a rolled-back import. It is not
+   * negative, so readers do not verify it.
    */
   long getCacheVersion(DataFile file) {
     return file.location().startsWith(getRootDirectory())

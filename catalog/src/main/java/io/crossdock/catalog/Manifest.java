@@ -61,14 +61,15 @@ final class Manifest {
 
   private final ManifestFile file;
   private final Map<Integer, PartitionSpec> specs;
+  private final boolean mayHaveFingerprints;
   private final FileIO fileIo;
   private final ManifestCache cache;
   private final Map<Integer, ColumnBounds> partitionBounds = new ConcurrentHashMap<>();
 
-  private Manifest(
-      ManifestFile file, Map<Integer, PartitionSpec> specs, FileIO fileIo, ManifestCache cache) {
+  private Manifest(ManifestFile file, TableMetadata metadata, FileIO fileIo, ManifestCache cache) {
     this.file = file;
-    this.specs = specs;
+    this.specs = metadata.specsById();
+    this.mayHaveFingerprints = AdoptedFileVersions.mayHaveAddedFiles(metadata);
     this.fileIo = fileIo;
     this.cache = cache;
   }
@@ -79,8 +80,7 @@ final class Manifest {
     return snapshot == null
         ? List.of()
         : readManifestList(snapshot, fileIo).reversed().stream()
-            .map(
-                file -> new Manifest(file, metadata.specsById(), fileIo, fileIo.getManifestCache()))
+            .map(file -> new Manifest(file, metadata, fileIo, fileIo.getManifestCache()))
             .toList();
   }
 
@@ -196,7 +196,7 @@ final class Manifest {
           fields,
           dataFile -> {
             HeapGuard.checkAllocation(ManifestEntries.estimateFileBytes(dataFile));
-            dataFiles.add(dataFile.copyWithoutStats());
+            dataFiles.add(AdoptedFileVersions.copyWithFingerprint(dataFile));
           },
           (field, bounds) -> requireNonNull(fileBounds.get(field)).add(bounds));
     } else {
@@ -229,10 +229,14 @@ final class Manifest {
     NestedField[] columns = fields.toArray(NestedField[]::new);
     ColumnSummary[] totals = new ColumnSummary[columns.length];
     Arrays.fill(totals, ColumnSummary.EMPTY);
+    List<String> selectedColumns =
+        new ArrayList<>(fields.isEmpty() ? FILE_COLUMNS : FILE_AND_METRIC_COLUMNS);
+    if (mayHaveFingerprints) {
+      // Iceberg's reader drops the sizes unless counts or bounds are selected too.
+      selectedColumns.addAll(List.of("column_sizes", "nan_value_counts"));
+    }
     visitEntries(
-        () ->
-            ManifestFiles.read(file, fileIo, specs)
-                .select(fields.isEmpty() ? FILE_COLUMNS : FILE_AND_METRIC_COLUMNS),
+        () -> ManifestFiles.read(file, fileIo, specs).select(selectedColumns),
         dataFile -> {
           fileVisitor.accept(dataFile);
           for (int i = 0; i < columns.length; i++) {

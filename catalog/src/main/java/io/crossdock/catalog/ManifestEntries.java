@@ -30,6 +30,7 @@ record ManifestEntries(
   /** A file object with its partition and boxed numbers. */
   private static final int FILE_BYTES = 400;
 
+  private static final int FINGERPRINT_BYTES = 500;
   private static final int BOUNDS_BYTES = 80;
 
   ColumnBounds getBounds(NestedField field, int fileIndex) {
@@ -54,7 +55,10 @@ record ManifestEntries(
 
   static long estimateFileBytes(ContentFile<?> file) {
     List<Long> offsets = file.splitOffsets();
-    return FILE_BYTES + file.location().length() + (offsets == null ? 0 : 8L * offsets.size());
+    return FILE_BYTES
+        + (AdoptedFileVersions.hasFingerprint(file) ? FINGERPRINT_BYTES : 0)
+        + file.location().length()
+        + (offsets == null ? 0 : 8L * offsets.size());
   }
 
   private static int estimateArrayBytes(ScalarValue value) {

@@ -1,9 +1,13 @@
 package io.crossdock.catalog;
 
 import io.crossdock.parquet.format.ParquetField;
+import io.crossdock.parquet.format.ParquetFooter;
+import io.crossdock.parquet.format.ParquetFormatException;
 import io.crossdock.plan.table.FileProjection.FieldMapping;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -11,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappedField;
@@ -27,9 +32,7 @@ final class NameMappings {
   /** Returns an empty list if the files' names are the columns' current names. */
   static List<FieldMapping> createScanMapping(TableMetadata metadata) {
     List<FieldMapping> mapping = readMapping(metadata.properties());
-    return mapping.equals(convertFields(MappingUtil.create(metadata.schema()).asMappedFields()))
-        ? List.of()
-        : mapping;
+    return mapping.equals(createDefaultMapping(metadata)) ? List.of() : mapping;
   }
 
   static boolean mapsToOtherField(Map<String, String> properties, String name, int fieldId) {
@@ -48,6 +51,58 @@ final class NameMappings {
         NameMapping.of(
             extendFields(
                 readMapping(table.getMetadata().properties()), table.getColumns(), fileFields)));
+  }
+
+  /**
+   * Throws 0A000 if the mapping of {@code staged} gives an id to a field that a file of {@code
+   * base} stores, but that the table has not read so far. Reads footers only if the mapping has
+   * changed.
+   */
+  static void checkExtension(IcebergTable base, StagedTable staged, BlobStore blobStore) {
+    List<FieldMapping> stored = readMapping(base.getMetadata().properties());
+    List<FieldMapping> previous =
+        stored.isEmpty() ? createDefaultMapping(base.getMetadata()) : stored;
+    List<FieldMapping> extended = readMapping(staged.current().properties());
+    if (previous.equals(extended)) {
+      return;
+    }
+    // A file with a fingerprint is from add_files, which refuses fields that the table lacks.
+    List<String> locations =
+        staged
+            .streamForeignFiles()
+            .filter(file -> !AdoptedFileVersions.hasFingerprint(file))
+            .map(DataFile::location)
+            .distinct()
+            .toList();
+    var _ =
+        ConcurrentCalls.mapAll(
+            locations,
+            location -> {
+              List<ParquetField> fields = readFields(blobStore, location);
+              if (!ParquetField.applyMapping(fields, previous)
+                  .equals(ParquetField.applyMapping(fields, extended))) {
+                throw QueryException.createUnsupported(
+                    "add_files whose column names would make the name mapping expose another column of the file %s; copy the rows with INSERT and read_parquet"
+                        .formatted(location));
+              }
+              return location;
+            });
+  }
+
+  /** Returns nothing for a missing file, such as one that only a replaced snapshot lists. */
+  private static List<ParquetField> readFields(BlobStore blobStore, String location) {
+    try {
+      return blobStore
+          .findInfo(location)
+          .map(info -> ParquetFooter.readFooter(blobStore, info).fields())
+          .orElse(List.of());
+    } catch (IOException failure) {
+      throw ParquetFormatException.describeFailure(location, failure);
+    }
+  }
+
+  private static List<FieldMapping> createDefaultMapping(TableMetadata metadata) {
+    return convertFields(MappingUtil.create(metadata.schema()).asMappedFields());
   }
 
   private static List<MappedField> extendFields(

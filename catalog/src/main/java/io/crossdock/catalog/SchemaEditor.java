@@ -29,6 +29,10 @@ final class SchemaEditor {
   }
 
   void applyEdit(TableEdit.ColumnEdit edit) {
+    if (!(edit instanceof TableEdit.WidenColumn || edit instanceof TableEdit.DropNotNull)) {
+      pinNamesOfForeignFiles();
+    }
+    String nameMapping = staged.current().properties().get(TableProperties.DEFAULT_NAME_MAPPING);
     try {
       switch (edit) {
         case TableEdit.AddColumn(TableColumn column) -> addColumn(column);
@@ -44,6 +48,11 @@ final class SchemaEditor {
       throw QueryException.createUnsupported(
           "this change of column \"%s\" (%s)".formatted(edit.columnName(), failure.getMessage()));
     }
+    // Iceberg adds the new names to the mapping, but an existing file can use them for other
+    // values.
+    if (nameMapping != null) {
+      staged.setProperties(Map.of(TableProperties.DEFAULT_NAME_MAPPING, nameMapping));
+    }
   }
 
   private void addColumn(TableColumn column) {
@@ -56,7 +65,6 @@ final class SchemaEditor {
   }
 
   private void renameColumn(TableColumn column, String newName) {
-    pinNamesOfForeignFiles();
     checkNameAvailable(newName, column.fieldId());
     startUpdate().renameColumn(column.name(), newName).commit();
   }
@@ -78,7 +86,6 @@ final class SchemaEditor {
           "cannot drop column \"%s\" because the table's files are partitioned or sorted by it"
               .formatted(column.name()));
     }
-    pinNamesOfForeignFiles();
     startUpdate().deleteColumn(column.name()).commit();
   }
 
@@ -129,11 +136,7 @@ final class SchemaEditor {
    */
   private void pinNamesOfForeignFiles() {
     if (!base.getMetadata().properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING)
-        && base.getMetadata().snapshots().stream()
-            .flatMap(snapshot -> staged.listManifests(snapshot).stream())
-            .distinct()
-            .flatMap(manifest -> manifest.loadEntries(List.of()).dataFiles().stream())
-            .anyMatch(file -> !staged.ownsFile(file.location()))) {
+        && staged.streamForeignFiles().findAny().isPresent()) {
       staged.setProperties(
           Map.of(
               TableProperties.DEFAULT_NAME_MAPPING, NameMappings.extendMapping(base, List.of())));

@@ -7,7 +7,10 @@ import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.PrimitiveIterator;
+import java.util.function.Function;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Snapshot;
@@ -53,8 +56,10 @@ final class SplitPlanner {
     return rowGroupCount;
   }
 
-  List<Split> planSplits() {
+  /** {@code versionFinder} returns the content version of each of the selected files. */
+  List<Split> planSplits(Function<List<DataFile>, long[]> versionFinder) {
     List<DataFile> files = new FileSelector(table, scan).selectFiles();
+    PrimitiveIterator.OfLong versions = Arrays.stream(versionFinder.apply(files)).iterator();
     int rowGroupsPerSplit = getRowGroupsPerSplit(table.getMetadata());
     List<Split> splits = new ArrayList<>();
     for (DataFile file : files) {
@@ -65,7 +70,7 @@ final class SplitPlanner {
       long liveRowCount = file.recordCount() - (vector == null ? 0 : vector.deletedRowCount());
       List<Long> offsets = getSplitOffsets(file);
       long sizeBytes = file.fileSizeInBytes();
-      long cacheVersion = table.getCacheVersion(file);
+      long cacheVersion = versions.nextLong();
       FileProjection projection = table.findProjection(file);
       for (int i = 0; i < offsets.size() && liveRowCount > 0; i += rowGroupsPerSplit) {
         long start = i == 0 ? 0 : offsets.get(i);

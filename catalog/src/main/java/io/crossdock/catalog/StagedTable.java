@@ -9,7 +9,9 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
@@ -45,6 +47,17 @@ final class StagedTable implements TableOperations {
   /** Returns false for a registered or added file, which must never be deleted. */
   boolean ownsFile(String location) {
     return location.startsWith(metadata.location().replaceFirst("/*$", "/"));
+  }
+
+  /**
+   * Returns the data files of all snapshots that the table does not own, possibly with duplicates.
+   */
+  Stream<DataFile> streamForeignFiles() {
+    return metadata.snapshots().stream()
+        .flatMap(snapshot -> listManifests(snapshot).stream())
+        .distinct()
+        .flatMap(manifest -> manifest.loadEntries(List.of()).dataFiles().stream())
+        .filter(file -> !ownsFile(file.location()));
   }
 
   Table getTable() {

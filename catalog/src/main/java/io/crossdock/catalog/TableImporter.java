@@ -137,7 +137,8 @@ final class TableImporter {
                 current.findField(entry.getKey()), current.findField(entry.getValue())));
   }
 
-  static void stageAddFiles(IcebergTable base, ParquetFileSet files, StagedTable staged) {
+  static void stageAddFiles(
+      IcebergTable base, ParquetFileSet files, StagedTable staged, BlobStore blobStore) {
     ImportPartitioner partitioner = new ImportPartitioner(staged);
     FileMetrics compactor = new FileMetrics(base.getMetadata().schema());
     List<DataFile> dataFiles = new ArrayList<>();
@@ -181,6 +182,7 @@ final class TableImporter {
                     .flatMap(file -> file.fields().stream())
                     .distinct()
                     .toList())));
+    NameMappings.checkExtension(base, staged, blobStore);
     AppendFiles append = staged.getTable().newAppend();
     ManifestClustering.sortFiles(staged.current(), dataFiles).forEach(append::appendFile);
     SnapshotWriter.commitUpdate(append);
@@ -221,7 +223,7 @@ final class TableImporter {
     }
     return new Metrics(
         file.rowCount(),
-        null,
+        AdoptedFileVersions.createFingerprint(file.info(), footer),
         null,
         compactor.compactMap(nullCounts),
         null,

@@ -54,6 +54,7 @@ public final class TableStore implements ScanPlanner {
   private final MetadataFiles metadataFiles;
   private final StagedFileIo readOnlyIo;
   private final ParquetFileFinder parquetFileFinder;
+  private final AdoptedFileVersions adoptedFileVersions;
   private final Cache<String, IcebergTable> tables =
       Caffeine.newBuilder()
           .maximumSize(MAX_CACHED_TABLE_COUNT)
@@ -83,6 +84,7 @@ public final class TableStore implements ScanPlanner {
     this.metadataFiles =
         new MetadataFiles(blobStore, new ManifestCache(manifestCacheBytes), writeListener);
     this.readOnlyIo = new StagedFileIo(metadataFiles);
+    this.adoptedFileVersions = new AdoptedFileVersions(blobStore);
     this.parquetFileFinder = new ParquetFileFinder(blobStore);
   }
 
@@ -218,6 +220,10 @@ public final class TableStore implements ScanPlanner {
         });
   }
 
+  BlobStore getBlobStore() {
+    return blobStore;
+  }
+
   private VersionWriter startVersion(String baseLocation) {
     return new VersionWriter(this, metadataFiles, baseLocation);
   }
@@ -280,8 +286,11 @@ public final class TableStore implements ScanPlanner {
   @Override
   public List<Split> planSplits(PlanNode.TableScan scan) {
     return switch (scan.source()) {
-      case ScanSource.IcebergTable table ->
-          new SplitPlanner(loadTable(table.metadataLocation()), scan).planSplits();
+      case ScanSource.IcebergTable source -> {
+        IcebergTable table = loadTable(source.metadataLocation());
+        yield new SplitPlanner(table, scan)
+            .planSplits(files -> adoptedFileVersions.findVersions(table, files));
+      }
       case ScanSource.ParquetFiles files -> openParquetFiles(files.pattern()).planSplits(scan);
       default ->
           throw new IllegalArgumentException(

@@ -145,7 +145,7 @@ final class VersionWriter {
                 : TableEdit.Operation.ROW_CHANGE;
       }
       case TableEdit.AddFiles(ParquetFileSet files) -> {
-        TableImporter.stageAddFiles(base, files, staged);
+        TableImporter.stageAddFiles(base, files, staged, store.getBlobStore());
         staged.setProperties(ImportedFiles.recordImport(staged.current(), isBaseCommitted));
         return TableEdit.Operation.APPEND;
       }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.Column;
@@ -12,6 +13,7 @@ import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ScalarValue.LongValue;
@@ -23,11 +25,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files of other programs that a scan could misread. */
 class ImportedFileTest {
@@ -167,6 +173,82 @@ class ImportedFileTest {
                     List.of(),
                     false)))
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 2 AS id", "SELECT unnest([2, 3]) AS id"})
+  void refusesOverwrittenAddedFileUntilItIsRestored(String query) throws Exception {
+    Path file = writeFile("a.parquet", "SELECT 1 AS id");
+    Path backup = Files.copy(file, directory.resolve("backup"));
+    // Later imports merge the manifests.
+    String location = addFiles(createTable("id"), file);
+    for (int i = 0; i < 16; i++) {
+      location = addFiles(location, Files.copy(backup, directory.resolve(i + ".parquet")));
+    }
+    String lastLocation = location;
+    assertThat(readTable(lastLocation)).hasSize(17);
+
+    writeFile("a.parquet", query);
+    assertThatThrownBy(() -> readTable(lastLocation))
+        .hasMessageContainingAll(file.toString(), "has changed");
+    Files.move(backup, file, StandardCopyOption.REPLACE_EXISTING);
+    assertThat(readTable(lastLocation)).hasSize(17).containsOnly(List.of(new LongValue(1)));
+  }
+
+  private String editTable(String location, TableEdit edit) {
+    return store.prepareEdit(location, edit, true).metadataLocation();
+  }
+
+  /** Registers a table with the column net_price, whose file also has the column price. */
+  private String registerTableWithUnusedFileColumn(String nameMapping) throws Exception {
+    Path file = writeFile("a.parquet", "SELECT 119 AS price, 100 AS net_price");
+    String foreign =
+        store.prepareCommit(
+            createTable("net_price"),
+            TableChange.ofAppend(
+                List.of(
+                    new WrittenFile(
+                        file.toString(), Files.size(file), 1, List.of(), List.of(), List.of()))));
+    TableMetadata metadata =
+        TableMetadata.buildFrom(TableMetadataParser.fromJson(Files.readString(Path.of(foreign))))
+            .setProperties(
+                nameMapping.isEmpty()
+                    ? Map.of()
+                    : Map.of(TableProperties.DEFAULT_NAME_MAPPING, nameMapping.replace('\'', '"')))
+            .build();
+    Path metadataFile =
+        Files.writeString(
+            directory.resolve("v1.metadata.json"), TableMetadataParser.toJson(metadata));
+    return store.registerTable(createRootDirectory(), metadataFile.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "[{'field-id': 1, 'names': ['net_price']}]"})
+  void columnChangesDoNotExposeAnUnusedColumnOfARegisteredFile(String nameMapping)
+      throws Exception {
+    String location = registerTableWithUnusedFileColumn(nameMapping);
+    String renamed = editTable(location, new TableEdit.RenameColumn("net_price", "price"));
+    assertThat(readTable(renamed)).containsExactly(List.of(new LongValue(100)));
+    assertThat(
+            readTable(
+                editTable(
+                    renamed, new TableEdit.WidenColumn(TableColumn.of("price", DataType.BIGINT)))))
+        .containsExactly(List.of(new LongValue(100)));
+    String extended =
+        editTable(location, new TableEdit.AddColumn(TableColumn.of("price", DataType.INTEGER)));
+    assertThat(readTable(extended))
+        .containsExactly(List.of(new LongValue(100), ScalarValue.ofNull()));
+
+    assertThatThrownBy(
+            () -> addFiles(extended, writeFile("b.parquet", "SELECT 1 AS net_price, 2 AS price")))
+        .hasMessageContainingAll("a.parquet", "name mapping");
+  }
+
+  @Test
+  void refusesFileWithTwoColumnsThatMapToOneField() throws Exception {
+    String location =
+        registerTableWithUnusedFileColumn("[{'field-id': 1, 'names': ['net_price', 'price']}]");
+    assertThatThrownBy(() -> readTable(location)).hasMessageContaining("both store");
   }
 
   @Test

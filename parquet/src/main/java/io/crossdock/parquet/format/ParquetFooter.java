@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.zip.CRC32C;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowGroups the row groups that have rows
  * @param hasColumnOrders whether the writer declared the sort order of its statistics
+ * @param checksum the CRC32C of the encoded footer
  */
 public record ParquetFooter(
     List<ParquetField> fields,
@@ -33,6 +35,7 @@ public record ParquetFooter(
     long rowCount,
     boolean hasColumnOrders,
     int encodedSizeBytes,
+    long checksum,
     OptionalInt pageIndexChecksum) {
   public static final String MAGIC = "PAR1";
 
@@ -140,12 +143,15 @@ public record ParquetFooter(
         rowCount += group.num_rows;
       }
     }
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
     return new ParquetFooter(
         fields,
         List.copyOf(rowGroups),
         rowCount,
         metadata.isSetColumn_orders(),
         length,
+        checksum.getValue(),
         pageIndexChecksum);
   }
 
@@ -208,6 +214,9 @@ public record ParquetFooter(
       boolean hasIds =
           column.fieldId() != TableColumn.NO_FIELD_ID && field.fieldId() != TableColumn.NO_FIELD_ID;
       if (hasIds ? field.fieldId() == column.fieldId() : field.name().equals(column.name())) {
+        if (hasIds) {
+          checkUniqueId(fields, field, column);
+        }
         return field;
       }
     }
@@ -219,5 +228,17 @@ public record ParquetFooter(
       }
     }
     return null;
+  }
+
+  /** A name mapping gives two fields one id if a file has both names of a renamed column. */
+  private static void checkUniqueId(
+      List<ParquetField> fields, ParquetField field, TableColumn column) {
+    for (ParquetField other : fields) {
+      if (other.fieldId() == field.fieldId() && !other.name().equals(field.name())) {
+        throw QueryException.createUnsupported(
+            "a file whose fields \"%s\" and \"%s\" both store the column \"%s\""
+                .formatted(field.name(), other.name(), column.name()));
+      }
+    }
   }
 }
