@@ -103,9 +103,9 @@ SELECT current_database() AS table_catalog, schema_name AS table_schema, relatio
        CASE WHEN is_nullable THEN 'YES' ELSE 'NO' END AS is_nullable,
        CASE WHEN element_oid = 0 THEN type_sql_name ELSE 'ARRAY' END AS data_type,
        NULL::integer AS character_maximum_length,
-       CASE type_name WHEN 'numeric' THEN (type_modifier - 4) >> 16 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
+       CASE type_name WHEN 'numeric' THEN (nullif(type_modifier, -1) - 4) >> 16 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
            WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 END AS numeric_precision,
-       CASE WHEN type_name = 'numeric' THEN (type_modifier - 4) & 65535
+       CASE WHEN type_name = 'numeric' THEN (nullif(type_modifier, -1) - 4) & 65535
            WHEN type_name IN ('int2', 'int4', 'int8') THEN 0 END AS numeric_scale,
        'pg_catalog' AS udt_schema, type_name AS udt_name
 FROM pg_catalog.crossdock_columns
