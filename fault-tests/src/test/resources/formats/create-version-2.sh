@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Writes version-2.tar.gz, a cluster directory that StoredFormatTest opens.
 # Usage: create-version-2.sh LAUNCHER, where LAUNCHER is bin/crossdock in a checkout of commit 39e6f95.
+# It requires confluent-kafka for python3, and that no test uses the ports from 6000.
 set -euo pipefail
 launcher=$1
 archive=$(cd "$(dirname "$0")" && pwd)/version-2.tar.gz
@@ -30,6 +31,7 @@ list_worker_pids() {
   --worker-memory 768MB --brokers 1
 eval "$("$launcher" cluster env --directory $directory)"
 echo 'not json' | "$launcher" cluster send-events scans --directory $directory
+python3 "$(dirname "$0")/disable_retention.py" "$KAFKA_BOOTSTRAP_SERVERS" scans
 "$launcher" sql -c 'CREATE TABLE exported AS SELECT i AS id FROM generate_series(1, 5) t(i)'
 mkdir $directory/external
 find $directory/blobs -name '*.parquet' -exec cp {} $directory/external \;

@@ -13,7 +13,6 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFiles;
@@ -21,11 +20,9 @@ import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
@@ -302,15 +299,10 @@ class ExistingDataTest {
       String location =
           queryRows(connection, "SELECT metadata_location FROM system.tables WHERE name = 'uuids'")
               .getFirst();
-      Table table =
-          new BaseTable(
-              new StaticTableOperations(location, new LocalTableOperations.LocalFileIo()), "uuids");
-      for (String value : queryRows(connection, "SELECT x FROM uuids")) {
-        try (var files =
-            table.newScan().filter(Expressions.equal("x", UUID.fromString(value))).planFiles()) {
-          assertThat(files).as(value).isNotEmpty();
-        }
-      }
+      assertThat(
+              IcebergPruning.findPrunedUuids(
+                  location, "x", queryRows(connection, "SELECT x FROM uuids")))
+          .isEmpty();
     }
   }
 

@@ -2,7 +2,6 @@ package io.crossdock.master.stream;
 
 import io.crossdock.master.catalog.AccessControl;
 import io.crossdock.master.catalog.Relation;
-import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.metadata.MetadataView;
@@ -88,9 +87,6 @@ public final class DependencyChecks {
     RelationIndex relations = new RelationIndex(snapshot);
     for (StreamOutput output : outputs) {
       try {
-        if (output.dependencies().isEmpty()) {
-          checkOwnerPrivileges(snapshot, relations, output);
-        }
         output
             .dependencies()
             .forEach(dependency -> checkDependency(snapshot, relations, dependency));
@@ -114,24 +110,6 @@ public final class DependencyChecks {
     relation.ifPresent(found ->
         new AccessControl(snapshot, dependency.roleName())
             .checkRelation(found, dependency.privilege()));
-  }
-
-  /**
-   * Checks an output that was stored without dependencies. Its plan does not show whether it reads
-   * through a view, so its inputs are checked only if the owner can select no view.
-   */
-  private static void checkOwnerPrivileges(
-      MetadataSnapshot snapshot, RelationIndex relations, StreamOutput output) {
-    AccessControl access = new AccessControl(snapshot, output.ownerName());
-    relations
-        .findById(output.tableId())
-        .filter(_ -> output.sinkName() != null)
-        .ifPresent(table -> access.checkRelation(table, Privilege.INSERT));
-    if (snapshot.list(Relations.KEYSPACE).values().stream()
-        .noneMatch(
-            relation -> relation.kind() == Relation.Kind.VIEW && access.canSelect(relation))) {
-      checkInputsSelectable(access, relations, output);
-    }
   }
 
   private static void checkInputsSelectable(
