@@ -4,7 +4,6 @@ import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +21,19 @@ public record ViewBinding(
   public static final Keyspace<ViewBinding> KEYSPACE =
       new Keyspace<>("view_bindings", ViewBinding.class);
 
-  /** A relation that the view's text calls {@code writtenName}, and the columns that it had. */
-  public record Input(QualifiedName writtenName, String schemaName, List<String> columnNames) {
+  /**
+   * A relation that the view's text calls {@code writtenName}, and the columns that it had.
+   *
+   * @param version the expression of AS OF, or {@code $snapshots} for the listing of the versions;
+   *     null for the current version
+   */
+  public record Input(
+      QualifiedName writtenName,
+      String schemaName,
+      List<String> columnNames,
+      @Nullable String version) {
     public QualifiedName qualifyName() {
       return new QualifiedName(schemaName, writtenName.name());
     }
-  }
-
-  public Optional<Input> findInput(QualifiedName writtenName) {
-    return inputs.stream().filter(input -> input.writtenName().equals(writtenName)).findFirst();
   }
 }

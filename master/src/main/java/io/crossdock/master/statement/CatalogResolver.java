@@ -2,11 +2,13 @@ package io.crossdock.master.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.master.catalog.AccessControl;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.ViewBinding;
 import io.crossdock.master.session.SessionFactory;
+import io.crossdock.master.statement.BoundView.MissingColumnPolicy;
 import io.crossdock.master.system.PostgresCatalog;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.plan.IdAllocator;
@@ -32,6 +34,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -58,15 +61,16 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
   /** Null unless a stream is being planned. */
   private final @Nullable BiConsumer<Relation, Optional<String>> readListener;
 
-  private final Map<QualifiedName, Scan> internalScans = new HashMap<>();
+  private final Map<QualifiedName, io.crossdock.sql.Relation> internalScans = new HashMap<>();
   private final Map<QualifiedName, QualifiedName> tableNamesByScanName = new HashMap<>();
   private final Map<String, Rows> systemTables = new HashMap<>();
   private final Set<ViewBinding.Input> resolvedInputs = new LinkedHashSet<>();
 
-  /** The binding of the view whose names this instance resolves, if any. */
-  private final @Nullable ViewBinding binding;
+  /** The view whose names this instance resolves, if any. */
+  private final @Nullable BoundView boundView;
 
   private boolean hasUnversionedInput;
+  private boolean hasCheckedMissingColumns;
 
   CatalogResolver(StatementScope scope) {
     this(scope, scope.userName(), null, null);
@@ -82,9 +86,9 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
       StatementScope scope,
       String sessionUserName,
       @Nullable BiConsumer<Relation, Optional<String>> readListener,
-      @Nullable ViewBinding binding) {
+      @Nullable BoundView boundView) {
     this.readListener = readListener;
-    this.binding = binding;
+    this.boundView = boundView;
     this.scope = scope;
     this.sessionUserName = sessionUserName;
   }
@@ -92,7 +96,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
   /**
    * Returns the SQL name by which generated queries read {@code scan}, without a privilege check.
    */
-  QualifiedName addInternalScan(Scan scan) {
+  QualifiedName addInternalScan(io.crossdock.sql.Relation scan) {
     QualifiedName name =
         new QualifiedName(SystemCatalog.SCHEMA_NAME, "scan_" + internalScans.size());
     internalScans.put(name, scan);
@@ -116,13 +120,17 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
   }
 
   private String resolveSchema(QualifiedName name) {
-    return findBoundInput(name)
+    return listBoundInputs(name)
+        .findFirst()
         .map(ViewBinding.Input::schemaName)
         .orElseGet(() -> scope.resolveSchema(name));
   }
 
-  private Optional<ViewBinding.Input> findBoundInput(QualifiedName name) {
-    return binding == null ? Optional.empty() : binding.findInput(name);
+  private Stream<ViewBinding.Input> listBoundInputs(QualifiedName name) {
+    ViewBinding binding = boundView == null ? null : boundView.binding();
+    return binding == null
+        ? Stream.empty()
+        : binding.inputs().stream().filter(input -> input.writtenName().equals(name));
   }
 
   /** Returns the stored relations that were resolved, without those within views. */
@@ -152,20 +160,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
             if (readListener != null) {
               readListener.accept(relation, Optional.empty());
             }
-            Optional<Set<String>> boundNames =
-                findBoundInput(name).map(input -> Set.copyOf(input.columnNames()));
-            io.crossdock.sql.Relation converted =
-                convertRelation(
-                    relation,
-                    columnName -> boundNames.isEmpty() || boundNames.get().contains(columnName));
-            resolvedInputs.add(
-                new ViewBinding.Input(
-                    name,
-                    schemaName,
-                    converted instanceof Scan scan
-                        ? scan.columns().stream().map(TableColumn::name).toList()
-                        : requireNonNull(relation.viewColumnNames())));
-            return converted;
+            return bindRelation(name, null, relation);
           })
           .or(() -> findSnapshotListing(name));
     }
@@ -186,13 +181,28 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
     }
     String tableName =
         name.name().substring(0, name.name().lastIndexOf(TableVersions.LISTING_SUFFIX));
-    return Optional.of(loadVersions(new QualifiedName(name.schema(), tableName)).buildListing());
+    QualifiedName writtenName = new QualifiedName(name.schema(), tableName);
+    Rows listing = loadVersions(writtenName).buildListing();
+    resolvedInputs.add(
+        new ViewBinding.Input(
+            writtenName, resolveSchema(writtenName), List.of(), TableVersions.LISTING_SUFFIX));
+    return Optional.of(listing);
   }
 
   @Override
-  public Scan resolveVersion(QualifiedName name, boolean isTimestamp, String expressionSql) {
+  public io.crossdock.sql.Relation resolveVersion(
+      QualifiedName name, boolean isTimestamp, String expressionSql) {
+    if (isTimestamp && boundView != null && boundView.ignoresTimestamps()) {
+      return bindRelation(
+          name,
+          expressionSql,
+          Relations.getRelation(scope.transaction(), resolveSchema(name), name.name()));
+    }
     TableVersions.Version version = loadVersions(name).getByExpression(expressionSql, isTimestamp);
-    return createScan(version.table().withMetadataLocation(version.point().metadataLocation()));
+    return bindRelation(
+        name,
+        expressionSql,
+        version.table().withMetadataLocation(version.point().metadataLocation()));
   }
 
   @Override
@@ -252,16 +262,63 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
         .isPresent();
   }
 
-  /** {@code columnFilter} hides from a view the columns that were added after its creation. */
-  private io.crossdock.sql.Relation convertRelation(
-      Relation relation, Predicate<String> columnFilter) {
+  /**
+   * Returns {@code relation}. Within a view, it has the columns that it had at the view's creation,
+   * in that order.
+   */
+  private io.crossdock.sql.Relation bindRelation(
+      QualifiedName name, @Nullable String version, Relation relation) {
+    List<String> currentNames =
+        relation.kind() == Relation.Kind.VIEW
+            ? requireNonNull(relation.viewColumnNames())
+            : createScan(relation).columns().stream().map(TableColumn::name).toList();
+    resolvedInputs.add(new ViewBinding.Input(name, resolveSchema(name), currentNames, version));
+    List<String> boundNames =
+        listBoundInputs(name)
+            .filter(input -> Objects.equals(input.version(), version))
+            .findFirst()
+            .map(ViewBinding.Input::columnNames)
+            .orElse(currentNames);
+    Predicate<String> isPresent = Set.copyOf(currentNames)::contains;
+    io.crossdock.sql.Relation converted =
+        convertRelation(relation, boundNames.stream().filter(isPresent).toList());
+    List<String> missingNames = boundNames.stream().filter(isPresent.negate()).toList();
+    if (boundView == null || missingNames.isEmpty()) {
+      return converted;
+    } else if (boundView.missingColumnPolicy() == MissingColumnPolicy.PLACEHOLDER) {
+      Scan placeholders =
+          new Scan(
+              new ScanSource.IcebergTable(relation.getQualifiedName(), ""),
+              missingNames.stream().map(column -> TableColumn.of(column, DataType.TEXT)).toList());
+      return new View(
+          new ParsedQuery(
+                  "SELECT * FROM %s, %s"
+                      .formatted(addInternalScan(converted), addInternalScan(placeholders)))
+              .addOperation(new ParsedQuery.SelectColumns(boundNames)),
+          this);
+    } else if (boundView.missingColumnPolicy() == MissingColumnPolicy.CHECK
+        && !hasCheckedMissingColumns) {
+      boundView.checkColumnsUnused(name, missingNames, scope);
+      hasCheckedMissingColumns = true;
+    }
+    return converted;
+  }
+
+  private io.crossdock.sql.Relation convertRelation(Relation relation, List<String> columnNames) {
     if (relation.kind() == Relation.Kind.VIEW) {
-      return convertView(relation, columnFilter);
+      BoundView view = BoundView.of(relation, scope.transaction()).withColumnNames(columnNames);
+      // The check of one view does not repeat those of its inner views, which would take
+      // exponential time.
+      return convertView(
+          boundView == null || boundView.missingColumnPolicy() == MissingColumnPolicy.CHECK
+              ? view
+              : view.withPolicy(MissingColumnPolicy.OMIT));
     }
     Scan scan = createScan(relation);
+    Map<String, TableColumn> columnsByName = Maps.uniqueIndex(scan.columns(), TableColumn::name);
     return new Scan(
         scan.source(),
-        scan.columns().stream().filter(column -> columnFilter.test(column.name())).toList());
+        columnNames.stream().map(name -> requireNonNull(columnsByName.get(name))).toList());
   }
 
   private Scan createScan(Relation relation) {
@@ -284,24 +341,17 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
             listener.accept(relation, Optional.of(innerOwner.orElse(view.ownerName())));
   }
 
-  View convertView(Relation view, Predicate<String> columnFilter) {
+  private View convertView(BoundView view) {
     hasUnversionedInput = true;
-    Optional<ViewBinding> viewBinding = scope.transaction().get(ViewBinding.KEYSPACE, view.id());
-    ParsedQuery query =
-        new ParsedQuery(
-            requireNonNull(view.definitionSql()),
-            false,
-            viewBinding.map(ViewBinding::operations).orElse(List.of()));
-    return new View(
-        query.addOperation(
-            new ParsedQuery.SelectColumns(
-                requireNonNull(view.viewColumnNames()).stream().filter(columnFilter).toList())),
-        new CatalogResolver(
-            scope.enterView(view),
-            sessionUserName,
-            createViewListener(view),
-            viewBinding.orElse(null)),
-        viewBinding.map(ViewBinding::timeZone).orElse(null));
+    return view.toPlannerView(createViewResolver(view));
+  }
+
+  CatalogResolver createViewResolver(BoundView view) {
+    return new CatalogResolver(
+        scope.enterView(view.relation()),
+        sessionUserName,
+        createViewListener(view.relation()),
+        view);
   }
 
   @Override
@@ -352,13 +402,12 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
     } else if (SystemCatalog.SCHEMA_NAME.equals(name.schema())) {
       return convertFields(scope.services().systemCatalog().findColumns(name.name()).orElseThrow());
     }
-    io.crossdock.sql.Relation relation =
-        convertRelation(
-            Relations.getRelation(scope.transaction(), scope.resolveSchema(name), name.name()),
-            _ -> true);
-    if (!(relation instanceof View view)) {
-      return ((Scan) relation).columns();
+    Relation relation =
+        Relations.getRelation(scope.transaction(), scope.resolveSchema(name), name.name());
+    if (relation.kind() != Relation.Kind.VIEW) {
+      return createScan(relation).columns();
     }
+    View view = convertView(BoundView.of(relation, scope.transaction()));
     try {
       SqlPlanner planner =
           new SqlPlanner(view.resolver(), scope.getEvaluationContext(), new IdAllocator());

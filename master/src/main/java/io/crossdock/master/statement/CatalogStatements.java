@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
@@ -141,13 +142,16 @@ final class CatalogStatements {
     List<String> columnNames = resolved.columnNames();
     checkDistinctNames(columnNames);
     String schemaName = scope.resolveCreationSchema(create.name());
+    Optional<Relation> replaced =
+        Relations.findRelation(scope.transaction(), schemaName, create.name().name())
+            .filter(_ -> create.orReplace());
     Relation view =
         new Relation(
             UUID.randomUUID().toString(),
             schemaName,
             create.name().name(),
             Relation.Kind.VIEW,
-            scope.userName(),
+            replaced.map(Relation::ownerName).orElse(scope.userName()),
             null,
             null,
             create.query().sql(),
@@ -155,14 +159,15 @@ final class CatalogStatements {
             scope.settings().getValue("search_path"),
             columnNames);
 
-    Relations.findRelation(scope.transaction(), schemaName, view.name())
-        .filter(_ -> create.orReplace())
-        .ifPresent(existing -> {
-          existing.checkKind(Relation.Kind.VIEW);
-          DependencyChecks.checkViewReplaceable(
-              scope.transaction(), existing, create.query().sql());
-          Relations.dropRelation(scope.transaction(), existing);
-        });
+    replaced.ifPresent(existing -> {
+      existing.checkKind(Relation.Kind.VIEW);
+      DependencyChecks.checkViewReplaceable(scope.transaction(), existing, create.query().sql());
+      scope
+          .transaction()
+          .get(Grants.KEYSPACE, existing.id())
+          .ifPresent(grants -> scope.transaction().put(Grants.KEYSPACE, view.id(), grants));
+      Relations.dropRelation(scope.transaction(), existing);
+    });
     Relations.createRelation(scope.transaction(), view);
     scope.transaction().put(ViewBinding.KEYSPACE, view.id(), resolved.binding());
   }

@@ -19,17 +19,22 @@ import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.sql.api.SqlPlanner;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Converts the views, jobs and stream outputs that the first release stored. Each object takes one
+ * Converts the views, jobs and stream outputs that earlier releases stored. Each object takes one
  * log entry and is converted once, so every master runs the upgrade when it starts.
  */
 public final class CatalogUpgrade {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogUpgrade.class);
+
+  /** Matches at least every text with AS OF or a listing of snapshots. */
+  private static final Pattern VERSION_PATTERN = Pattern.compile("(?i)\\bof\\b|\\$snapshots");
 
   private final StatementServices services;
 
@@ -50,6 +55,12 @@ public final class CatalogUpgrade {
                     .get(Relations.KEYSPACE, key)
                     .filter(view -> isUnboundView(transaction, view))
                     .ifPresent(view -> bindView(transaction, view)));
+          } else if (mayLackVersionInputs(snapshot, relation)) {
+            log.update(transaction ->
+                transaction
+                    .get(Relations.KEYSPACE, key)
+                    .filter(view -> mayLackVersionInputs(transaction, view))
+                    .ifPresent(view -> bindVersionInputs(transaction, view)));
           }
         });
     snapshot
@@ -70,6 +81,36 @@ public final class CatalogUpgrade {
   private static boolean isUnboundView(MetadataView metadata, Relation relation) {
     return relation.kind() == Relation.Kind.VIEW
         && metadata.get(ViewBinding.KEYSPACE, relation.id()).isEmpty();
+  }
+
+  /** Format 2 did not record the tables that a view reads with AS OF or as a listing. */
+  private static boolean mayLackVersionInputs(MetadataView metadata, Relation relation) {
+    return metadata
+            .get(ViewBinding.KEYSPACE, relation.id())
+            .filter(binding -> binding.inputs().stream().allMatch(input -> input.version() == null))
+            .isPresent()
+        && VERSION_PATTERN.matcher(requireNonNull(relation.definitionSql())).find();
+  }
+
+  private void bindVersionInputs(MetadataTransaction transaction, Relation view) {
+    ViewBinding binding = transaction.get(ViewBinding.KEYSPACE, view.id()).orElseThrow();
+    List<ViewBinding.Input> inputs = new ArrayList<>(binding.inputs());
+    try {
+      BoundView.of(view, transaction)
+          .describePlan(createScope(transaction, List.of(view.schemaName())))
+          .resolvedInputs()
+          .stream()
+          .filter(input -> input.version() != null)
+          .forEach(inputs::add);
+    } catch (RuntimeException e) {
+      LOGGER.warn("View {} is invalid: {}", view.getQualifiedName(), e.toString());
+    }
+    if (!inputs.equals(binding.inputs())) {
+      transaction.put(
+          ViewBinding.KEYSPACE,
+          view.id(),
+          new ViewBinding(binding.timeZone(), binding.operations(), List.copyOf(inputs)));
+    }
   }
 
   private void bindView(MetadataTransaction transaction, Relation view) {

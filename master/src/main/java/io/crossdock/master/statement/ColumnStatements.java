@@ -5,28 +5,19 @@ import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.metadata.MetadataTransaction.Binding;
 import io.crossdock.master.stream.ColumnUsers;
-import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.sql.LogicalPlan;
-import io.crossdock.sql.Relation.View;
 import io.crossdock.sql.Statement;
-import io.crossdock.sql.api.SqlPlanner;
-import io.crossdock.sql.optimizer.Optimizer;
-import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Stages the edits of a table's columns, and refuses those that would change a view or a stream.
  */
 final class ColumnStatements {
-  /** The columns that a view returns, and the table columns on which they depend. */
-  private record ViewColumns(List<DataType.Field> outputs, List<TableColumn> inputs) {}
-
   private ColumnStatements() {}
 
   static void alterColumns(
@@ -53,7 +44,7 @@ final class ColumnStatements {
       scope.addNotice("column \"%s\" does not exist, skipping".formatted(edit.columnName()));
       return;
     }
-    Map<Relation, ViewColumns> validViews = new LinkedHashMap<>();
+    Map<BoundView, BoundView.Columns> validViews = new LinkedHashMap<>();
     if (column.isPresent() && !(edit instanceof TableEdit.AddColumn)) {
       // A sink writes by field id, so only a new name leaves it right.
       ColumnUsers.findStream(
@@ -62,7 +53,9 @@ final class ColumnStatements {
             throw createDependencyError(edit, "stream " + stream);
           });
       if (!(edit instanceof TableEdit.DropNotNull)) {
-        ViewDependencies.listReadingViews(table, scope)
+        ViewDependencies.listReadingViews(table, scope).stream()
+            .map(view -> BoundView.of(view, scope.transaction()))
+            .flatMap(view -> Stream.of(view, view.withIgnoredTimestamps()))
             .forEach(
                 view -> planView(view, scope).ifPresent(columns -> validViews.put(view, columns)));
       }
@@ -78,7 +71,7 @@ final class ColumnStatements {
     // A view is stored as text, whose names could now fail or refer to other columns.
     validViews.forEach((view, columns) -> {
       if (!planView(view, scope).equals(Optional.of(columns))) {
-        throw createDependencyError(edit, "view " + view.getQualifiedName());
+        throw createDependencyError(edit, "view " + view.relation().getQualifiedName());
       }
     });
   }
@@ -99,15 +92,9 @@ final class ColumnStatements {
   }
 
   /** Returns nothing if the view is invalid. */
-  private static Optional<ViewColumns> planView(Relation relation, StatementScope scope) {
+  private static Optional<BoundView.Columns> planView(BoundView view, StatementScope scope) {
     try {
-      View view =
-          new CatalogResolver(scope.withPlanEvaluator(PlanEvaluator.DESCRIBING))
-              .convertView(relation, _ -> true);
-      LogicalPlan plan =
-          new SqlPlanner(view.resolver(), scope.getEvaluationContext(), new IdAllocator())
-              .planQuery(view.query(), List.of());
-      return Optional.of(new ViewColumns(plan.fields(), Optimizer.listReadColumns(plan.root())));
+      return Optional.of(view.describePlan(scope).columns());
     } catch (QueryException _) {
       return Optional.empty();
     }

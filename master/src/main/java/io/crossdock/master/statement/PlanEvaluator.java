@@ -20,17 +20,33 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlanEvaluator {
   /** Returns no rows, for a statement that is planned only for its types. */
-  static final PlanEvaluator DESCRIBING = new PlanEvaluator("", WorkloadClass.INTERACTIVE, null);
+  static final PlanEvaluator DESCRIBING = createDescribing(_ -> {});
 
   private final String sql;
   private final WorkloadClass defaultClass;
   private final @Nullable Cancellation cancellation;
   private final Set<String> scannedVersions = new HashSet<>();
 
+  private final Consumer<PlanNode> planListener;
+
   PlanEvaluator(String sql, WorkloadClass defaultClass, @Nullable Cancellation cancellation) {
+    this(sql, defaultClass, cancellation, _ -> {});
+  }
+
+  private PlanEvaluator(
+      String sql,
+      WorkloadClass defaultClass,
+      @Nullable Cancellation cancellation,
+      Consumer<PlanNode> planListener) {
+    this.planListener = planListener;
     this.sql = sql;
     this.defaultClass = defaultClass;
     this.cancellation = cancellation;
+  }
+
+  /** Like {@link #DESCRIBING}, and passes each plan to {@code planListener}. */
+  static PlanEvaluator createDescribing(Consumer<PlanNode> planListener) {
+    return new PlanEvaluator("", WorkloadClass.INTERACTIVE, null, planListener);
   }
 
   /** Returns whether a query has read the table version at {@code metadataLocation}. */
@@ -43,6 +59,7 @@ public final class PlanEvaluator {
       IdAllocator ids,
       StatementScope scope,
       Consumer<List<ScalarValue>> rowConsumer) {
+    planListener.accept(root);
     if (cancellation == null) {
       return;
     }

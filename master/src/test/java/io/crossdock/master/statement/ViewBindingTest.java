@@ -1,0 +1,166 @@
+package io.crossdock.master.statement;
+
+import static io.crossdock.master.InProcessCluster.assertSqlState;
+import static io.crossdock.master.InProcessCluster.runSql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.InProcessCluster;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.ViewBinding;
+import io.crossdock.master.session.Session;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.assertj.core.util.introspection.FieldSupport;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A view keeps its meaning when it or one of its relations changes, or it fails. */
+@Timeout(300)
+class ViewBindingTest {
+  private static final String OPEN_HUBS = "SELECT id FROM hubs WHERE id IN (SELECT id FROM gates)";
+
+  @TempDir static Path directory;
+  private static InProcessCluster cluster;
+  private static int schemaCount;
+  private Session session;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new InProcessCluster(directory, 1, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTables() {
+    session = cluster.openSession("master-1", "admin");
+    runSql(
+        session,
+        """
+        CREATE SCHEMA schema_%1$d; SET search_path = schema_%1$d;
+        CREATE TABLE hubs AS SELECT unnest(ARRAY['1', '2']) AS id;
+        CREATE TABLE gates AS SELECT '1' AS id, '100' AS width, 200 AS height\
+        """
+            .formatted(++schemaCount));
+  }
+
+  @AfterEach
+  void closeSession() {
+    session.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "v (a, b, c) AS SELECT * FROM gates",
+        "v AS SELECT '' AS a, '' AS b, 0 AS c WHERE false UNION ALL SELECT * FROM gates",
+        "v AS SELECT * FROM gates AS g (a, b, c)",
+        "v (a, b, c) AS SELECT * FROM inner_view",
+        "v (a, b, c) AS SELECT * FROM gates FOR TIMESTAMP AS OF now()"
+      })
+  void keepsColumnOrderOfReplacedRelation(String definition) {
+    runSql(session, "CREATE VIEW inner_view AS TABLE gates; CREATE VIEW " + definition);
+    runSql(session, "CREATE OR REPLACE TABLE gates AS SELECT 7 AS x, height, id, width FROM gates");
+    runSql(session, "CREATE OR REPLACE VIEW inner_view AS TABLE gates");
+    assertThat(runSql(session, "SELECT concat_ws(' ', a, b, c) FROM v"))
+        .containsExactly("1 100 200");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        OPEN_HUBS,
+        "WITH RECURSIVE r (id) AS (" + OPEN_HUBS + " UNION SELECT id FROM r) TABLE r",
+        "SELECT id FROM hubs ORDER BY id LIMIT (SELECT count(*) FROM (" + OPEN_HUBS + ") o)",
+        "SELECT id FROM hubs WHERE id IN (SELECT id FROM gates FOR TIMESTAMP AS OF now())",
+        "SELECT hubs.id FROM hubs NATURAL JOIN gates",
+        "SELECT b FROM gates AS g (a, b)"
+      })
+  void neverReadsAnotherColumnInsteadOfRemovedOne(String query) {
+    runSql(session, "CREATE VIEW v AS " + query);
+    List<String> expectedRows = runSql(session, "SELECT * FROM v ORDER BY 1");
+    assertSqlState(session, "ALTER TABLE gates DROP COLUMN id", "2BP01");
+    assertSqlState(session, "ALTER TABLE gates RENAME id TO hub_id", "2BP01");
+    assertSqlState(session, "DROP TABLE gates RESTRICT", "2BP01");
+    runSql(session, "ALTER TABLE gates DROP COLUMN height");
+    assertThat(runSql(session, "SELECT * FROM v ORDER BY 1")).isEqualTo(expectedRows);
+
+    runSql(
+        session,
+        "CREATE OR REPLACE TABLE gates AS SELECT '1' AS hub_id, '2' AS width, 3 AS height");
+    assertSqlState(session, "TABLE v", "42703");
+  }
+
+  @Test
+  void failsOnlyIfReplacedInnerViewLacksUsedColumn() {
+    runSql(
+        session,
+        """
+        CREATE VIEW inner_view AS TABLE gates;
+        CREATE VIEW v AS SELECT id FROM hubs WHERE id IN (SELECT id FROM inner_view);
+        CREATE VIEW outer_view AS TABLE v;
+        CREATE OR REPLACE VIEW inner_view AS SELECT id FROM gates\
+        """);
+    assertThat(runSql(session, "TABLE outer_view")).containsExactly("1");
+    runSql(session, "CREATE OR REPLACE VIEW inner_view AS SELECT width FROM gates");
+    assertSqlState(session, "TABLE outer_view", "42703");
+  }
+
+  @Test
+  void dependsOnTableOfSnapshotListing() {
+    runSql(session, "CREATE VIEW v AS TABLE \"gates$snapshots\"");
+    assertSqlState(session, "DROP TABLE gates RESTRICT", "2BP01");
+  }
+
+  @Test
+  void upgradeBindsTableThatViewReadsWithAsOf() {
+    runSql(session, "CREATE VIEW v AS SELECT * FROM gates FOR TIMESTAMP AS OF now()");
+    StatementServices services =
+        FieldSupport.EXTRACTION.fieldValue("services", StatementServices.class, session);
+    services
+        .context()
+        .log()
+        .update(transaction ->
+            transaction.put(
+                ViewBinding.KEYSPACE,
+                Relations.getRelation(transaction, "schema_" + schemaCount, "v").id(),
+                new ViewBinding("UTC", List.of(), List.of())));
+    new CatalogUpgrade(services).upgradeCatalog();
+    assertSqlState(session, "DROP TABLE gates RESTRICT", "2BP01");
+  }
+
+  @Test
+  void replacedViewKeepsOwnerAndGrants() {
+    runSql(
+        session,
+        """
+        CREATE USER etl PASSWORD 'x'; CREATE USER ana PASSWORD 'x';
+        CREATE USER developer PASSWORD 'x' IN ROLE etl; CREATE SCHEMA mart AUTHORIZATION etl\
+        """);
+    try (Session owner = cluster.openSession("master-1", "etl");
+        Session reader = cluster.openSession("master-1", "ana");
+        Session member = cluster.openSession("master-1", "developer")) {
+      runSql(owner, "CREATE VIEW mart.v AS SELECT 1 AS id");
+      runSql(owner, "GRANT USAGE ON SCHEMA mart TO PUBLIC; GRANT SELECT ON mart.v TO ana");
+      runSql(member, "CREATE OR REPLACE VIEW mart.v AS SELECT 2 AS id");
+      runSql(session, "REVOKE etl FROM developer");
+      assertThat(runSql(owner, "TABLE mart.v")).containsExactly("2");
+      assertThat(runSql(reader, "TABLE mart.v")).containsExactly("2");
+      assertSqlState(member, "DROP VIEW mart.v", "42501");
+
+      runSql(session, "CREATE OR REPLACE VIEW mart.v AS TABLE hubs");
+      assertSqlState(reader, "TABLE mart.v", "42501");
+    }
+  }
+}
