@@ -2,14 +2,18 @@ package io.crossdock.rpc;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteConstraints;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.SerializationFeature;
@@ -62,6 +66,36 @@ public final class RecordCodec {
     return MAPPER.writeValueAsBytes(value);
   }
 
+  /** Writes {@code encode(value)} to {@code output}, and closes it. */
+  public static void encodeTo(Object value, OutputStream output) throws IOException {
+    try {
+      MAPPER.writeValue(output, value);
+    } catch (JacksonException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Returns the length of {@code encode(value)} without allocating it, or some number above {@code
+   * maxBytes}.
+   *
+   * @throws IllegalArgumentException if {@code value} is nested too deeply
+   */
+  public static long countEncodedBytes(Object value, long maxBytes) {
+    ByteCounter counter = new ByteCounter(maxBytes);
+    try {
+      MAPPER.writeValue(counter, value);
+    } catch (StreamConstraintsException e) {
+      throw new IllegalArgumentException(
+          "value has more than %d levels".formatted(MAX_NESTING_DEPTH), e);
+    } catch (JacksonException e) {
+      if (counter.byteCount <= maxBytes) {
+        throw e;
+      }
+    }
+    return counter.byteCount;
+  }
+
   /** Decodes a value; {@code type} is its record class or a sealed interface that it implements. */
   public static <T> T decode(byte[] bytes, Class<T> type) {
     return MAPPER.readValue(bytes, type);
@@ -87,6 +121,28 @@ public final class RecordCodec {
 
   private static boolean isSealedInterface(Class<?> type) {
     return type.isInterface() && type.isSealed() && !type.getName().startsWith("java.");
+  }
+
+  private static final class ByteCounter extends OutputStream {
+    private final long maxBytes;
+    private long byteCount;
+
+    ByteCounter(long maxBytes) {
+      this.maxBytes = maxBytes;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[1], 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      byteCount += length;
+      if (byteCount > maxBytes) {
+        throw new IOException("the encoding exceeds %d bytes".formatted(maxBytes));
+      }
+    }
   }
 
   private static final class RecordIntrospector extends JacksonAnnotationIntrospector {

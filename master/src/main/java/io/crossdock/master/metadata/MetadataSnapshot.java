@@ -105,6 +105,19 @@ public final class MetadataSnapshot implements MetadataView {
     return new MetadataSnapshot(index, next);
   }
 
+  /** Returns the size of the encoded value of {@code key}; 0 if it is absent. */
+  int getValueBytes(String keyspace, String key) {
+    Entry entry = getContents(keyspace).entries().get(key);
+    return entry == null ? 0 : entry.bytes.length;
+  }
+
+  long countValueBytes() {
+    return keyspaces.values().stream()
+        .flatMap(contents -> contents.entries().values().stream())
+        .mapToLong(entry -> entry.bytes.length)
+        .sum();
+  }
+
   MetadataSnapshot applyWrites(long logIndex, List<MetadataCommand.Write> writes) {
     Map<String, Contents> next = new HashMap<>(keyspaces);
     for (MetadataCommand.Write write : writes) {

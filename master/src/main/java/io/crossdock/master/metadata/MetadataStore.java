@@ -78,10 +78,17 @@ public final class MetadataStore {
     return Outcome.COMMITTED;
   }
 
-  public synchronized byte[] exportImage() {
-    return RecordCodec.encode(
-        new Image(
-            IMAGE_FORMAT_VERSION, snapshot.getIndex(), snapshot.exportKeyspaces(), commitIndexes));
+  public byte[] exportImage() {
+    return RecordCodec.encode(createImage());
+  }
+
+  /** The image shares its values with the store. */
+  public synchronized Image createImage() {
+    return new Image(
+        IMAGE_FORMAT_VERSION,
+        snapshot.getIndex(),
+        snapshot.exportKeyspaces(),
+        new LinkedHashMap<>(commitIndexes));
   }
 
   public synchronized void importImage(byte[] bytes) {

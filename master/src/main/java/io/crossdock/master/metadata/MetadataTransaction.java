@@ -140,13 +140,17 @@ public final class MetadataTransaction implements MetadataView {
         .toList();
   }
 
-  /** Returns the log entry of this transaction. */
+  /** Returns the log entry of this transaction. Throws 53000 beyond the {@link MetadataQuota}. */
   public MetadataCommand buildCommand(String commandId) {
     List<MetadataCommand.Write> encoded = new ArrayList<>();
-    writes.forEach((key, value) ->
-        encoded.add(
-            new MetadataCommand.Write(
-                key.keyspace(), key.key(), value.map(RecordCodec::encode).orElse(null))));
+    MetadataQuota quota = new MetadataQuota(snapshot);
+    writes.forEach((key, value) -> {
+      encoded.add(
+          new MetadataCommand.Write(
+              key.keyspace(), key.key(), value.map(RecordCodec::encode).orElse(null)));
+      quota.addWrite(encoded.getLast(), value.orElse(null) instanceof CatalogObject);
+    });
+    quota.checkLimit();
     return new MetadataCommand(
         MetadataCommand.FORMAT_VERSION,
         commandId,

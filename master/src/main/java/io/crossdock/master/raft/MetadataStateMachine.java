@@ -6,10 +6,10 @@ import io.crossdock.master.raft.RaftMessage.LeaderReply;
 import io.crossdock.rpc.RecordCodec;
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.io.CorruptedFileException;
@@ -107,7 +107,10 @@ final class MetadataStateMachine extends BaseStateMachine {
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     Path temporary = file.toPath().resolveSibling("partial-image");
     Files.deleteIfExists(temporary);
-    Files.write(temporary, store.exportImage(), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+    try (OutputStream output = Files.newOutputStream(temporary)) {
+      RecordCodec.encodeTo(store.createImage(), output);
+    }
+    StorageSynchronizer.syncPath(temporary);
     Files.move(temporary, file.toPath(), StandardCopyOption.ATOMIC_MOVE);
     MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
     // Ratis purges the log next, so the rename must be durable.
