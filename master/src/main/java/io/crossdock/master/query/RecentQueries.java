@@ -2,6 +2,7 @@ package io.crossdock.master.query;
 
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
+import io.crossdock.rpc.RecordCodec;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -12,13 +13,17 @@ public final class RecentQueries {
   static final int MAX_QUERY_COUNT = 256;
   static final int MAX_SPLIT_COUNT = 100_000;
 
+  /** Of the encoded plans without their splits. Their objects take several times as much. */
+  static final long MAX_TOTAL_BYTES = Runtime.getRuntime().maxMemory() / 64;
+
   /** After less work than this, the other workers are hardly warmer than a new one. */
   static final long MIN_TOTAL_CPU_MILLIS = 10_000;
 
-  private record Query(JobPlan plan, int splitCount, long cpuMillis) {}
+  private record Query(JobPlan plan, int splitCount, long byteCount, long cpuMillis) {}
 
   private final Queue<Query> queries = new ArrayDeque<>();
   private long totalSplitCount;
+  private long totalBytes;
 
   public void addQuery(JobPlan plan, long cpuMillis) {
     List<Split> splits = plan.splitsByScanId().values().stream().flatMap(List::stream).toList();
@@ -26,15 +31,24 @@ public final class RecentQueries {
         && splits.size() <= MAX_SPLIT_COUNT
         && splits.stream().allMatch(Split.File.class::isInstance)
         && plan.plan().getRootStage().root().findNodes(PlanNode.TableWrite.class).isEmpty()) {
-      addQuery(new Query(plan, splits.size(), cpuMillis));
+      long maxBytes = MAX_TOTAL_BYTES / 8;
+      long byteCount = RecordCodec.countEncodedBytes(plan.plan(), maxBytes);
+      if (byteCount <= maxBytes) {
+        addQuery(new Query(plan, splits.size(), byteCount, cpuMillis));
+      }
     }
   }
 
   private synchronized void addQuery(Query query) {
     queries.add(query);
     totalSplitCount += query.splitCount();
-    while (queries.size() > MAX_QUERY_COUNT || totalSplitCount > MAX_SPLIT_COUNT) {
-      totalSplitCount -= queries.remove().splitCount();
+    totalBytes += query.byteCount();
+    while (queries.size() > MAX_QUERY_COUNT
+        || totalSplitCount > MAX_SPLIT_COUNT
+        || totalBytes > MAX_TOTAL_BYTES) {
+      Query evicted = queries.remove();
+      totalSplitCount -= evicted.splitCount();
+      totalBytes -= evicted.byteCount();
     }
   }
 

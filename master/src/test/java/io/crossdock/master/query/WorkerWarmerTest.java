@@ -100,6 +100,22 @@ class WorkerWarmerTest {
     assertThat(recentQueries.listPlans()).hasSize(1);
   }
 
+  @Test
+  void recentQueriesAreBoundedInBytes() {
+    JobPlan small = createPlan(1);
+    String text = "x".repeat((int) (RecentQueries.MAX_TOTAL_BYTES / 10));
+    JobPlan large =
+        new JobPlan(
+            new DistributedPlan(small.plan().stages(), new EvaluationContext(0, 0, "UTC", text)),
+            small.splitsByScanId(),
+            Map.of(),
+            1);
+    for (int i = 0; i < 20; i++) {
+      recentQueries.addQuery(large, RecentQueries.MIN_TOTAL_CPU_MILLIS);
+    }
+    assertThat(recentQueries.listPlans().size()).isEqualTo(9);
+  }
+
   private void joinBusyCluster() {
     warmer.onWorkerJoined(oldWorker.identity);
     recentQueries.addQuery(createPlan(40), RecentQueries.MIN_TOTAL_CPU_MILLIS);
