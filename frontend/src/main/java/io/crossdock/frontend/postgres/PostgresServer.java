@@ -1,5 +1,6 @@
 package io.crossdock.frontend.postgres;
 
+import io.crossdock.master.cluster.MasterThreads;
 import io.crossdock.master.session.ScramVerifier;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.session.SessionFactory;
@@ -33,7 +34,6 @@ public final class PostgresServer implements AutoCloseable {
   /** Sockets beyond the session limit, for logins, refusals and cancel requests. */
   private static final int RESERVED_SOCKET_COUNT = 200;
 
-  private static final int THREAD_STACK_BYTES = 16 << 20;
   private static final int SUPERVISION_INTERVAL_MILLIS = 1_000;
 
   private final ServerSocket serverSocket;
@@ -122,7 +122,7 @@ public final class PostgresServer implements AutoCloseable {
     Thread.ofPlatform()
         .name("postgres-" + connectionId)
         .daemon()
-        .stackSize(THREAD_STACK_BYTES)
+        .stackSize(MasterThreads.STACK_BYTES)
         .start(() -> {
           try {
             connection.serveClient();

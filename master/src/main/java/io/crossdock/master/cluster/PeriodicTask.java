@@ -15,13 +15,13 @@ public final class PeriodicTask implements AutoCloseable {
 
   /** Starts the first run at once. A failed run is logged, and the next one follows as usual. */
   public void start(String name, Duration delay, Runnable action) {
-    Thread.ofVirtual()
-        .name(name)
-        .start(() -> {
+    MasterThreads.startThread(
+        name,
+        () -> {
           while (!closed) {
             try {
               action.run();
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | Error e) {
               if (!closed) {
                 LOGGER.warn("{} failed and will run again", name, e);
               }
