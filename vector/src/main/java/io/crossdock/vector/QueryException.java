@@ -20,11 +20,17 @@ public class QueryException extends RuntimeException {
     return new QueryException(SqlState.FEATURE_NOT_SUPPORTED, "not supported: " + featureName);
   }
 
-  /** Returns the first {@code QueryException} in the cause chain, or else an internal error. */
+  /**
+   * Returns the first {@code QueryException} in the cause chain, 54001 for a stack overflow, or
+   * else an internal error.
+   */
   public static QueryException from(Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof QueryException queryException) {
         return queryException;
+      } else if (cause instanceof StackOverflowError) {
+        return new QueryException(
+            SqlState.STATEMENT_TOO_COMPLEX, "the statement is nested too deeply");
       }
     }
     return new QueryException(SqlState.INTERNAL_ERROR, "internal error: " + failure, failure);

@@ -6,15 +6,23 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import org.jspecify.annotations.Nullable;
 
 /** A message from a client. Reading past its end is a protocol violation. */
 final class Message {
   private final char type;
   private final ByteBuffer body;
+  private @Nullable QueryException refusal;
 
   Message(char type, byte[] body) {
     this.type = type;
     this.body = ByteBuffer.wrap(body);
+  }
+
+  /** Creates a message whose body was skipped. Reading it throws {@code refusal}. */
+  Message(char type, QueryException refusal) {
+    this(type, new byte[0]);
+    this.refusal = refusal;
   }
 
   char getType() {
@@ -67,6 +75,9 @@ final class Message {
   }
 
   private ByteBuffer requireBytes(int length) {
+    if (refusal != null) {
+      throw refusal;
+    }
     if (length < 0 || length > body.remaining()) {
       throw new QueryException(
           SqlState.PROTOCOL_VIOLATION,

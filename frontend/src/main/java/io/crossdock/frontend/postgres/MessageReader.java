@@ -2,6 +2,9 @@ package io.crossdock.frontend.postgres;
 
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.memory.HeapBudget;
+import io.crossdock.vector.memory.HeapGuard;
+import io.crossdock.vector.memory.HeapLimitException;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -12,11 +15,19 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /** Reads framed messages. One thread reads; another may call {@link #isClientLost}. */
 final class MessageReader {
   static final int MAX_MESSAGE_BYTES = 16 << 20;
   static final int MAX_LOGIN_MESSAGE_BYTES = 10_000;
+
+  /** A body is copied several times until its text is decoded. */
+  private static final long WORKING_BYTES_PER_BODY_BYTE = 6;
+
+  private static final HeapBudget BUDGET =
+      new HeapBudget(Runtime.getRuntime().maxMemory() / 4, 1 << 20, Duration.ofSeconds(10));
+
   private static final int BUFFER_BYTES = 16 << 10;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
   private static final byte[] TERMINATE_MESSAGE = {'X', 0, 0, 0, 4};
@@ -27,6 +38,9 @@ final class MessageReader {
   private volatile long lastMessageNanos = System.nanoTime();
   private long consumedByteCount;
 
+  /** That of the last message, which has been processed when the next one is requested. */
+  private HeapBudget.@Nullable Reservation reservation;
+
   MessageReader(Socket socket) throws IOException {
     this.socket = socket;
     this.input =
@@ -35,7 +49,7 @@ final class MessageReader {
 
   /** Reads a message without a type byte. */
   Message readStartupMessage() throws IOException {
-    return new Message('\0', readBody(MAX_LOGIN_MESSAGE_BYTES));
+    return new Message('\0', readBody(readBodyLength(MAX_LOGIN_MESSAGE_BYTES)));
   }
 
   Message readMessage(int maxBodyBytes) throws IOException {
@@ -46,13 +60,29 @@ final class MessageReader {
   Message readMessage(int maxBodyBytes, Duration idleTimeout) throws IOException {
     inputLock.lock();
     try {
+      releaseMessage();
       char type = readType(idleTimeout);
-      byte[] body = readBody(maxBodyBytes);
-      consumedByteCount += HEADER_BYTES + body.length;
-      return new Message(type, body);
+      int bodyLength = readBodyLength(maxBodyBytes);
+      consumedByteCount += HEADER_BYTES + bodyLength;
+      long workingBytes = WORKING_BYTES_PER_BODY_BYTE * bodyLength;
+      reservation = BUDGET.reserveBytes(workingBytes, () -> {});
+      try {
+        HeapGuard.checkAllocation(workingBytes);
+      } catch (HeapLimitException refusal) {
+        input.skipNBytes(bodyLength);
+        return new Message(type, QueryException.from(refusal));
+      }
+      return new Message(type, readBody(bodyLength));
     } finally {
       lastMessageNanos = System.nanoTime();
       inputLock.unlock();
+    }
+  }
+
+  /** Lets other connections use the memory of the last message. */
+  void releaseMessage() {
+    if (reservation != null) {
+      reservation.close();
     }
   }
 
@@ -86,7 +116,7 @@ final class MessageReader {
     }
   }
 
-  private byte[] readBody(int maxBodyBytes) throws IOException {
+  private int readBodyLength(int maxBodyBytes) throws IOException {
     int length = input.readInt();
     if (length < Integer.BYTES) {
       throw new QueryException(SqlState.PROTOCOL_VIOLATION, "invalid message length " + length);
@@ -98,6 +128,10 @@ final class MessageReader {
           "a message of %d bytes exceeds the limit of %d bytes"
               .formatted(bodyLength, maxBodyBytes));
     }
+    return bodyLength;
+  }
+
+  private byte[] readBody(int bodyLength) throws IOException {
     // readNBytes allocates as the bytes arrive, not what the header claims.
     byte[] body = input.readNBytes(bodyLength);
     if (body.length < bodyLength) {

@@ -65,6 +65,7 @@ final class QueryProcessor {
         }
       }
     } finally {
+      reader.releaseMessage();
       closePortals();
     }
   }
@@ -101,10 +102,7 @@ final class QueryProcessor {
   }
 
   static QueryException convertFailure(Throwable failure) {
-    if (failure instanceof StackOverflowError) {
-      return new QueryException(
-          SqlState.STATEMENT_TOO_COMPLEX, "the statement is nested too deeply");
-    }
+
     QueryException error = QueryException.from(failure);
     if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
       LOGGER.error("A statement failed with an internal error", failure);

@@ -2,6 +2,7 @@ package io.crossdock.master.job;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.master.MasterConfig;
 import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.catalog.WriteIntent;
@@ -58,6 +59,11 @@ public record DurableJob(
   /** Returns the job id under which workers, write intents and pins know a run. */
   public String getRunId(JobRun run) {
     return jobId + ".r" + run.runNumber();
+  }
+
+  /** Returns the directory of the plans that the epochs of {@code run} store. */
+  String getPlanDirectory(JobRun run, MasterConfig config) {
+    return config.resolveInWarehouse("_plans/" + getRunId(run));
   }
 
   static String buildLayoutKey(String runId, int stageId) {
@@ -184,17 +190,18 @@ public record DurableJob(
       JobRun run,
       @Nullable QueryException failure,
       JobCounters counters,
-      Instant now) {
+      Instant now,
+      MasterConfig config) {
     String runId = getRunId(run);
     WriteIntent.abortWrite(transaction, runId);
     transaction.remove(SnapshotPins.DURABLE_PINS, runId);
     transaction.list(LAYOUTS).keySet().stream()
         .filter(key -> key.startsWith(runId + "/"))
         .forEach(key -> transaction.remove(LAYOUTS, key));
-    if (run.planLocation() != null) {
-      // The directory also has the plans of epochs that ended before they could log them.
-      Garbage.addDirectory(
-          transaction, run.planLocation().substring(0, run.planLocation().lastIndexOf('/')));
+    if (run.runNumber() == getUnfinishedRuns().getFirst().runNumber()) {
+      // A plan is written before its location is logged, and the second deletion removes a late
+      // one.
+      Garbage.addDirectory(transaction, getPlanDirectory(run, config));
     }
     DurableJob next = withRun(run.withOutcome(failure, counters, now));
     transaction.put(KEYSPACE, name, next);

@@ -7,6 +7,7 @@ import io.crossdock.master.query.QueryScheduler;
 import io.crossdock.master.statement.StatementServices;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.Response;
+import io.crossdock.vector.memory.HeapGuard;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class DurableJobManager implements AutoCloseable {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration HEAP_SAMPLE_INTERVAL = Duration.ofMillis(50);
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** Asks a job's owner for its {@link RunProgress}. */
   public record GetRunProgress(String jobId) {}
@@ -49,6 +52,11 @@ public final class DurableJobManager implements AutoCloseable {
   private final Map<String, RunExecution> executionsByJobId = new ConcurrentHashMap<>();
   private final Map<String, Integer> ioRetryCountsByRunId = new ConcurrentHashMap<>();
   private final PeriodicTask checker = new PeriodicTask();
+  private final PeriodicTask heapSampler = new PeriodicTask();
+
+  /** Planning requires more headroom, so a statement that fills the heap there fails first. */
+  private final RunHeapMonitor heapMonitor =
+      new RunHeapMonitor(HEAP_BYTES / 8, () -> !HeapGuard.hasHeadroom(HEAP_BYTES / 16));
 
   public DurableJobManager(
       StatementServices services, QueryScheduler scheduler, AdmissionController admission) {
@@ -67,6 +75,7 @@ public final class DurableJobManager implements AutoCloseable {
   public void start() {
     log.addListener(_ -> checker.requestRun());
     checker.start("durable-jobs", CHECK_INTERVAL, this::checkJobs);
+    heapSampler.start("run-heap-monitor", HEAP_SAMPLE_INTERVAL, heapMonitor::sampleRuns);
   }
 
   private void checkJobs() {
@@ -112,7 +121,7 @@ public final class DurableJobManager implements AutoCloseable {
             try {
               String runId = job.getRunId(unfinished.getFirst());
               int ioRetryCount = Objects.requireNonNullElse(ioRetryCountsByRunId.remove(runId), 0);
-              if (execution.execute(ioRetryCount)) {
+              if (execution.execute(ioRetryCount, heapMonitor)) {
                 ioRetryCountsByRunId.put(runId, ioRetryCount + 1);
               }
             } finally {
@@ -220,6 +229,7 @@ public final class DurableJobManager implements AutoCloseable {
   @Override
   public void close() {
     checker.close();
+    heapSampler.close();
     executionsByJobId.values().forEach(RunExecution::interrupt);
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.master.job;
 
+import com.google.common.base.Ascii;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Instant;
@@ -27,6 +28,8 @@ public record JobRun(
     @Nullable String error,
     JobCounters counters,
     boolean isBackfill) {
+  /** A message can quote a value of any size, and a run whose failure cannot be logged repeats. */
+  private static final int MAX_ERROR_LENGTH = 2_000;
 
   JobRun withStart(long newEpoch, @Nullable String newPlanLocation, Instant now) {
     return new JobRun(
@@ -55,7 +58,7 @@ public record JobRun(
         epoch,
         null,
         failure == null ? null : failure.getSqlState(),
-        failure == null ? null : failure.getMessage(),
+        failure == null ? null : Ascii.truncate(failure.getMessage(), MAX_ERROR_LENGTH, "..."),
         finalCounters,
         isBackfill);
   }

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.cluster.LiveWorker;
+import io.crossdock.master.cluster.MasterThreads;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.metadata.MetadataTransaction;
@@ -29,6 +30,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.Response;
 import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -132,8 +134,19 @@ final class RunExecution {
    * @param ioRetryCount how often this master has repeated the run after an I/O error
    * @return true if it met another I/O error, and is to be repeated
    */
-  boolean execute(int ioRetryCount) {
-    executeOnce(ioRetryCount < MAX_IO_RETRY_COUNT);
+  boolean execute(int ioRetryCount, RunHeapMonitor heapMonitor) {
+    try (ticket) {
+      // Only an admitted run takes a platform thread.
+      cancellation.waitFor(ticket.getAdmission());
+      CompletableFuture.runAsync(
+              () ->
+                  heapMonitor.runMonitored(
+                      () -> executeOnce(ioRetryCount < MAX_IO_RETRY_COUNT), this::recordFailure),
+              action -> MasterThreads.startThread("job-" + job.name(), action))
+          .join();
+    } catch (QueryException e) {
+      LOGGER.info("Run {} was not admitted: {}", runId, e.getMessage());
+    }
     if (retryReason == null) {
       return false;
     }
@@ -144,9 +157,13 @@ final class RunExecution {
   private void executeOnce(boolean retriesIoError) {
     SqlTransaction transaction = new SqlTransaction(services.context(), Instant.now(), null);
     try {
-      cancellation.waitFor(ticket.getAdmission());
-      executeStatement(transaction);
-    } catch (RuntimeException e) {
+      PlanningGuard.runCancellable(
+          cancellation::throwIfCancelled,
+          () -> {
+            executeStatement(transaction);
+            return true;
+          });
+    } catch (RuntimeException | Error e) {
       QueryException error = QueryException.from(e);
       transaction.rollBack(error);
       if (INTERRUPTIONS.contains(error.getSqlState())) {
@@ -221,7 +238,7 @@ final class RunExecution {
             cancellation);
     planned.ifPresent(plan -> {
       String location =
-          services.context().getRelationDirectory("_plans/" + runId) + "/epoch-" + lease.epoch();
+          job.getPlanDirectory(run, services.context().config()) + "/epoch-" + lease.epoch();
       try {
         services.context().blobStore().writeAll(location, RecordCodec.encode(plan));
       } catch (IOException e) {
@@ -377,7 +394,12 @@ final class RunExecution {
       MetadataTransaction view, @Nullable QueryException failure, JobCounters counters) {
     DurableJob current = verifyOwnership(view);
     current.finishRun(
-        view, current.findRun(run.runNumber()).orElseThrow(), failure, counters, Instant.now());
+        view,
+        current.findRun(run.runNumber()).orElseThrow(),
+        failure,
+        counters,
+        Instant.now(),
+        services.context().config());
   }
 
   /** Makes {@code view} conditional on the lease and the unfinished run, and returns the job. */

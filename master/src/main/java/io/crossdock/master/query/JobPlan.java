@@ -10,6 +10,10 @@ import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.rpc.RecordCodec;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.memory.HeapGuard;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +31,13 @@ public record JobPlan(
     Map<Integer, List<Split>> splitsByScanId,
     Map<Integer, List<KeyBounds>> keyBoundsByScanId,
     int sizeFactor) {
-  /** Lists the splits of {@code plan}'s scans. Blocks. */
+  private static final long MAX_ENCODED_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 8, 1 << 30);
+
+  /** Lists the splits of {@code plan}'s scans, unless the plan is too large to be sent. Blocks. */
   public static JobPlan resolveSplits(
       DistributedPlan plan, ScanPlanner scanPlanner, int sizeFactor) {
+    checkEncodedSize(plan);
     Map<Integer, List<Split>> splits = new HashMap<>();
     Map<Integer, List<KeyBounds>> keyBounds = new HashMap<>();
     for (Stage stage : plan.stages()) {
@@ -48,6 +56,23 @@ public record JobPlan(
       }
     }
     return new JobPlan(plan, splits, keyBounds, sizeFactor);
+  }
+
+  /** The nodes of a plan share their constants, but its encoding repeats them. */
+  private static void checkEncodedSize(DistributedPlan plan) {
+    long byteCount;
+    try {
+      byteCount = RecordCodec.countEncodedBytes(plan, MAX_ENCODED_BYTES);
+    } catch (IllegalArgumentException e) {
+      throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "the plan is nested too deeply", e);
+    }
+    if (byteCount > MAX_ENCODED_BYTES) {
+      throw new QueryException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: the plan exceeds the limit of %d bytes for this master's heap"
+              .formatted(MAX_ENCODED_BYTES));
+    }
+    HeapGuard.checkAllocation(byteCount);
   }
 
   /** Returns a plan whose divided scans read only the splits that {@code isSelected} accepts. */

@@ -289,7 +289,7 @@ public final class QueryScheduler implements Membership.Listener {
       if (job.updateStages()) {
         spreadJob(job);
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
       LOGGER.error("The coordinator of job {} failed", job.getSpec().jobId(), e);
       workers.values().forEach(WorkerSlots::flushTasks);
       job.endJob(QueryException.from(e), true);

@@ -12,6 +12,7 @@ import io.crossdock.master.statement.StatementServices;
 import io.crossdock.master.statement.WritePlan;
 import io.crossdock.plan.Expression;
 import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.DataType;
@@ -115,7 +116,7 @@ final class MasterSession implements Session {
 
   @Override
   public List<ParsedStatement> parse(String sql) {
-    return runOrFail(() -> SqlParser.parseStatements(sql));
+    return runOrFail(() -> runCancellable(() -> SqlParser.parseStatements(sql)));
   }
 
   @Override
@@ -161,9 +162,10 @@ final class MasterSession implements Session {
 
   private PreparedStatement describeStatement(ParsedStatement parsed, List<DataType> types) {
     try (SnapshotPins.Pin _ = services.context().pins().acquirePin()) {
-      return getTransaction()
-          .executor
-          .describe(parsed, types, createScope(parsed.statement(), false));
+      return runCancellable(() ->
+          getTransaction()
+              .executor
+              .describe(parsed, types, createScope(parsed.statement(), false)));
     }
   }
 
@@ -373,7 +375,9 @@ final class MasterSession implements Session {
           first != null && first.sql().equals(parsed.sql())
               ? createLocalScope(parsed.statement(), true)
               : createScope(parsed.statement(), true);
-      return executor.tryBufferInsert(parsed, parameters, scope, result.cancellation);
+      return PlanningGuard.runCancellable(
+          result.cancellation::throwIfCancelled,
+          () -> executor.tryBufferInsert(parsed, parameters, scope, result.cancellation));
     }
   }
 
@@ -420,8 +424,14 @@ final class MasterSession implements Session {
       result.pin.close();
     }
     result.delegate =
-        open.executor.execute(
-            parsed, parameters, createScope(parsed.statement(), true), result.cancellation);
+        PlanningGuard.runCancellable(
+            result.cancellation::throwIfCancelled,
+            () ->
+                open.executor.execute(
+                    parsed,
+                    parameters,
+                    createScope(parsed.statement(), true),
+                    result.cancellation));
     if (result.getColumns() == null) {
       result.close();
     }
@@ -581,6 +591,16 @@ final class MasterSession implements Session {
     }
   }
 
+  /** Parses or describes a statement. Each has the whole statement timeout. */
+  private <T> T runCancellable(Supplier<T> action) {
+    Cancellation cancellation = startCancellation();
+    try {
+      return PlanningGuard.runCancellable(cancellation::throwIfCancelled, action);
+    } finally {
+      cancellation.close();
+    }
+  }
+
   /** Returns the cancellation that the client's request and the statement timeout now trigger. */
   private Cancellation startCancellation() {
     Cancellation cancellation = new Cancellation();
@@ -618,11 +638,7 @@ final class MasterSession implements Session {
     try {
       return action.get();
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
-      QueryException error =
-          e instanceof StackOverflowError
-              ? new QueryException(
-                  SqlState.STATEMENT_TOO_COMPLEX, "the statement is nested too deeply")
-              : QueryException.from(e);
+      QueryException error = QueryException.from(e);
       if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
         LOGGER.error("A statement of user {} failed", user.name(), e);
       }

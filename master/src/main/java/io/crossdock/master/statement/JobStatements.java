@@ -145,7 +145,14 @@ final class JobStatements {
     QueryException reason =
         new QueryException(SqlState.QUERY_CANCELED, "job \"%s\" was cancelled".formatted(name));
     for (JobRun run : job.getUnfinishedRuns()) {
-      job = job.finishRun(scope.transaction(), run, reason, run.counters(), Instant.now());
+      job =
+          job.finishRun(
+              scope.transaction(),
+              run,
+              reason,
+              run.counters(),
+              Instant.now(),
+              scope.services().context().config());
     }
     scope.transaction().put(DurableJob.KEYSPACE, name, job.withoutBackfills());
   }

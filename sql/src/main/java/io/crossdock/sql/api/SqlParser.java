@@ -2,6 +2,7 @@ package io.crossdock.sql.api;
 
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.parser.TextParser;
@@ -13,7 +14,7 @@ public final class SqlParser {
 
   /** Returns the statements that semicolons separate, without the empty ones. */
   public static List<ParsedStatement> parseStatements(String text) {
-    return TextParser.parseStatements(text);
+    return PlanningGuard.runPhase(text.length(), () -> TextParser.parseStatements(text));
   }
 
   public static ParsedQuery parseQuery(String text) {

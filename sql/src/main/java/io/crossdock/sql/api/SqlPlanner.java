@@ -7,6 +7,7 @@ import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.Statement;
@@ -53,12 +54,15 @@ public final class SqlPlanner {
 
   public LogicalPlan planQuery(ParsedQuery query, List<Literal> parameters) {
     return createPlan(
-        parameters, (converter, analyzer) -> converter.convertQuery(analyzer.analyzeQuery(query)));
+        query.sql(),
+        parameters,
+        (converter, analyzer) -> converter.convertQuery(analyzer.analyzeQuery(query)));
   }
 
   /** Like {@link #planQuery}, for rows that are returned to a client and not stored. */
   public LogicalPlan planClientQuery(ParsedQuery query, List<Literal> parameters) {
     return createPlan(
+        query.sql(),
         parameters,
         (converter, analyzer) -> converter.convertClientQuery(analyzer.analyzeQuery(query)));
   }
@@ -74,6 +78,7 @@ public final class SqlPlanner {
       List<String> columnNames,
       List<Literal> parameters) {
     return createPlan(
+        query.sql(),
         parameters,
         (converter, analyzer) ->
             converter.convertInsert(analyzer.analyzeQuery(query), tableColumns, columnNames));
@@ -88,19 +93,27 @@ public final class SqlPlanner {
   public LogicalPlan planRowChange(
       Statement.ChangeRows change, QualifiedName target, List<Literal> parameters) {
     return createPlan(
+        change.sql(),
         parameters,
         (converter, analyzer) ->
             converter.convertRowChange(analyzer.analyzeRowChange(change.sql(), target)));
   }
 
   private LogicalPlan createPlan(
-      List<Literal> parameters, BiFunction<QueryConverter, QueryAnalyzer, LogicalPlan> conversion) {
+      String sql,
+      List<Literal> parameters,
+      BiFunction<QueryConverter, QueryAnalyzer, LogicalPlan> conversion) {
     try {
-      return conversion.apply(
-          new QueryConverter(resolver, context, ids, parameters),
-          new QueryAnalyzer(
-              resolver,
-              node -> new QueryConverter(resolver, context, ids, parameters).deriveType(node)));
+      return PlanningGuard.runPhase(
+          sql.length(),
+          () ->
+              conversion.apply(
+                  new QueryConverter(resolver, context, ids, parameters),
+                  new QueryAnalyzer(
+                      resolver,
+                      node ->
+                          new QueryConverter(resolver, context, ids, parameters)
+                              .deriveType(node))));
     } catch (StackOverflowError _) {
       // The parser bounds explicit nesting, but not chains of joins, set operations or views.
       throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");

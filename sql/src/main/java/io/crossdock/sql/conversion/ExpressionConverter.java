@@ -7,6 +7,8 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Literal;
+import io.crossdock.sql.PlanningGuard;
+import io.crossdock.sql.decorrelation.PlanSize;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Construct.Form;
 import io.crossdock.sql.syntax.SetReturningFunctions;
@@ -115,6 +117,7 @@ final class ExpressionConverter {
   }
 
   Expression convertExpression(RexNode node) {
+    PlanningGuard.checkLimits();
     if (node instanceof RexInputRef reference) {
       return fields.get(reference.getIndex());
     } else if (node instanceof RexLiteral) {
@@ -165,6 +168,7 @@ final class ExpressionConverter {
 
   /** Converts an item of a value list other than an operand. */
   Expression convertLeaf(Construct construct) {
+    PlanningGuard.countExpression();
     return switch (construct) {
       case Construct.Constant constant -> coercions.convertConstant(constant);
       case Construct.Parameter(int number) -> coercions.getParameter(number);
@@ -331,7 +335,7 @@ final class ExpressionConverter {
             .mapToObj(i ->
                 new DataType.Field(row.fieldNames().get(i), call.type().fields().get(i).type()))
             .toList();
-    return coercions.convertType(call, DataType.ofRow(rowFields));
+    return coercions.convertType(call, PlanSize.validateType(DataType.ofRow(rowFields)));
   }
 
   private static Expression accessField(Expression row, String name) {

@@ -3,6 +3,7 @@ package io.crossdock.sql.conversion;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.validation.AlgebraNodes.RecursiveUnion;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -49,8 +50,14 @@ final class RecursionEvaluator {
             "a recursive query exceeds " + MAX_ITERATION_COUNT + " iterations");
       }
       QueryContext iteration = context.startIteration(union.getWorkTable(), workTable);
+      PlanningGuard.checkLimits();
+      // The expressions of an iteration are discarded, so they do not count for the statement.
       workTable =
-          evaluateTerm(iteration, new RelationConverter(iteration).convertNode(union.getRight()));
+          PlanningGuard.runPhase(
+              0,
+              () ->
+                  evaluateTerm(
+                      iteration, new RelationConverter(iteration).convertNode(union.getRight())));
     }
     return result;
   }

@@ -6,6 +6,7 @@ import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import io.crossdock.sql.optimizer.cost.CostModel;
@@ -61,6 +62,10 @@ public final class Optimizer {
    * admits.
    */
   public DistributedPlan optimize(PlanNode plan, @Nullable PartitionCacheAdvisor cacheAdvisor) {
+    return PlanningGuard.runPhase(0, () -> planStages(plan, cacheAdvisor));
+  }
+
+  private DistributedPlan planStages(PlanNode plan, @Nullable PartitionCacheAdvisor cacheAdvisor) {
     CardinalityEstimator estimator = new CardinalityEstimator(scanPlanner, false);
     StagePlanner stagePlanner =
         new StagePlanner(scanPlanner, estimator, settings, idAllocator, cacheAdvisor);
@@ -109,8 +114,11 @@ public final class Optimizer {
    * the probe side of every inner join.
    */
   public PlanNode optimizeLogical(PlanNode plan) {
-    return ColumnPruner.prunePlan(
-        planJoins(pushPredicates(plan), new CardinalityEstimator(scanPlanner, true)));
+    return PlanningGuard.runPhase(
+        0,
+        () ->
+            ColumnPruner.prunePlan(
+                planJoins(pushPredicates(plan), new CardinalityEstimator(scanPlanner, true))));
   }
 
   /** Returns the table columns on which the result of a logical plan depends, in plan order. */

@@ -1,6 +1,7 @@
 package io.crossdock.sql.parser;
 
 import com.google.common.base.Ascii;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.parser.SqlToken.Category;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -58,6 +59,7 @@ final class Lexer {
   }
 
   private SqlToken readToken() {
+    PlanningGuard.checkLimits();
     skipWhitespaceAndComments();
     int start = offset;
     if (offset == text.length()) {

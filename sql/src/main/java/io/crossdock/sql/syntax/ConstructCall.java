@@ -1,5 +1,6 @@
 package io.crossdock.sql.syntax;
 
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
@@ -19,6 +20,7 @@ public final class ConstructCall extends SqlBasicCall {
   ConstructCall(Construct construct, List<? extends SqlNode> operands) {
     super(ConstructOperator.create(construct), operands, SqlParserPos.ZERO);
     this.construct = construct;
+    PlanningGuard.checkLimits();
     int operandDepth = 0;
     for (SqlNode operand : operands) {
       if (operand instanceof ConstructCall call) {

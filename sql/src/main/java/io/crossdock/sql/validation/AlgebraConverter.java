@@ -1,6 +1,7 @@
 package io.crossdock.sql.validation;
 
 import com.google.common.collect.ImmutableList;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.WorkTable;
@@ -127,6 +128,7 @@ final class AlgebraConverter extends SqlToRelConverter {
   @Override
   protected void convertFrom(
       Blackboard blackboard, @Nullable SqlNode from, @Nullable List<String> fieldNames) {
+    PlanningGuard.checkLimits();
     if (from == null || from.getKind() != SqlKind.AS) {
       super.convertFrom(blackboard, from, fieldNames);
       return;
@@ -184,6 +186,7 @@ final class AlgebraConverter extends SqlToRelConverter {
 
   @Override
   protected @Nullable RexNode convertExtendedExpression(SqlNode node, Blackboard blackboard) {
+    PlanningGuard.countExpression();
     if (node.getKind() == SqlKind.AS) {
       return blackboard.convertExpression(SqlUtil.stripAs(node));
     }

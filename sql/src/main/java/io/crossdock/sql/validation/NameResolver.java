@@ -1,5 +1,6 @@
 package io.crossdock.sql.validation;
 
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Construct.WindowSpecification;
@@ -59,6 +60,7 @@ final class NameResolver {
   }
 
   SqlNode resolveExpression(SqlNode expression) {
+    PlanningGuard.checkLimits();
     if (expression instanceof ConstructCall namedCall
         && namedCall.getConstruct() instanceof Construct.Named(String castName)
         && SyntaxNodes.findConstruct(namedCall.operand(0)) instanceof Construct.Cast cast

@@ -1,6 +1,7 @@
 package io.crossdock.sql.validation;
 
 import com.google.common.collect.Sets;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
@@ -123,6 +124,7 @@ final class QueryValidator extends SqlValidatorImpl {
   @Override
   protected void validateFrom(SqlNode item, RelDataType targetRowType, SqlValidatorScope scope) {
     super.validateFrom(item, targetRowType, scope);
+    PlanningGuard.checkLimits();
     if (item.getKind() == SqlKind.AS) {
       aliases.put(getItemNamespace(item), SyntaxNodes.getAlias(item));
     }

@@ -74,6 +74,32 @@ public final class HeapGuard {
     }
   }
 
+  /**
+   * Checks an activity that allocates many objects, of which it does not know the size.
+   *
+   * @throws HeapLimitException if fewer than {@code byteCount} bytes are free, and a full
+   *     collection does not free twice as many
+   */
+  public static void checkHeadroom(long byteCount) {
+    if (!hasHeadroom(byteCount)) {
+      throw new HeapLimitException(
+          "out of memory: the statement cannot continue, because %d of the heap's %d usable bytes are in use"
+              .formatted(getUsedBytes(), LIMIT_BYTES));
+    }
+  }
+
+  /** Returns whether {@link #checkHeadroom} passes. */
+  public static boolean hasHeadroom(long byteCount) {
+    if (getSurvivingBytes() + byteCount <= LIMIT_BYTES) {
+      return true;
+    }
+    // Concurrent callers share one collection.
+    synchronized (HeapGuard.class) {
+      return getSurvivingBytes() + byteCount <= LIMIT_BYTES
+          || measureLiveBytes() + 2 * byteCount <= LIMIT_BYTES;
+    }
+  }
+
   private static void checkFreeBytes(long byteCount, long usedBytes) {
     if (usedBytes + 2 * byteCount > LIMIT_BYTES) {
       reclaimMemory(byteCount);

@@ -27,6 +27,7 @@ import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.vector.DataType;
 import java.util.Collections;
@@ -123,6 +124,7 @@ public final class CardinalityEstimator {
   }
 
   public Estimate getEstimate(PlanNode node) {
+    PlanningGuard.checkLimits();
     Estimate estimate = estimates.get(node);
     if (estimate == null) {
       estimate = computeEstimate(node);

@@ -5,6 +5,7 @@ import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Comparison;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import io.crossdock.sql.optimizer.cost.ColumnEstimate;
 import io.crossdock.sql.optimizer.cost.CostModel;
@@ -182,6 +183,7 @@ final class JoinOrderEnumerator {
   private record Matches(boolean hasKeys, double candidateCount, double rowCount) {}
 
   private Matches estimateMatches(JoinTree first, JoinTree second, BitSet inputs) {
+    PlanningGuard.checkLimits();
     JoinSelectivity keys = new JoinSelectivity(first.size().rowCount(), second.size().rowCount());
     boolean hasKeys = false;
     for (List<Operand> members : equivalenceClasses) {

@@ -24,6 +24,7 @@ import io.crossdock.plan.PlanNode.Values;
 import io.crossdock.plan.PlanNode.Window;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import java.util.HashSet;
 import java.util.List;
@@ -63,6 +64,7 @@ public final class ColumnPruner {
    * Returns a node that outputs at least the {@code required} columns among those of {@code node}.
    */
   private static PlanNode pruneNode(PlanNode node, Set<Column> required) {
+    PlanningGuard.checkLimits();
     return switch (node) {
       case ExchangeRead read -> read;
       case PlanNode.Materialize materialize ->

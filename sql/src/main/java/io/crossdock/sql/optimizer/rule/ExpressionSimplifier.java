@@ -18,6 +18,7 @@ import io.crossdock.plan.PlanNode.Assignment;
 import io.crossdock.plan.PlanNode.Filter;
 import io.crossdock.plan.PlanNode.Join;
 import io.crossdock.plan.PlanNode.Project;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -66,6 +67,7 @@ public final class ExpressionSimplifier {
   }
 
   Expression simplifyExpression(Expression original) {
+    PlanningGuard.checkLimits();
     if (original instanceof Column || original instanceof Literal) {
       return original;
     }

@@ -16,6 +16,7 @@ import io.crossdock.plan.PlanNode.TimeWindow;
 import io.crossdock.plan.PlanNode.UnionAll;
 import io.crossdock.plan.PlanNode.Unnest;
 import io.crossdock.plan.PlanNode.Window;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.optimizer.analysis.ExpressionProperties;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ public final class PredicatePushdown {
    * Returns a node equal to {@code node} filtered by {@code conjuncts}, which are deterministic.
    */
   private PlanNode pushInto(PlanNode node, List<Expression> conjuncts) {
+    PlanningGuard.checkLimits();
     return switch (node) {
       case Filter filter -> {
         List<Expression> own = Expressions.splitConjuncts(filter.predicate());

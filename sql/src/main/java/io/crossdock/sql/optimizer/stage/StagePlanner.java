@@ -30,6 +30,7 @@ import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.optimizer.analysis.Determinism;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
@@ -146,6 +147,7 @@ public final class StagePlanner {
   }
 
   private Fragment planNode(PlanNode node) {
+    PlanningGuard.checkLimits();
     return switch (node) {
       case ExchangeRead read when sharedReaders.containsKey(read) -> sharedReaders.get(read);
       case Values _, ExchangeRead _ -> new Fragment(node, Distribution.SINGLE, List.of());

@@ -1,0 +1,81 @@
+package io.crossdock.master;
+
+import static io.crossdock.master.InProcessCluster.assertSqlState;
+import static io.crossdock.master.InProcessCluster.runSql;
+import static io.crossdock.master.InProcessCluster.waitUntil;
+
+import io.crossdock.master.cluster.MasterThreads;
+import io.crossdock.master.session.Session;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PlanningCancellationTest {
+  /** Ordering these joins takes many minutes. */
+  private static final String SLOW_QUERY =
+      IntStream.range(1, 800)
+          .mapToObj("JOIN parcels p%1$d ON p%1$d.id = p0.id"::formatted)
+          .collect(Collectors.joining(" ", "SELECT count(*) FROM parcels p0 ", ""));
+
+  @TempDir static Path directory;
+  @AutoClose private static InProcessCluster cluster;
+  @AutoClose private final Session session = cluster.openSession("master-1");
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new InProcessCluster(directory, 1, 1);
+    try (Session setup = cluster.openSession("master-1")) {
+      runSql(setup, "CREATE TABLE parcels AS SELECT i AS id FROM generate_series(1, 10) g(i)");
+    }
+  }
+
+  @Test
+  void statementTimeoutEndsPlanning() {
+    runSql(session, "SET statement_timeout = '2s'");
+    CompletableFuture.runAsync(
+            () -> assertSqlState(session, SLOW_QUERY, "57014"),
+            action -> MasterThreads.startThread("session", action))
+        .join();
+  }
+
+  @Test
+  void exponentialRowTypeIsRefused() {
+    assertSqlState(
+        session,
+        IntStream.range(0, 40)
+            .mapToObj(i -> "s%d AS (SELECT row(r, r) AS r FROM s%d)".formatted(i + 1, i))
+            .collect(
+                Collectors.joining(
+                    ", ", "WITH s0 AS (SELECT id AS r FROM parcels), ", " SELECT r FROM s40")),
+        "54001");
+  }
+
+  @Test
+  void cancelledRunStopsPlanningAndLeavesNoPlan() throws IOException {
+    runSql(session, "CREATE JOB slow_plan AS INSERT INTO parcels " + SLOW_QUERY);
+    waitUntil(PlanningCancellationTest::hasJobThread);
+    // An epoch leaves this file if it ends before it has logged the location.
+    String jobId = runSql(session, "SELECT job_id FROM system.job_runs").getFirst();
+    Path planFile =
+        Files.createDirectories(directory.resolve("warehouse/_plans/" + jobId + ".r1"))
+            .resolve("epoch-1");
+    Files.writeString(planFile, "plan");
+    runSql(session, "CANCEL JOB slow_plan");
+    waitUntil(() -> !Files.exists(planFile));
+    waitUntil(() -> !hasJobThread());
+  }
+
+  private static boolean hasJobThread() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .anyMatch(thread -> thread.getName().equals("job-slow_plan"));
+  }
+}
