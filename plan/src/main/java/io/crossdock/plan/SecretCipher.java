@@ -75,8 +75,9 @@ public final class SecretCipher {
               .doFinal(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES),
           UTF_8);
     } catch (GeneralSecurityException failure) {
+      // As with a password that Kafka rejects, streams retry until the secret is set.
       throw new QueryException(
-          SqlState.INVALID_PARAMETER_VALUE,
+          SqlState.SYSTEM_ERROR,
           "option \"%s\" of source \"%s\" was encrypted under another node secret; set it again with ALTER SECRET"
               .formatted(optionName, sourceName),
           failure);

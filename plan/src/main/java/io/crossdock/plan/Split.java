@@ -1,14 +1,24 @@
 package io.crossdock.plan;
 
 import io.crossdock.plan.table.FileSplit;
+import org.jspecify.annotations.Nullable;
 
 /** A fixed part of a scan's input. Reading it again gives the same rows. */
 public sealed interface Split {
   /** A part of a Parquet file. */
   record File(FileSplit file) implements Split {}
 
-  /** The offsets of one Kafka partition from {@code startOffset} to before {@code endOffset}. */
-  record Kafka(int partitionId, long startOffset, long endOffset) implements Split {}
+  /**
+   * The offsets of one Kafka partition from {@code startOffset} to before {@code endOffset}.
+   *
+   * @param topicId detects a topic that was created again; a stored plan can lack it
+   */
+  record Kafka(@Nullable String topicId, int partitionId, long startOffset, long endOffset)
+      implements Split {
+    public Kafka withRange(long newStartOffset, long newEndOffset) {
+      return new Kafka(topicId, partitionId, newStartOffset, newEndOffset);
+    }
+  }
 
   /** {@code count} values of a series, from the value at {@code firstIndex}. */
   record Series(long firstIndex, long count) implements Split {}

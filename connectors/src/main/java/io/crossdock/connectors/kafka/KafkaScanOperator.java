@@ -79,8 +79,7 @@ public final class KafkaScanOperator implements SourceOperator {
     if (nextOffset >= range.endOffset()) {
       openRanges.remove(range.partitionId());
     } else {
-      openRanges.put(
-          range.partitionId(), new Split.Kafka(range.partitionId(), nextOffset, range.endOffset()));
+      openRanges.put(range.partitionId(), range.withRange(nextOffset, range.endOffset()));
     }
     RowBatch batch = decoder.decodeRecords(chunk.getPayloads());
     if (openRanges.isEmpty()) {
@@ -121,9 +120,7 @@ public final class KafkaScanOperator implements SourceOperator {
       if (open == null || open.endOffset() == split.startOffset()) {
         openRanges.put(
             split.partitionId(),
-            open == null
-                ? split
-                : new Split.Kafka(split.partitionId(), open.startOffset(), split.endOffset()));
+            open == null ? split : split.withRange(open.startOffset(), split.endOffset()));
         splits.remove();
       }
     }
@@ -134,7 +131,9 @@ public final class KafkaScanOperator implements SourceOperator {
       stops.put(partitionId, range.endOffset());
     });
     return new TopicReader(
-        source, null, new TopicReader.Assignment(starts::containsKey, starts, stops));
+        source,
+        openRanges.values().iterator().next().topicId(),
+        new TopicReader.Assignment(starts::containsKey, starts, stops));
   }
 
   private void checkProgress() {

@@ -2,6 +2,8 @@ package io.crossdock.faulttests.stream;
 
 import static io.crossdock.faulttests.SqlAssertions.assertSqlError;
 
+import io.crossdock.faulttests.TestCluster;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
@@ -133,6 +135,34 @@ class StreamHistoryTest {
         sink.formatted("last_evens", RESUME, 0), sink.formatted("last_odds", RESUME, 1));
     fixture.waitUntilCommitted("last_evens", "last_odds");
     fixture.assertRows("SELECT v FROM divided_rows", "0", "1", "2", "3", "4", "5");
+  }
+
+  @Test
+  void resumesAtTheLatestDropOfTheSink() throws Exception {
+    createSink("replayed");
+    String sink = "CREATE SINK replayed_sink INTO replayed_rows %s AS SELECT v FROM replayed";
+    fixture.executeSql(
+        "DROP SINK replayed_sink",
+        "UPDATE replayed_rows SET v = 0",
+        sink.formatted("WITH (allow_duplicates = true)") + "; PAUSE JOB replayed_sink",
+        "DROP SINK replayed_sink",
+        sink.formatted(RESUME));
+    fixture.waitUntilCommitted("replayed_sink");
+    fixture.assertRows("SELECT v FROM replayed_rows", "0", "1");
+  }
+
+  @Test
+  void joinsTableWhoseDottedNameIsAmbiguous() throws Exception {
+    fixture.createSource("dotted", 1, "v INTEGER");
+    fixture.sendValues("dotted", 1);
+    fixture.executeSql(
+        """
+        CREATE SCHEMA a; CREATE SCHEMA "a.b";
+        CREATE TABLE a."b.c" AS SELECT 2 AS n; CREATE TABLE "a.b".c AS SELECT 3 AS n\
+        """,
+        "CREATE MATERIALIZED VIEW dotted_view AS SELECT v, x.n, y.n AS m FROM dotted, a.\"b.c\" x, \"a.b\".c y");
+    fixture.waitUntilCommitted("dotted_view");
+    fixture.assertRows("SELECT * FROM dotted_view", "1|2|3");
   }
 
   @Test
@@ -278,6 +308,31 @@ class StreamHistoryTest {
     fixture.sendValues("short", 2, 3);
     fixture.executeSql(createSource);
     fixture.assertRows("SELECT v FROM short", "3");
+  }
+
+  @Test
+  void continuesOnceItsSecretIsSetUnderANewNodeSecret() throws Exception {
+    fixture.createTopic("protected", 1);
+    fixture.executeSql(
+        "CREATE SECRET kafka_password AS 'unused'",
+        fixture.formatCreateSource(
+            "protected", "protected", "v INTEGER", "sasl_password = SECRET kafka_password"),
+        "CREATE MATERIALIZED VIEW protected_view AS SELECT v FROM protected");
+    TestCluster cluster = fixture.getCluster();
+    Files.writeString(
+        cluster.getCommands().getDirectory().resolve("secrets/node_secret"), "a".repeat(64));
+    cluster.restartCluster();
+    TestCluster.waitUntil(
+        "the view reports the secret",
+        () ->
+            !fixture
+                .queryRows(
+                    "SELECT 1 FROM system.jobs WHERE name = 'protected_view' AND error LIKE '%ALTER SECRET%'")
+                .isEmpty());
+    fixture.executeSql("ALTER SECRET kafka_password AS 'unused'");
+    fixture.sendValues("protected", 1);
+    fixture.waitUntilCommitted("protected_view");
+    fixture.assertRows("SELECT v FROM protected_view", "1");
   }
 
   @Test

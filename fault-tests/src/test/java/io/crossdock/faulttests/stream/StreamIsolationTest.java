@@ -1,6 +1,7 @@
 package io.crossdock.faulttests.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.faulttests.TestCluster;
@@ -8,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -40,8 +42,11 @@ class StreamIsolationTest {
         "CREATE MATERIALIZED VIEW restarted AS SELECT v FROM idle",
         fixture.formatCreateSource("idle_latest", "idle", "v INTEGER", "startup_mode = 'latest'"),
         "CREATE MATERIALIZED VIEW unstarted AS SELECT v FROM idle_latest",
-        "PAUSE JOB unstarted");
-    fixture.waitUntilCommitted("restarted");
+        "PAUSE JOB unstarted",
+        fixture.formatCreateSource("idle_shared", "idle", "v INTEGER"),
+        "CREATE MATERIALIZED VIEW at_start AS SELECT v FROM idle_shared; PAUSE JOB at_start",
+        "CREATE MATERIALIZED VIEW at_end AS SELECT v FROM idle_shared");
+    fixture.waitUntilCommitted("restarted", "at_end");
     fixture.executeSql("PAUSE JOB restarted");
     fixture.sendEvents("idle", 1, "{}");
     fixture.executeSql("RESUME JOB restarted");
@@ -50,6 +55,8 @@ class StreamIsolationTest {
 
     TestCluster cluster = fixture.getCluster();
     cluster.killNode("broker-1");
+    fixture.executeSql("RESUME JOB at_start");
+    waitUntilReadersMerged("at_end");
     Path partitionDirectory;
     try (Stream<Path> paths =
         Files.walk(Path.of(cluster.getCommands().getNode("broker-1").dataDirectory()))) {
@@ -58,6 +65,8 @@ class StreamIsolationTest {
     LocalCluster.deleteDirectory(partitionDirectory);
     cluster.startNodes("broker-1");
     sendCopies(StreamFixture.createRecord("idle", 0, "{}"), 3);
+    assertThat(fixture.waitForFailure("at_end")).contains("partition 0", "truncated");
+    fixture.waitUntilCommitted("at_start");
     for (String view : List.of("restarted", "unstarted")) {
       fixture.executeSql("RESUME JOB " + view);
       assertThat(fixture.waitForFailure(view)).contains("partition 0", "truncated to offset 0");
@@ -78,12 +87,7 @@ class StreamIsolationTest {
     fixture.getCluster().signalNode("broker-1", "STOP");
     try {
       fixture.executeSql("RESUME JOB behind");
-      String lastCheckpoint =
-          "SELECT max(checkpoint_id) FROM system.checkpoints JOIN system.streams USING (job_id) WHERE streams.name = 'ahead'";
-      long firstId = Long.parseLong(fixture.queryRows(lastCheckpoint).getFirst());
-      TestCluster.waitUntil(
-          "the readers have merged",
-          () -> Long.parseLong(fixture.queryRows(lastCheckpoint).getFirst()) > firstId + 3);
+      waitUntilReadersMerged("ahead");
     } finally {
       fixture.getCluster().signalNode("broker-1", "CONT");
     }
@@ -91,6 +95,31 @@ class StreamIsolationTest {
     fixture.sendValues("merged", 3);
     fixture.waitUntilCommitted("ahead");
     fixture.assertRows("SELECT v FROM ahead", "1", "2", "3");
+  }
+
+  @Test
+  void failsScanOfATopicThatWasCreatedAgainAfterPlanning() throws Exception {
+    fixture.createSource("recreated", 1, "v INTEGER");
+    fixture.sendValues("recreated", 1);
+    String copy = "CREATE TABLE archived AS SELECT v FROM recreated";
+    FutureTask<String> statement =
+        new FutureTask<>(() -> {
+          fixture.executeSql(copy);
+          return copy;
+        });
+    fixture.getCluster().killNode("worker-1");
+    try {
+      Thread.startVirtualThread(statement);
+      TestCluster.waitUntil(
+          "the write is planned",
+          () -> fixture.queryRows("SELECT sql FROM system.jobs").contains(copy));
+      fixture.getAdmin().deleteTopics(List.of("recreated")).all().get();
+      fixture.createTopic("recreated", 1);
+      sendCopies(StreamFixture.createRecord("recreated", 0, "{}"), 2);
+    } finally {
+      fixture.getCluster().startNodes("worker-1");
+    }
+    assertThatThrownBy(statement::get).hasMessageContaining("was deleted and created again");
   }
 
   @Test
@@ -167,6 +196,17 @@ class StreamIsolationTest {
     fixture.assertRefused(
         "CREATE MATERIALIZED VIEW fractions AS SELECT approx_percentile(v, ratio) FROM extreme",
         "0A000");
+  }
+
+  /** Waits for a checkpoint of the epoch that has just begun, without a request to Kafka. */
+  private static void waitUntilReadersMerged(String viewName) throws Exception {
+    String lastCheckpoint =
+        "SELECT max(checkpoint_id) FROM system.checkpoints JOIN system.streams USING (job_id) WHERE streams.name = '%s'"
+            .formatted(viewName);
+    long firstId = Long.parseLong(fixture.queryRows(lastCheckpoint).getFirst());
+    TestCluster.waitUntil(
+        "the readers have merged",
+        () -> Long.parseLong(fixture.queryRows(lastCheckpoint).getFirst()) > firstId + 3);
   }
 
   private static void sendCopies(ProducerRecord<byte[], byte[]> record, int count) {

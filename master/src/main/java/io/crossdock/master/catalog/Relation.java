@@ -114,7 +114,10 @@ public record Relation(
     return kind == Kind.TABLE && jobId != null;
   }
 
+  /** Returns a name that no other relation has. The schema is quoted if its end is ambiguous. */
   public String getQualifiedName() {
-    return schemaName + "." + name;
+    return (schemaName.contains(".") || schemaName.contains("\""))
+        ? '"' + schemaName.replace("\"", "\"\"") + "\"." + name
+        : schemaName + "." + name;
   }
 }

@@ -369,8 +369,18 @@ final class CheckpointCoordinator {
     Supplier<CheckpointSummary> summary =
         () -> checkpoint.buildSummary(environment.getEpochMillis(), null);
     List<String> advancedOutputIds = checkpoint.listAdvancedOutputIds(log.getLocalSnapshot());
-    checkpointLog.commitCheckpoint(
-        current.outputs(), checkpoint, summary, current.compactions().getFinishedCompaction());
+    try {
+      checkpointLog.commitCheckpoint(
+          current.outputs(), checkpoint, summary, current.compactions().getFinishedCompaction());
+    } catch (QueryException e) {
+      if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        throw e;
+      }
+      throw new OutputFailedException(
+          checkpoint.findLargestStateChange().orElseThrow(() -> e),
+          "a checkpoint changes too many state files of a view; restore or lower its parallelism: "
+              + e.getMessage());
+    }
     pending = null;
     history.recordCheckpoint(summary.get());
     advancedOutputIds.forEach(history::recordOutputProgress);

@@ -6,11 +6,12 @@ import io.crossdock.master.catalog.Relation;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
-import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,45 +56,60 @@ public record DroppedSink(
         generation);
   }
 
-  /** Returns whether this sink has continued the work of {@code earlier}. */
+  /** Returns whether this sink has continued the work of {@code earlier}, or has replayed it. */
   boolean isSuccessorOf(DroppedSink earlier) {
-    return !isReplaced
-        && (tableId.equals(earlier.tableId) || tableName.equals(earlier.tableName))
-        && Objects.equals(startOffsets.topicId(), earlier.offsets.topicId())
-        && !earlier.offsets.isPast(startOffsets)
-        && (sinkName.equals(earlier.sinkName)
-            || (filter.equals(earlier.filter) && !allowsDuplicates && !earlier.allowsDuplicates));
+    if (!(tableId.equals(earlier.tableId) || tableName.equals(earlier.tableName))
+        || !Objects.equals(offsets.topicId(), earlier.offsets.topicId())) {
+      return false;
+    }
+    boolean hasSameName = sinkName.equals(earlier.sinkName);
+    boolean isReplay = hasSameName && SinkFilters.canOverlap(filter, earlier.filter);
+    if (isReplaced) {
+      return isReplay && earlier.offsets.isPast(offsets);
+    }
+    boolean startsAtEnd =
+        !earlier.offsets.isPast(startOffsets) && !startOffsets.isPast(earlier.offsets);
+    return hasSameName
+        ? (isReplay || startsAtEnd || earlier.isReplaced)
+        : (startsAtEnd
+            && filter.equals(earlier.filter)
+            && !allowsDuplicates
+            && !earlier.allowsDuplicates);
   }
 
   /**
    * Returns the offsets of the one of {@code droppedSinks} that a new sink continues: that with its
-   * name, else that with its filter, else any. Throws 55000 if there is none, or if the candidates
-   * have different offsets.
+   * name and filter, else those with either, else any. Throws 55000 if there is none, or if the
+   * candidates have different offsets.
    */
   static SourceOffsets findResumeOffsets(
       List<DroppedSink> droppedSinks, String sinkName, String filter, Relation table) {
-    Map<String, DroppedSink> latestByName = new TreeMap<>();
+    // Earlier releases kept the record of each drop.
+    Map<List<String>, DroppedSink> latest = new LinkedHashMap<>();
     droppedSinks.forEach(dropped ->
-        latestByName.merge(
-            dropped.sinkName,
+        latest.merge(
+            List.of(dropped.sinkName, dropped.filter),
             dropped,
             (left, right) -> right.offsets.isPast(left.offsets) ? right : left));
-    DroppedSink named = latestByName.get(sinkName);
-    if (named != null && (filter.isEmpty() || filter.equals(named.filter))) {
-      return named.offsets;
-    }
-    List<DroppedSink> matches =
-        latestByName.values().stream()
-            .filter(dropped -> dropped.sinkName.equals(sinkName) || dropped.filter.equals(filter))
-            .toList();
-    Collection<DroppedSink> candidates = matches.isEmpty() ? latestByName.values() : matches;
+    Predicate<DroppedSink> hasName = dropped -> dropped.sinkName.equals(sinkName);
+    Predicate<DroppedSink> hasFilter = dropped -> dropped.filter.equals(filter);
+    // The lack of a filter identifies no sink as well as a name does.
+    List<DroppedSink> candidates =
+        Stream.of(
+                hasName.and(hasFilter),
+                filter.isEmpty() ? hasName : hasName.or(hasFilter),
+                hasFilter)
+            .map(condition -> latest.values().stream().filter(condition).toList())
+            .filter(matches -> !matches.isEmpty())
+            .findFirst()
+            .orElse(List.copyOf(latest.values()));
     if (candidates.isEmpty()) {
       throw new QueryException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "startup_mode 'resume' requires a dropped sink of the same topic into table \"%s\""
               .formatted(table.name()));
     }
-    SourceOffsets offsets = candidates.iterator().next().offsets;
+    SourceOffsets offsets = candidates.getFirst().offsets;
     if (candidates.stream()
         .anyMatch(other -> other.offsets.isPast(offsets) || offsets.isPast(other.offsets))) {
       throw new QueryException(

@@ -12,9 +12,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +80,23 @@ final class PendingCheckpoint {
 
   long getId() {
     return id;
+  }
+
+  /** Returns the view that changes the most state files, if any does. */
+  Optional<String> findLargestStateChange() {
+    return getKeyGroups().stream()
+        .collect(
+            Collectors.toMap(
+                KeyGroupCheckpointed::outputId,
+                keyed ->
+                    keyed.changes().updatedFiles().size()
+                        + keyed.changes().removedFileNames().size(),
+                Integer::sum))
+        .entrySet()
+        .stream()
+        .filter(entry -> entry.getValue() > 0)
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey);
   }
 
   /** Returns the outputs that have read beyond their offsets in {@code committed}. */

@@ -224,10 +224,8 @@ final class StartupOffsets {
                   : null;
           return position == null
               ? partition
-              : new Split.Kafka(
-                  partition.partitionId(),
-                  Math.max(partition.startOffset(), position.nextOffset()),
-                  partition.endOffset());
+              : partition.withRange(
+                  Math.max(partition.startOffset(), position.nextOffset()), partition.endOffset());
         })
         .toList();
   }

@@ -107,10 +107,8 @@ public final class StreamManager implements StreamService {
           offset < partition.endOffset();
           offset += SPLIT_OFFSET_COUNT) {
         splits.add(
-            new Split.Kafka(
-                partition.partitionId(),
-                offset,
-                Math.min(partition.endOffset(), offset + SPLIT_OFFSET_COUNT)));
+            partition.withRange(
+                offset, Math.min(partition.endOffset(), offset + SPLIT_OFFSET_COUNT)));
       }
     }
     return splits;

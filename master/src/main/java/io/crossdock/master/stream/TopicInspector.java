@@ -68,7 +68,11 @@ final class TopicInspector implements AutoCloseable {
         description.topicId().toString(),
         partitionIds.stream()
             .map(id ->
-                new Split.Kafka(id, requireNonNull(starts.get(id)), requireNonNull(ends.get(id))))
+                new Split.Kafka(
+                    description.topicId().toString(),
+                    id,
+                    requireNonNull(starts.get(id)),
+                    requireNonNull(ends.get(id))))
             .toList());
   }
 

@@ -2,13 +2,18 @@ package io.crossdock.master.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.crossdock.master.job.JobLease;
 import io.crossdock.master.metadata.InMemoryMetadataLog;
+import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.lang.reflect.InvocationHandler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -31,6 +36,7 @@ class CheckpointCoordinatorTest {
   private long nowMillis;
   private Duration clockOffset = Duration.ZERO;
   private boolean hasBrokenSinkTable;
+  private boolean refusesStateFiles;
 
   /** The time after the start of each epoch at which the view runs out of memory. */
   private long failurePeriodMillis = Long.MAX_VALUE;
@@ -46,6 +52,14 @@ class CheckpointCoordinatorTest {
     runFor(Duration.ofMinutes(1));
     assertThat(getOutput("sink").error()).contains("the manifest cannot be written");
     assertThat(StreamCatalog.getOffsets(log.readSnapshot(), "view").getNextOffset(0)).isEqualTo(1);
+  }
+
+  @Test
+  void detachesViewWhoseStateExceedsALogEntry() {
+    refusesStateFiles = true;
+    runFor(Duration.ofMinutes(1));
+    assertThat(getOutput("view").error()).contains("the entry is too large");
+    assertThat(StreamCatalog.getOffsets(log.readSnapshot(), "sink").getNextOffset(0)).isEqualTo(1);
   }
 
   @Test
@@ -94,6 +108,23 @@ class CheckpointCoordinatorTest {
     }
   }
 
+  private MetadataLog createLimitedLog() {
+    return Reflection.newProxy(
+        MetadataLog.class,
+        (proxy, method, arguments) -> {
+          if (refusesStateFiles
+              && method.getName().equals("commit")
+              && !((MetadataTransaction) arguments[0])
+                  .listWrittenKeys(StreamCatalog.STATE_FILES)
+                  .isEmpty()) {
+            throw new QueryException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the entry is too large");
+          }
+          return method.isDefault()
+              ? InvocationHandler.invokeDefault(proxy, method, arguments)
+              : method.invoke(log, arguments);
+        });
+  }
+
   private StreamOutput getOutput(String outputId) {
     return log.readSnapshot().get(StreamCatalog.OUTPUTS, outputId).orElseThrow();
   }
@@ -107,7 +138,7 @@ class CheckpointCoordinatorTest {
           new CheckpointCoordinator(
               log.readSnapshot().get(JobLease.KEYSPACE, JOB_ID).orElseThrow(),
               new SimulatedEnvironment(),
-              log,
+              createLimitedLog(),
               tables,
               _ -> new SourceOffsets("topic", Map.of()),
               Runnable::run,
