@@ -179,7 +179,7 @@ final class ModelStatements {
         model -> {
           Resolution target = model.resolveTable(name);
           String newKey = target.name().equals(name) ? newName : TEMPORARY_PREFIX + newName;
-          model.stageEffect((state, _) -> {
+          model.stageEffect(state -> {
             require(
                 state.tables.put(newKey, state.getSameTable(target.name(), target.table()))
                     == null);
@@ -250,7 +250,7 @@ final class ModelStatements {
             .formatted(sourceName, name),
         model -> {
           Resolution target = model.resolveTable(name);
-          model.stageEffect((state, _) -> {
+          model.stageEffect(state -> {
             require(state.sinkTableId == null);
             state.sinkTableId = state.getSameTable(name, target.table()).id();
           });
@@ -261,7 +261,7 @@ final class ModelStatements {
     return defineOperation(
         "DROP SINK %s_sink".formatted(sourceName),
         model ->
-            model.stageEffect((state, _) -> {
+            model.stageEffect(state -> {
               require(state.sinkTableId != null);
               state.sinkTableId = null;
             }));
@@ -273,7 +273,7 @@ final class ModelStatements {
         "-- event " + key,
         true,
         model ->
-            model.stageEffect((state, _) ->
+            model.stageEffect(state ->
                 state.tables.replaceAll((_, table) ->
                     table.id().equals(state.sinkTableId)
                         ? table.replaceRows(List.of(), table.createRows(List.of(key)))
@@ -302,7 +302,7 @@ final class ModelStatements {
 
   private static void stageEdit(
       TransactionModel model, Resolution target, UnaryOperator<Table> edit) {
-    model.stageEffect((state, _) ->
+    model.stageEffect(state ->
         state.tables.put(
             target.name(), edit.apply(state.getSameTable(target.name(), target.table()))));
   }
@@ -322,7 +322,7 @@ final class ModelStatements {
   private static void stageDrop(
       TransactionModel model, Resolution target, boolean isReadByStatement) {
     model.stageDiscardCheck(target, isReadByStatement);
-    model.stageEffect((state, _) -> {
+    model.stageEffect(state -> {
       require(!state.getSameTable(target.name(), target.table()).id().equals(state.sinkTableId));
       state.tables.remove(target.name());
     });
@@ -330,6 +330,6 @@ final class ModelStatements {
 
   private static void stageCopy(TransactionModel model, String name, Table source) {
     Table copy = new Table(new Object(), source.columns(), source.rows());
-    model.stageEffect((state, _) -> require(state.tables.put(name, copy) == null));
+    model.stageEffect(state -> require(state.tables.put(name, copy) == null));
   }
 }

@@ -122,8 +122,8 @@ final class TransactionModel {
   }
 
   interface Effect {
-    /** Changes {@code state}, which is {@code committed} with the earlier effects. */
-    void applyTo(State state, State committed);
+    /** Changes {@code state}, which is a committed state with the earlier effects. */
+    void applyTo(State state);
   }
 
   /** A statement, and the function that stages its effects. */
@@ -137,6 +137,9 @@ final class TransactionModel {
   private final boolean isRepeatableRead;
   private final List<Effect> effects = new ArrayList<>();
 
+  /** The versions that the committed state must still have at the commit. */
+  private final List<Resolution> expectedVersions = new ArrayList<>();
+
   /** The first committed version of a table, by its id and by each name under which it was used. */
   private final Map<Object, Resolution> firstVersions = new HashMap<>();
 
@@ -146,6 +149,7 @@ final class TransactionModel {
   private @Nullable State snapshot;
   private State view = new State();
   private int savepointEffectCount;
+  private int savepointVersionCount;
 
   TransactionModel(boolean isRepeatableRead) {
     this.isRepeatableRead = isRepeatableRead;
@@ -168,13 +172,14 @@ final class TransactionModel {
   /** Returns false, and has no effect, if the statement would fail. */
   boolean tryExecute(Operation operation) {
     int effectCount = effects.size();
+    int versionCount = expectedVersions.size();
     statementVersions.clear();
     statementTableIds.clear();
     try {
       operation.action().accept(this);
       view = applyEffects(getSnapshot());
     } catch (RejectedException _) {
-      effects.subList(effectCount, effects.size()).clear();
+      rollBackTo(effectCount, versionCount);
       return false;
     }
     statementVersions.forEach(firstVersions::putIfAbsent);
@@ -185,6 +190,8 @@ final class TransactionModel {
   /** Returns the next committed state, or nothing if the commit must fail. */
   Optional<State> tryCommit(State committed) {
     try {
+      expectedVersions.forEach(
+          expected -> require(expected.table().equals(committed.tables.get(expected.name()))));
       State state = applyEffects(committed);
       state.tables.keySet().removeIf(name -> name.startsWith(TEMPORARY_PREFIX));
       return Optional.of(state);
@@ -195,7 +202,7 @@ final class TransactionModel {
 
   private State applyEffects(State committed) {
     State state = committed.createCopy();
-    effects.forEach(effect -> effect.applyTo(state, committed));
+    effects.forEach(effect -> effect.applyTo(state));
     return state;
   }
 
@@ -213,10 +220,16 @@ final class TransactionModel {
 
   void createSavepoint() {
     savepointEffectCount = effects.size();
+    savepointVersionCount = expectedVersions.size();
   }
 
   void rollBackToSavepoint() {
-    effects.subList(savepointEffectCount, effects.size()).clear();
+    rollBackTo(savepointEffectCount, savepointVersionCount);
+  }
+
+  private void rollBackTo(int effectCount, int versionCount) {
+    effects.subList(effectCount, effects.size()).clear();
+    expectedVersions.subList(versionCount, expectedVersions.size()).clear();
   }
 
   /** Resolves the name in a statement that neither reads nor writes rows. */
@@ -255,15 +268,8 @@ final class TransactionModel {
       statementVersions.forEach(versions::putIfAbsent);
     }
     boolean isCommitted = statementVersions.containsKey(target.name());
-    List<Resolution> expectedVersions =
-        (isCommitted
-                ? Stream.of(target.table().id(), target.name())
-                : Stream.of(target.table().id()))
-            .map(versions::get)
-            .filter(Objects::nonNull)
-            .toList();
-    stageEffect((_, committed) ->
-        expectedVersions.forEach(
-            expected -> require(expected.table().equals(committed.tables.get(expected.name())))));
+    List<Object> keys =
+        isCommitted ? List.of(target.table().id(), target.name()) : List.of(target.table().id());
+    keys.stream().map(versions::get).filter(Objects::nonNull).forEach(expectedVersions::add);
   }
 }
