@@ -235,6 +235,9 @@ final class TableImporter {
     ParquetField field = findByName(file.fields(), column);
     if (field == null && ParquetFileSet.getPartitionValues(file, List.of(column)).isEmpty()) {
       throw createMismatch(file, column, "is missing");
+    } else if (field == null && column.type().isUnconstrainedNumeric()) {
+      throw createMismatch(
+          file, column, "is a directory value, which needs a NUMERIC with a precision and a scale");
     } else if (column.modifier() != null && !column.modifier().hasInferredScale()) {
       throw createMismatch(file, column, "cannot be checked against " + column.modifier());
     } else if (field != null && !hasSameFieldIds(field, column)) {
@@ -244,7 +247,7 @@ final class TableImporter {
           file,
           column,
           "has type %s, which Iceberg does not promote to %s"
-              .formatted(field.type(), column.type()));
+              .formatted(ParquetTypes.describeStoredType(field), column.type()));
     }
   }
 

@@ -1,0 +1,92 @@
+package io.crossdock.connectors.parquet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.catalog.TableEdit;
+import io.crossdock.catalog.TableStore;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Columns that read_parquet converts, but that a table cannot adopt as they are stored. */
+class AddedFileTypeTest {
+  @TempDir Path fileDirectory;
+  @TempDir Path tableDirectory;
+  @AutoClose final ParquetFixture fixture = new ParquetFixture(false);
+  @AutoClose final DuckDb duckDb = new DuckDb();
+  private final TableStore store = fixture.tableStore;
+
+  AddedFileTypeTest() throws SQLException {}
+
+  /** Returns the columns that read_parquet gives the file. */
+  private List<TableColumn> writeValue(String expression) throws SQLException {
+    duckDb.executeStatement(
+        "COPY (SELECT %s AS value) TO '%s/a.parquet'".formatted(expression, fileDirectory));
+    return store.openParquetFiles(fileDirectory.toString()).getColumns();
+  }
+
+  /** Returns the row count of the new table. */
+  private long addFiles(List<TableColumn> columns) {
+    String emptyLocation = store.createTable(tableDirectory.toString(), columns, Map.of());
+    TableEdit edit = new TableEdit.AddFiles(store.openParquetFiles(fileDirectory.toString()));
+    return store
+        .loadTable(store.prepareEdit(emptyLocation, edit, true).metadataLocation())
+        .countRows();
+  }
+
+  private void assertRefused(List<TableColumn> columns) {
+    assertThatThrownBy(() -> addFiles(columns))
+        .isInstanceOfSatisfying(
+            QueryException.class,
+            failure -> assertThat(failure.getSqlState()).isEqualTo(SqlState.DATATYPE_MISMATCH))
+        .hasMessageContaining("column \"value\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TIMESTAMP_MS '2026-01-01'",
+        "TIMESTAMP_NS '2026-01-01'",
+        "[{'at': TIMESTAMP_MS '2026-01-01'}]",
+        "1::UINTEGER",
+        "1::UBIGINT",
+        "INTERVAL 1 DAY"
+      })
+  void refusesRepresentationThatIcebergLacks(String expression) throws SQLException {
+    assertRefused(writeValue(expression));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"TIMESTAMP '2026-01-01'", "[TIME '10:00:00']", "1::TINYINT", "'{}'::JSON"})
+  void acceptsRepresentationOfIceberg(String expression) throws SQLException {
+    assertThat(addFiles(writeValue(expression))).isOne();
+  }
+
+  @Test
+  void refusesJsonTextForJsonbColumn() throws SQLException {
+    writeValue("'{\"b\":1,\"a\":0,\"a\":2}'::JSON");
+    assertRefused(List.of(TableColumn.of("value", DataType.JSONB)));
+  }
+
+  @Test
+  void requiresScaleForNumericDirectory() throws SQLException {
+    duckDb.executeStatement(
+        "COPY (SELECT 1 AS id, 1.50 AS value) TO '%s' (FORMAT parquet, PARTITION_BY value)"
+            .formatted(fileDirectory));
+    TableColumn id = TableColumn.of("id", DataType.INTEGER);
+    assertRefused(List.of(id, TableColumn.of("value", DataType.NUMERIC)));
+    assertThat(addFiles(List.of(id, TableColumn.of("value", DataType.ofNumeric(5, 2))))).isOne();
+  }
+}
