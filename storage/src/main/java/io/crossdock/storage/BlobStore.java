@@ -73,7 +73,10 @@ public interface BlobStore extends AutoCloseable {
     deleteAll(list(directory).stream().map(BlobInfo::location).toList());
   }
 
-  /** Discards the unfinished multipart uploads below {@code directory}, whose writers have died. */
+  /**
+   * Discards the multipart uploads and temporary files below {@code directory}, whose writers have
+   * died.
+   */
   default void abortUploads(String directory) throws IOException {}
 
   @Override

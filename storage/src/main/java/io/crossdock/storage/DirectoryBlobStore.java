@@ -161,6 +161,22 @@ final class DirectoryBlobStore implements BlobStore {
   }
 
   @Override
+  public void abortUploads(String directory) throws IOException {
+    Files.walkFileTree(
+        toPath(directory),
+        new LocalFiles.MissingFileTolerantVisitor() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
+            if (file.toString().endsWith(TEMPORARY_SUFFIX)) {
+              Files.deleteIfExists(file);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+        });
+  }
+
+  @Override
   public byte[] readAll(String location) throws IOException {
     return Files.readAllBytes(toPath(location));
   }

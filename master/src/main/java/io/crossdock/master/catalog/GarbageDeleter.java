@@ -41,9 +41,7 @@ record GarbageDeleter(BlobStore blobStore, List<Version> pinnedVersions) {
       return Optional.of(new Garbage(pinnedFiles, garbage.directories(), garbage.retainedFiles()));
     }
     deleteDirectories(garbage);
-    if (isLastPass) {
-      garbage.directories().forEach(this::abortUploads);
-    }
+    garbage.directories().forEach(this::abortUploads);
     return Optional.empty();
   }
 

@@ -143,12 +143,14 @@ class GarbageCollectorTest {
   void deletesOnlyTheStrayFilesOfACommittedWrite() throws IOException {
     Path committed = createFile("write/a");
     Path stray = createFile("write/b");
+    Path partial = createFile("write/.c.uncommitted");
     log.update(transaction ->
         new Garbage(List.of(), List.of(stray.getParent().toString()), List.of(committed.toString()))
             .addTo(transaction));
     collector.runRound();
     assertThat(committed).exists();
     assertThat(stray).doesNotExist();
+    assertThat(partial).doesNotExist();
   }
 
   private Path createFile(String name) throws IOException {
