@@ -320,14 +320,9 @@ public final class SegmentStore implements AutoCloseable {
         });
   }
 
-  /** Returns the jobs of which this worker has a shuffle segment, a spill or a replica. */
+  /** Returns the jobs of which this worker has a segment. */
   public synchronized Set<String> listJobs() {
-    return segments.entrySet().stream()
-        .filter(job ->
-            job.getValue().values().stream()
-                .anyMatch(segment -> segment.getOptions().blobLocation() == null))
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toSet());
+    return Set.copyOf(segments.keySet());
   }
 
   /** Returns a job's complete segments and replicas on this worker. */

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.exchange.Replication;
+import io.crossdock.exchange.SegmentId;
+import io.crossdock.exchange.SegmentOptions;
 import io.crossdock.exchange.SegmentRef;
+import io.crossdock.exchange.SegmentStore;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
@@ -301,6 +304,23 @@ class WorkerServerTest {
     master.liveJobs.clear();
     peer.server().collectEndedJobs().join();
     assertThat(peer.listStoredJobs()).isEmpty();
+  }
+
+  @Test
+  void releasesSnapshotsOnlyAfterStreamHasEnded() throws Exception {
+    WorkerServer server = startWorker().server();
+    SegmentStore store = server.getContext().segmentStore();
+    SegmentId id = new SegmentId(JOB_ID, "state");
+    SegmentOptions options = SegmentOptions.forSnapshot(directory.resolve("state").toString());
+    store.createWriter(id, List.of(DataType.BIGINT), 1, options).seal().completion().join();
+    server.collectEndedJobs().join();
+    assertThat(store.hasSegment(id)).isTrue();
+    master.liveJobs.clear();
+    // A collection does nothing until the worker has the reply to its registration.
+    waitUntil(() -> {
+      server.collectEndedJobs().join();
+      return !store.hasSegment(id);
+    });
   }
 
   @Test
