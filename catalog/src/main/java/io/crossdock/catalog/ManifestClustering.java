@@ -102,6 +102,7 @@ final class ManifestClustering {
       // The manifests of a registered table can be too large to rewrite within a checkpoint.
       if (file.partitionSpecId() == spec.specId()
           && file.path().startsWith(table.getRootDirectory())
+          && file.partitions() != null
           && file.partitions().get(index).lowerBound() != null) {
         ranges.add(
             new Range(

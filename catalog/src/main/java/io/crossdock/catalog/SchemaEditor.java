@@ -60,12 +60,14 @@ final class SchemaEditor {
       throw QueryException.createUnsupported("ADD COLUMN with NOT NULL");
     }
     checkNameAvailable(column.name(), TableColumn.NO_FIELD_ID);
+    PartitionNames.releaseName(staged, column.name());
     startUpdate().addColumn(null, column.name(), IcebergTypes.toIcebergType(column)).commit();
     IcebergTypes.recordSqlType(staged, column);
   }
 
   private void renameColumn(TableColumn column, String newName) {
     checkNameAvailable(newName, column.fieldId());
+    PartitionNames.releaseName(staged, newName);
     startUpdate().renameColumn(column.name(), newName).commit();
   }
 
@@ -99,6 +101,7 @@ final class SchemaEditor {
         .updateColumn(column.name(), IcebergTypes.toIcebergType(widened).asPrimitiveType())
         .commit();
     IcebergTypes.recordSqlType(staged, widened);
+    PortableBounds.rewriteNarrowBounds(staged, base.getMetadata().schema());
   }
 
   private static boolean isWidening(DataType source, DataType target) {

@@ -11,6 +11,7 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Iceberg's view of the blob store. New files stay in memory until {@link #flushFiles}, so that a
@@ -36,6 +37,10 @@ final class StagedFileIo implements FileIO {
     return stagedFiles.containsKey(manifest.path())
         ? newInputFile(manifest.path())
         : new InMemoryInputFile(manifest.path(), metadataFiles.readManifest(manifest));
+  }
+
+  byte @Nullable [] findStagedFile(String location) {
+    return stagedFiles.get(location);
   }
 
   void stageFile(String location, byte[] bytes) {

@@ -119,6 +119,10 @@ final class StagedTable implements TableOperations {
 
   @Override
   public void commit(TableMetadata base, TableMetadata updated) {
+    Snapshot snapshot = updated.currentSnapshot();
+    if (snapshot != null && base.snapshot(snapshot.snapshotId()) == null) {
+      new PortableBounds(updated, fileIo).editStagedFiles();
+    }
     metadata = updated;
   }
 

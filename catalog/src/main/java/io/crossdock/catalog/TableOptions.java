@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -217,14 +218,20 @@ final class TableOptions {
         throw new IllegalArgumentException(
             "bucket and truncate take a column and a number; the other transforms take only a column");
       }
+      UnaryOperator<String> createName =
+          suffix ->
+              PartitionNames.findUnusedName(
+                  field.name() + suffix, name -> schema.findField(name) != null);
       switch (transform) {
         case "identity" -> builder.identity(field.name());
-        case "year", "years" -> builder.year(field.name());
-        case "month", "months" -> builder.month(field.name());
-        case "day", "days" -> builder.day(field.name());
-        case "hour", "hours" -> builder.hour(field.name());
-        case "bucket" -> builder.bucket(field.name(), Integer.parseInt(parameter));
-        case "truncate" -> builder.truncate(field.name(), Integer.parseInt(parameter));
+        case "year", "years" -> builder.year(field.name(), createName.apply("_year"));
+        case "month", "months" -> builder.month(field.name(), createName.apply("_month"));
+        case "day", "days" -> builder.day(field.name(), createName.apply("_day"));
+        case "hour", "hours" -> builder.hour(field.name(), createName.apply("_hour"));
+        case "bucket" ->
+            builder.bucket(field.name(), Integer.parseInt(parameter), createName.apply("_bucket"));
+        case "truncate" ->
+            builder.truncate(field.name(), Integer.parseInt(parameter), createName.apply("_trunc"));
         default ->
             throw new IllegalArgumentException(
                 "the transforms are year, month, day, hour, bucket and truncate");

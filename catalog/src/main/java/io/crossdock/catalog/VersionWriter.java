@@ -103,10 +103,10 @@ final class VersionWriter {
     // Other edits list nothing, which keeps the interval short in which a commit can conflict.
     return writeVersion(
         1,
-        edit instanceof TableEdit.ExpireSnapshots
-            ? listVersionsBefore(getBaseVersion() + 1)
-            : CompletableFuture.completedFuture(
-                base.getMetadata().previousFiles().stream()
+        CompletableFuture.completedFuture(
+            edit instanceof TableEdit.ExpireSnapshots
+                ? listMetadataOutsideSnapshots()
+                : base.getMetadata().previousFiles().stream()
                     .map(TableMetadata.MetadataLogEntry::file)
                     .filter(staged::ownsFile)
                     .toList()));
@@ -188,10 +188,9 @@ final class VersionWriter {
             .setBranchSnapshot(target.storedSnapshotId(), SnapshotRef.MAIN_BRANCH)
             .build());
     staged.removeProperties(VersionWriter::isRowProperty);
-    staged.setProperties(
-        Maps.filterKeys(
-            store.loadTable(target.metadataLocation()).getMetadata().properties(),
-            VersionWriter::isRowProperty));
+    TableMetadata restored = store.loadTable(target.metadataLocation()).getMetadata();
+    staged.setProperties(Maps.filterKeys(restored.properties(), VersionWriter::isRowProperty));
+    PortableBounds.rewriteNarrowBounds(staged, restored.schema());
   }
 
   private static boolean isRowProperty(String name) {
@@ -239,6 +238,30 @@ final class VersionWriter {
     restorePoints.forEach(point -> unreferencedFiles.remove(point.metadataLocation()));
     return new TableStore.PreparedVersion(
         written.metadataLocation(), written.writtenFiles(), List.copyOf(unreferencedFiles));
+  }
+
+  /**
+   * Returns all existing versions, and the manifests that no snapshot has. An attempt that wrote
+   * one of those has another base than the staged version, and so cannot commit after it.
+   */
+  private List<String> listMetadataOutsideSnapshots() {
+    Set<String> referencedNames = new HashSet<>();
+    List<Snapshot> snapshots = staged.current().snapshots();
+    snapshots.forEach(
+        snapshot -> referencedNames.add(getFileName(snapshot.manifestListLocation())));
+    ConcurrentCalls.mapLazily(snapshots, staged::listManifests)
+        .flatMap(List::stream)
+        .forEachOrdered(manifest -> referencedNames.add(getFileName(manifest.getFile().path())));
+    return metadataFiles.listFiles(base.getRootDirectory() + "/metadata").stream()
+        .filter(file ->
+            StagedTable.parseVersion(file) >= 0
+                || (file.endsWith(".avro") && !referencedNames.contains(getFileName(file))))
+        .toList();
+  }
+
+  /** A location has several spellings, but its file name is unique. */
+  private static String getFileName(String location) {
+    return location.substring(location.lastIndexOf('/') + 1);
   }
 
   /** Starts a listing, which also finds the metadata files of attempts that never committed. */

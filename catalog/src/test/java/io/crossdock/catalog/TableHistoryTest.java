@@ -139,6 +139,26 @@ class TableHistoryTest {
         .hasSize(TableHistory.MAX_POINT_COUNT + 1);
   }
 
+  @Test
+  void expiryDeletesTheMetadataOfUncommittedAttempts() throws IOException {
+    commitEdit(new TableEdit.WriteFiles(createChange(List.of(), false)));
+    String uncommittedLocation = location;
+    for (int i = 0; i < 4; i++) {
+      uncommittedLocation =
+          store.prepareCommit(uncommittedLocation, createChange(List.of(), false));
+    }
+    commitEdit(new TableEdit.WriteFiles(createChange(List.of(), false)));
+    commitEdit(new TableEdit.ExpireSnapshots(Instant.MAX));
+    assertThat(blobStore.list(directory.toString()))
+        .extracting(BlobInfo::location)
+        .containsExactlyInAnyOrderElementsOf(
+            store
+                .loadTable(location)
+                .streamReadFiles()
+                .filter(file -> !liveFiles.contains(file))
+                .toList());
+  }
+
   /** Writes the current version again as a master whose clock is an hour ahead would have. */
   private void advanceTimestamps() throws IOException {
     Duration offset = Duration.ofHours(1);
