@@ -130,6 +130,7 @@ def check_other_role() -> None:
         expand_job("foreign_job")
         wait_for_text(".details", "<insufficient privilege>", "No stages")
         assert "confidential" not in browser.page_source
+        assert not any("null" in text for text in get_texts("#jobs tr"))
         assert not get_texts(".cancel")
     finally:
         connection.execute("DROP JOB foreign_job")

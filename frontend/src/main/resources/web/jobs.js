@@ -9,6 +9,8 @@ const HIDDEN_TEXT = '<insufficient privilege>';
 /** The outputs of one source share a job_id, and can have one name in several schemas. */
 export const getJobKey = job => job.kind === 'stream' ? `${job.job_id}/${job.name}/${job.submitted_at}` : job.job_id;
 const isScheduled = job => job.queue_reason?.startsWith('first due') ?? false;
+/** The counters of another role's job are null. */
+const hasCounters = job => job.task_count !== null;
 export const isUnfinished = job => job.kind !== 'stream' && !isScheduled(job) && ['running', 'queued'].includes(job.state);
 
 /** Refines the states 'queued' and 'running' of system.jobs. */
@@ -34,7 +36,8 @@ function formatTimes(job) {
     if (job.queue_ms < job.elapsed_ms) parts.push(`started ${formatTime(submittedMillis + job.queue_ms)}`);
     if (job.state !== 'running') parts.push(`finished ${formatTime(submittedMillis + job.elapsed_ms)}`);
   }
-  return `${parts.join(', ')}. Retried tasks: ${job.retried_task_count}. Spilled: ${formatSpilledBytes(job)}.`;
+  const counters = hasCounters(job) ? ` Retried tasks: ${job.retried_task_count}. Spilled: ${formatSpilledBytes(job)}.` : '';
+  return `${parts.join(', ')}.${counters}`;
 }
 
 /** stageRows is null until they are loaded. */
@@ -57,8 +60,8 @@ export function renderJobs(snapshot, stagesByJobKey, {toggleJob, cancelJob}) {
     ['State', job => createState(deriveJobState(job, snapshot))],
     ['User', job => createElement('div', {className: 'user-name'}, job.user_name)],
     ['Statement', job => createElement('button', {ariaExpanded: String(isExpanded(job)), onclick: () => toggleJob(job)}, job.sql), 'statement'],
-    ['Tasks', job => job.kind === 'stream' || isScheduled(job) ? '' : createTaskBar(job)],
-    ['CPU', formatCpuTime, 'number'],
+    ['Tasks', job => job.kind === 'stream' || isScheduled(job) || !hasCounters(job) ? '' : createTaskBar(job)],
+    ['CPU', job => hasCounters(job) ? formatCpuTime(job) : '', 'number'],
     ['Submitted', job => formatTime(job.submitted_at), 'number'],
     ['Elapsed', job => formatMillis(job.elapsed_ms), 'number'],
     ['', job => canCancelJob(job, snapshot.user) ? createElement('button', {className: 'cancel', onclick: () => cancelJob(job)}, 'Cancel') : ''],

@@ -109,6 +109,22 @@ class HttpEndpointsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"client_min_messages = warning", "default_transaction_read_only = on"})
+  void cancelStatusIgnoresRoleSettings(String setting) throws Exception {
+    cluster.executeSql(
+        "CREATE USER configured SUPERUSER PASSWORD 'secret'",
+        "ALTER ROLE configured SET " + setting,
+        "CREATE JOB idle SCHEDULE '0 0 29 2 *' AS SELECT 1");
+    HttpResponse<String> response =
+        sendRequest(
+            createRequest("/api/cancel", "configured:secret")
+                .header("X-Requested-With", "test")
+                .POST(HttpRequest.BodyPublishers.ofString("idle")));
+    cluster.executeSql("DROP JOB idle", "DROP ROLE configured");
+    assertThat(response.statusCode()).isEqualTo(409);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"-1", "x", "99999999999"})
   void refusesAnInvalidPage(String page) throws Exception {
     assertThat(

@@ -5,8 +5,16 @@ import java.util.List;
 /**
  * The stages of a job. A stage's id is its index, and it follows its inputs. The last stage
  * produces the result or writes the table; it has one task if the result is ordered.
+ *
+ * @param hasHiddenRows whether constants of the plan come from rows that were read during planning,
+ *     of a relation that the user may not select
  */
-public record DistributedPlan(List<Stage> stages, EvaluationContext context) {
+public record DistributedPlan(
+    List<Stage> stages, EvaluationContext context, boolean hasHiddenRows) {
+  public DistributedPlan(List<Stage> stages, EvaluationContext context) {
+    this(stages, context, false);
+  }
+
   public Stage getRootStage() {
     return stages.getLast();
   }
@@ -31,6 +39,7 @@ public record DistributedPlan(List<Stage> stages, EvaluationContext context) {
             context.timeZone(),
             context.userName(),
             true,
-            context.operatorMemoryBytes()));
+            context.operatorMemoryBytes()),
+        hasHiddenRows);
   }
 }

@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crossdock.faulttests.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -48,6 +50,20 @@ class AccessControlTest {
       assertSqlState(admin, "CREATE USER ana", "42710");
       assertSqlState(
           admin, "ALTER ROLE %s NOSUPERUSER".formatted(admin.getMetaData().getUserName()), "55006");
+    }
+  }
+
+  @Test
+  void droppedRoleCannotResumePortal() throws SQLException {
+    try (Connection admin = CLUSTER.connectAdmin();
+        Connection user = createUser(admin, "pager");
+        Statement statement = user.createStatement()) {
+      user.setAutoCommit(false);
+      statement.setFetchSize(1);
+      ResultSet rows = statement.executeQuery("SELECT generate_series(1, 9)");
+      assertThat(rows.next()).isTrue();
+      executeSql(admin, "DROP ROLE pager");
+      assertThatThrownBy(rows::next).hasMessageContaining("was dropped");
     }
   }
 

@@ -32,6 +32,18 @@ import org.jspecify.annotations.Nullable;
 final class SessionClient implements AutoCloseable {
   private static final String BASIC_PREFIX = "Basic ";
 
+  /** Overrides the settings of the role on which a reply would depend. */
+  private static final Map<String, String> SESSION_SETTINGS =
+      Map.of(
+          "application_name",
+          "crossdock http",
+          "client_min_messages",
+          "notice",
+          "default_transaction_read_only",
+          "off",
+          "default_transaction_isolation",
+          "read committed");
+
   private final String userName;
   private final Session session;
 
@@ -62,14 +74,17 @@ final class SessionClient implements AutoCloseable {
           .map(verifier ->
               new SessionClient(
                   credentials[0],
-                  sessionFactory.openSession(
-                      credentials[0], verifier, Map.of("application_name", "crossdock http"))));
+                  sessionFactory.openSession(credentials[0], verifier, SESSION_SETTINGS)));
     } catch (IllegalArgumentException exception) {
       return Optional.empty(); // The header is not Base64, or the password is empty.
     }
   }
 
   private static boolean matchesPassword(ScramVerifier verifier, String password) {
+    // An earlier release can have stored a higher count.
+    if (verifier.iterationCount() > ScramVerifier.MAX_ITERATION_COUNT) {
+      return false;
+    }
     ScramMechanism mechanism = ScramMechanism.SCRAM_SHA_256;
     byte[] saltedPassword =
         ScramFunctions.saltedPassword(

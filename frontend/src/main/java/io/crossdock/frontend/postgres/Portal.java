@@ -19,6 +19,7 @@ final class Portal implements AutoCloseable {
   private @Nullable StatementResult result;
   private @Nullable RowBatch batch;
   private int nextRow;
+  private boolean isSuspended;
   private @Nullable String commandTag;
 
   Portal(ClientStatement statement, List<Literal> parameters, FormatCodes resultFormats) {
@@ -53,6 +54,9 @@ final class Portal implements AutoCloseable {
     if (commandTag != null) {
       return replaceSelectCount(commandTag, 0);
     }
+    if (isSuspended) {
+      openResult().checkResumable();
+    }
     StatementResult rows = openResult();
     List<ResultColumn> columns = rows.getColumns();
     long rowCount = 0;
@@ -61,6 +65,7 @@ final class Portal implements AutoCloseable {
       RowEncoder encoder = new RowEncoder(writer, resultFormats, timeZone);
       while (advanceBatch(rows)) {
         if (maxRowCount > 0 && rowCount == maxRowCount) {
+          isSuspended = true;
           return null;
         }
         encoder.writeRow(requireNonNull(batch), nextRow++);

@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one role may do, in one view of the metadata. Every failed check throws 42501. */
@@ -87,6 +88,29 @@ public final class AccessControl {
             .isPresent()) {
       throw createDenied(
           "permission denied for schema \"%s\": %s is required".formatted(schemaName, privilege));
+    }
+  }
+
+  /**
+   * Requires a privilege that a new role lacks: CREATE on a schema, or any on a relation, other
+   * than temporary ones.
+   */
+  public void checkAnyPrivilege(String action) {
+    if (!isSuperuser
+        && view.list(Relations.SCHEMAS).values().stream()
+            .filter(schema -> !TemporarySchema.isTemporaryName(schema.name()))
+            .noneMatch(schema ->
+                hasPrivilege(
+                    schema.ownerName(), Grants.buildSchemaKey(schema.name()), Privilege.CREATE))
+        && view.list(Relations.KEYSPACE).values().stream()
+            .filter(relation -> !TemporarySchema.isTemporaryName(relation.schemaName()))
+            .noneMatch(relation ->
+                Stream.of(Privilege.values())
+                    .anyMatch(privilege ->
+                        hasPrivilege(relation.ownerName(), relation.id(), privilege)))) {
+      throw createDenied(
+          "permission denied to %s: a privilege on a relation, or CREATE on a schema, is required"
+              .formatted(action));
     }
   }
 

@@ -37,6 +37,11 @@ public record Role(
                 SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name)));
   }
 
+  /** Returns null if the role does not exist, or was stored without an id. */
+  public static @Nullable String findId(MetadataView view, String name) {
+    return view.get(KEYSPACE, name).map(Role::id).orElse(null);
+  }
+
   public Role withGroupNames(List<String> names) {
     return new Role(id, name, isSuperuser, canLogin, verifier, names);
   }

@@ -34,6 +34,9 @@ public record TemporarySchema(String name, String masterName, long masterIncarna
 
   /** Returns whether {@code statement} creates a temporary table. */
   public static boolean isCreationTarget(Statement statement) {
+    if (statement instanceof Statement.Explain explain) {
+      return explain.isAnalyze() && isCreationTarget(explain.statement());
+    }
     return QualifiedName.TEMPORARY_SCHEMA.equals(
         switch (statement) {
           case Statement.CreateTable create -> create.name().schema();

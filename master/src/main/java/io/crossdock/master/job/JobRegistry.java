@@ -38,9 +38,11 @@ public final class JobRegistry {
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
 
   /**
-   * Asks a master to cancel one of its session jobs, if it is of {@code userName} or that is null.
+   * Asks a master to cancel one of its session jobs, if it is of the role with {@code userName} and
+   * {@code roleId}, or {@code userName} is null.
    */
-  public record CancelSessionJob(String jobId, @Nullable String userName) {}
+  public record CancelSessionJob(
+      String jobId, @Nullable String userName, @Nullable String roleId) {}
 
   /** The reply to {@link CancelSessionJob}. */
   public record CancelReply(boolean wasActive) {}
@@ -50,6 +52,7 @@ public final class JobRegistry {
     private final String jobId;
     private final WorkloadClass workloadClass;
     private final String userName;
+    private final @Nullable String roleId;
     private final String sql;
     private final Instant submittedAt = Instant.now();
     private final AdmissionController.Ticket ticket;
@@ -65,12 +68,14 @@ public final class JobRegistry {
         String jobId,
         WorkloadClass workloadClass,
         String userName,
+        @Nullable String roleId,
         String sql,
         Cancellation cancellation) {
       this.cancellation = cancellation;
       this.jobId = jobId;
       this.workloadClass = workloadClass;
       this.userName = userName;
+      this.roleId = roleId;
       this.sql =
           sql.length() > MAX_REMEMBERED_SQL_LENGTH
               ? sql.substring(0, MAX_REMEMBERED_SQL_LENGTH)
@@ -85,7 +90,8 @@ public final class JobRegistry {
         waitForPermit(plan);
       }
       startedAt = Instant.now();
-      RunningJob job = scheduler.submitJob(new JobSpec(jobId, workloadClass, plan, null, userName));
+      RunningJob job =
+          scheduler.submitJob(new JobSpec(jobId, workloadClass, plan, null, userName, roleId));
       running = job;
       this.plan = plan;
       cancellation.addListener(job::cancel);
@@ -181,7 +187,8 @@ public final class JobRegistry {
           submittedAt,
           Duration.between(submittedAt, Objects.requireNonNullElse(startedAt, now)).toMillis(),
           Duration.between(submittedAt, now).toMillis(),
-          job == null ? JobCounters.ZERO : job.getCounters());
+          job == null ? JobCounters.ZERO : job.getCounters(),
+          roleId);
     }
   }
 
@@ -222,7 +229,10 @@ public final class JobRegistry {
 
   private boolean cancelLocalJob(CancelSessionJob request) {
     TrackedJob job = activeJobs.get(request.jobId());
-    if (job == null || (request.userName() != null && !request.userName().equals(job.userName))) {
+    if (job == null
+        || (request.userName() != null
+            && !(request.userName().equals(job.userName)
+                && Objects.equals(request.roleId(), job.roleId)))) {
       return false;
     }
     return job.tryCancel(
@@ -234,9 +244,10 @@ public final class JobRegistry {
       String jobId,
       WorkloadClass workloadClass,
       String userName,
+      @Nullable String roleId,
       String sql,
       Cancellation cancellation) {
-    TrackedJob job = new TrackedJob(jobId, workloadClass, userName, sql, cancellation);
+    TrackedJob job = new TrackedJob(jobId, workloadClass, userName, roleId, sql, cancellation);
     activeJobs.put(jobId, job);
     return job;
   }

@@ -1,5 +1,6 @@
 package io.crossdock.master.job;
 
+import io.crossdock.master.system.InternalColumn;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -16,4 +17,35 @@ public record JobSummary(
     Instant submittedAt,
     long queueMs,
     long elapsedMs,
-    JobCounters counters) {}
+    JobCounters counters,
+    @InternalColumn @Nullable String roleId) {
+  /** Creates the row of a durable job or a stream, whose role cannot be dropped. */
+  public JobSummary(
+      String jobId,
+      String name,
+      JobKind kind,
+      JobState state,
+      String userName,
+      String sql,
+      @Nullable String error,
+      @Nullable String queueReason,
+      Instant submittedAt,
+      long queueMs,
+      long elapsedMs,
+      JobCounters counters) {
+    this(
+        jobId,
+        name,
+        kind,
+        state,
+        userName,
+        sql,
+        error,
+        queueReason,
+        submittedAt,
+        queueMs,
+        elapsedMs,
+        counters,
+        null);
+  }
+}

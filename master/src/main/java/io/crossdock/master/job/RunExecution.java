@@ -3,6 +3,7 @@ package io.crossdock.master.job;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.crossdock.master.catalog.Role;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.cluster.LiveWorker;
@@ -298,7 +299,8 @@ final class RunExecution {
                     this::saveLayout,
                     layouts,
                     isAdopted ? collectInventories() : Map.of()),
-                job.userName()));
+                job.userName(),
+                Role.findId(log.getLocalSnapshot(), job.userName())));
     running = started;
     transaction.getStatementPin().narrowTo(plan.listReadVersions());
     WriteResult result = cancellation.waitFor(started.getCompletion());

@@ -238,7 +238,9 @@ final class JobCoordinator {
         TimeUnit.NANOSECONDS.toMillis(stageElapsedNanos[stage.stage.id()]),
         spec.userName(),
         StageSummary.formatOperators(stage.stage),
-        StageSummary.formatTableNames(stage.stage));
+        StageSummary.formatTableNames(stage.stage),
+        spec.roleId(),
+        spec.plan().plan().hasHiddenRows());
   }
 
   private JobState getStageState(StageRun stage) {

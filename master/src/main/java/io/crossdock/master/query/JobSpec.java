@@ -18,11 +18,12 @@ public record JobSpec(
     WorkloadClass workloadClass,
     JobPlan plan,
     @Nullable Durability durability,
-    @Nullable String userName) {
+    @Nullable String userName,
+    @Nullable String roleId) {
   /** Creates an internal job. */
   public JobSpec(
       String jobId, WorkloadClass workloadClass, JobPlan plan, @Nullable Durability durability) {
-    this(jobId, workloadClass, plan, durability, null);
+    this(jobId, workloadClass, plan, durability, null, null);
   }
 
   /** Saves a layout, so that another master can reuse the tasks that ran with it. */

@@ -1,6 +1,7 @@
 package io.crossdock.master.query;
 
 import io.crossdock.master.job.JobState;
+import io.crossdock.master.system.InternalColumn;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Stage;
@@ -32,7 +33,9 @@ public record StageSummary(
     long elapsedMs,
     @Nullable String userName,
     String operators,
-    String tableNames) {
+    String tableNames,
+    @InternalColumn @Nullable String roleId,
+    @InternalColumn boolean hasHiddenRows) {
   /** Separates the names in {@code operators} and {@code tableNames}. */
   public static final String NAME_SEPARATOR = ", ";
 

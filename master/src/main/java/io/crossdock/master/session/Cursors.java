@@ -44,6 +44,7 @@ final class Cursors {
 
   StatementResult fetchRows(Statement.Fetch fetch) {
     FetchResult result = new FetchResult(getCursor(fetch.cursorName()), fetch.rowCount());
+    result.checkResumable();
     if (!fetch.isMove()) {
       return result;
     }
@@ -128,6 +129,11 @@ final class Cursors {
       RowBatch batch = rowCount == maxRowCount ? null : cursor.readRows(maxRowCount - rowCount);
       rowCount += batch == null ? 0 : batch.rowCount();
       return batch;
+    }
+
+    @Override
+    public void checkResumable() {
+      cursor.result.checkResumable();
     }
 
     @Override

@@ -749,6 +749,14 @@ final class MasterSession implements Session {
       }
     }
 
+    @Override
+    public void checkResumable() {
+      runOrFail(() -> {
+        user.checkNotDropped(services.context().log().readSnapshot());
+        return this;
+      });
+    }
+
     void abort(QueryException reason) {
       failure = reason;
       cancellation.cancel(reason);

@@ -12,6 +12,12 @@ public interface StatementResult extends AutoCloseable {
   /** Blocks for the next batch, which is valid until the next call. Returns null at the end. */
   @Nullable RowBatch readBatch();
 
+  /**
+   * Throws 42501 if the session's role was dropped. Call it before a later request continues to
+   * read the result.
+   */
+  default void checkResumable() {}
+
   /** Reads to the end and discards the rows. */
   default void skipRows() {
     while (readBatch() != null) {

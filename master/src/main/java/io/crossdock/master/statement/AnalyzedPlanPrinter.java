@@ -32,12 +32,23 @@ final class AnalyzedPlanPrinter {
 
   private AnalyzedPlanPrinter() {}
 
+  /**
+   * The row counts, limits and shape of a plan all depend on the rows that were read during
+   * planning.
+   */
+  static List<String> formatWithoutMetrics(DistributedPlan plan) {
+    return plan.hasHiddenRows()
+        ? List.of("The plan requires SELECT on every relation that was read during planning")
+        : PlanPrinter.formatPlan(plan);
+  }
+
   /** {@code job} is the finished execution of {@code plan}. */
   static List<String> formatPlan(DistributedPlan plan, RunningJob job, StatementScope scope) {
+    if (plan.hasHiddenRows()) {
+      return formatWithoutMetrics(plan);
+    }
     // The metrics of operators within a view count the rows that it hides.
-    if (!plan.stages().stream()
-        .flatMap(stage -> stage.root().findNodes(PlanNode.TableScan.class).stream())
-        .allMatch(scan -> canReadSource(scan.source(), scope))) {
+    if (!plan.stages().stream().allMatch(stage -> canReadScans(stage.root(), scope))) {
       List<String> lines = new ArrayList<>(PlanPrinter.formatPlan(plan));
       lines.add("Metrics require SELECT on every relation that the plan scans");
       return lines;
@@ -87,6 +98,11 @@ final class AnalyzedPlanPrinter {
         all.fileCount() - read.fileCount(),
         read.sizeBytes(),
         all.sizeBytes() - read.sizeBytes());
+  }
+
+  static boolean canReadScans(PlanNode plan, StatementScope scope) {
+    return plan.findNodes(PlanNode.TableScan.class).stream()
+        .allMatch(scan -> canReadSource(scan.source(), scope));
   }
 
   private static boolean canReadSource(ScanSource source, StatementScope scope) {

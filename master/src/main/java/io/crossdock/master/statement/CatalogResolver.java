@@ -11,6 +11,7 @@ import io.crossdock.master.session.SessionFactory;
 import io.crossdock.master.statement.BoundView.MissingColumnPolicy;
 import io.crossdock.master.system.PostgresCatalog;
 import io.crossdock.master.system.SystemCatalog;
+import io.crossdock.master.system.SystemTableReader;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
@@ -27,9 +28,6 @@ import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
-import io.crossdock.vector.text.ValueText;
-import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,9 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,9 +47,6 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
    * Bound while a view is planned for its columns, since the view can read the catalog of columns.
    */
   private static final ScopedValue<Boolean> IS_DESCRIBING_VIEW = ScopedValue.newInstance();
-
-  private static final Set<String> PRIVATE_COLUMNS = Set.of("sql", "error", "definition");
-  private static final ScalarValue HIDDEN_TEXT = ScalarValue.ofText("<insufficient privilege>");
 
   private final StatementScope scope;
   private final String sessionUserName;
@@ -168,11 +161,14 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
     SystemCatalog catalog = scope.services().systemCatalog();
     return catalog
         .findColumns(name.name())
-        .map(columns ->
+        .map(_ ->
             systemTables.computeIfAbsent(
                 name.name(),
-                tableName ->
-                    new Rows(columns, hidePrivateText(columns, catalog.readRows(tableName)))));
+                new SystemTableReader(
+                        catalog,
+                        scope.services().context().log().getLocalSnapshot(),
+                        sessionUserName)
+                    ::readTable));
   }
 
   private Optional<Rows> findSnapshotListing(QualifiedName name) {
@@ -186,6 +182,14 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
     resolvedInputs.add(
         new ViewBinding.Input(
             writtenName, resolveSchema(writtenName), List.of(), TableVersions.LISTING_SUFFIX));
+    PlanEvaluator evaluator = scope.planEvaluator();
+    if (evaluator != null
+        && !new AccessControl(scope.transaction(), sessionUserName)
+            .canSelect(
+                Relations.getRelation(
+                    scope.transaction(), resolveSchema(writtenName), tableName))) {
+      evaluator.markHiddenRows();
+    }
     return Optional.of(listing);
   }
 
@@ -223,36 +227,6 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
     Relation table = Relations.getRelation(scope.transaction(), resolveSchema(name), name.name());
     scope.getAccessControl().checkRelation(table, Statement.Privilege.SELECT);
     return new TableVersions(table, scope);
-  }
-
-  /** An error message can quote data, so it is as private as the SQL text. */
-  private List<List<ScalarValue>> hidePrivateText(
-      List<DataType.Field> columns, List<List<ScalarValue>> rows) {
-    AccessControl access = new AccessControl(scope.transaction(), sessionUserName);
-    List<String> names = columns.stream().map(DataType.Field::name).toList();
-    if (names.contains("operators")) {
-      return new StageVisibility(scope.transaction(), access, names).filterRows(rows);
-    }
-    List<List<ScalarValue>> visibleRows = new ArrayList<>();
-    for (List<ScalarValue> row : rows) {
-      Function<String, String> textReader =
-          name -> ValueText.format(DataType.TEXT, row.get(names.indexOf(name)), ZoneOffset.UTC);
-      boolean isVisible =
-          names.contains("definition")
-              ? canReadDefinition(
-                  new QualifiedName(textReader.apply("schema_name"), textReader.apply("name")))
-              : access.canActAs(names.contains("user_name") ? textReader.apply("user_name") : null);
-      visibleRows.add(
-          isVisible
-              ? row
-              : IntStream.range(0, row.size())
-                  .mapToObj(i ->
-                      PRIVATE_COLUMNS.contains(names.get(i)) && !row.get(i).isNull()
-                          ? HIDDEN_TEXT
-                          : row.get(i))
-                  .toList());
-    }
-    return visibleRows;
   }
 
   @Override

@@ -127,7 +127,7 @@ final class JobStatements {
         .services()
         .jobs()
         .cancelJob(
-            new JobRegistry.CancelSessionJob(name, requiredUserName),
+            new JobRegistry.CancelSessionJob(name, requiredUserName, scope.getRoleId()),
             scope.services().masters().getPeerConnections());
   }
 

@@ -28,6 +28,7 @@ public final class PlanEvaluator {
   private final Set<String> scannedVersions = new HashSet<>();
 
   private final Consumer<PlanNode> planListener;
+  private boolean hasHiddenRows;
 
   PlanEvaluator(String sql, WorkloadClass defaultClass, @Nullable Cancellation cancellation) {
     this(sql, defaultClass, cancellation, _ -> {});
@@ -54,6 +55,18 @@ public final class PlanEvaluator {
     return scannedVersions.contains(metadataLocation);
   }
 
+  /** See {@link DistributedPlan#hasHiddenRows}. */
+  boolean hasHiddenRows() {
+    return hasHiddenRows;
+  }
+
+  void markHiddenRows() {
+    // All statements share DESCRIBING, whose plans are neither shown nor run.
+    if (cancellation != null) {
+      hasHiddenRows = true;
+    }
+  }
+
   void evaluatePlan(
       PlanNode root,
       IdAllocator ids,
@@ -64,8 +77,9 @@ public final class PlanEvaluator {
       return;
     }
     cancellation.throwIfCancelled();
+    hasHiddenRows = hasHiddenRows || !AnalyzedPlanPrinter.canReadScans(root, scope);
     DistributedPlan plan =
-        new PlannedQuery(new LogicalPlan(root, List.of(), List.of()), ids, false)
+        new PlannedQuery(new LogicalPlan(root, List.of(), List.of()), ids, false, hasHiddenRows)
             .distribute(root, scope);
     if (LocalEvaluator.canEvaluate(plan.getRootStage().root())) {
       LocalEvaluator.evaluateRows(plan.getRootStage().root(), plan.context()).forEach(rowConsumer);

@@ -27,8 +27,14 @@ import java.util.function.Function;
  * The logical plan of the query within a statement. It can be distributed once.
  *
  * @param isReusable whether planning again on the same metadata would give the same plan
+ * @param hasHiddenRows see {@link DistributedPlan#hasHiddenRows}
  */
-record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
+record PlannedQuery(
+    LogicalPlan logical, IdAllocator ids, boolean isReusable, boolean hasHiddenRows) {
+  PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
+    this(logical, ids, isReusable, false);
+  }
+
   /** Plans the query of a SELECT, table write or EXPLAIN; empty for other statements. */
   static Optional<PlannedQuery> planStatement(
       Statement statement, List<Expression.Literal> parameters, StatementScope scope) {
@@ -71,7 +77,9 @@ record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
     CatalogResolver resolver = new CatalogResolver(scope);
     IdAllocator ids = new IdAllocator();
     LogicalPlan plan = action.apply(new SqlPlanner(resolver, scope.getEvaluationContext(), ids));
-    return new PlannedQuery(plan, ids, !resolver.hasUnversionedInput());
+    PlanEvaluator evaluator = scope.planEvaluator();
+    return new PlannedQuery(
+        plan, ids, !resolver.hasUnversionedInput(), evaluator != null && evaluator.hasHiddenRows());
   }
 
   List<ResultColumn> getColumns() {
@@ -93,6 +101,11 @@ record PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
 
   /** {@code isExecuted} is false for a plan that is only displayed. */
   DistributedPlan distribute(PlanNode root, StatementScope scope, boolean isExecuted) {
+    DistributedPlan plan = optimizePlan(root, scope, isExecuted);
+    return new DistributedPlan(plan.stages(), plan.context(), hasHiddenRows);
+  }
+
+  private DistributedPlan optimizePlan(PlanNode root, StatementScope scope, boolean isExecuted) {
     List<LiveWorker> workers = scope.services().context().membership().getLiveWorkers();
     OptimizerSettings settings =
         new OptimizerSettings(

@@ -77,6 +77,7 @@ final class QueryResult implements StatementResult {
                 services.context().ownership().generateJobId(),
                 scope.settings().getWorkloadClass(defaultClass),
                 scope.userName(),
+                scope.getRoleId(),
                 sql,
                 cancellation);
     try {

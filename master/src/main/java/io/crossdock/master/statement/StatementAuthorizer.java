@@ -11,8 +11,8 @@ import java.util.Optional;
 
 /**
  * Checks that the user may run a statement. {@link CatalogResolver} checks what its queries read,
- * and {@link JobStatements} the owner of a batch job. A missing object passes, and the statement
- * reports it.
+ * {@link JobStatements} the owner of a batch job, and the {@link StreamService} that of a
+ * materialized view or sink. A missing object passes, and the statement reports it.
  */
 final class StatementAuthorizer {
   private final StatementScope scope;
@@ -30,7 +30,12 @@ final class StatementAuthorizer {
   private void checkStatement(Statement statement) {
     switch (statement) {
       case Statement.Explain explain -> checkStatement(explain.statement());
-      case Statement.CreateJob create -> checkStatement(create.statement());
+      case Statement.CreateJob create -> {
+        checkStatement(create.statement());
+        // Listing the transaction's relations would conflict with every checkpoint.
+        new AccessControl(scope.transaction().getSnapshot(), scope.userName())
+            .checkAnyPrivilege("create a job");
+      }
       case Statement.CreateTable create -> checkCreate(create.name(), false);
       case Statement.CreateTableAs create -> checkCreate(create.name(), create.orReplace());
       case Statement.CreateView create -> checkCreate(create.name(), create.orReplace());
@@ -90,9 +95,6 @@ final class StatementAuthorizer {
       case Statement.CreateSink create -> {
         access.checkSchema(scope.resolveSchema(create.name()), Privilege.CREATE);
         checkRelation(create.table(), Privilege.INSERT);
-        if (create.orReplace()) {
-          checkStreamOwner(create.name());
-        }
       }
       case Statement.Drop drop -> drop.names().forEach(name -> checkOwner(drop.kind(), name));
       case Statement.AlterColumns alter -> checkOwner(ObjectKind.TABLE, alter.table());
@@ -102,12 +104,6 @@ final class StatementAuthorizer {
         access.checkSchema(scope.resolveSchema(rename.name()), Privilege.CREATE);
       }
       case Statement.SetOptions set -> checkOwner(set.kind(), set.name());
-      case Statement.SwapViews swap -> {
-        checkStreamOwner(swap.name());
-        checkStreamOwner(swap.otherName());
-      }
-      case Statement.PauseJob pause -> checkStreamOwner(new QualifiedName(null, pause.name()));
-      case Statement.ResumeJob resume -> checkStreamOwner(new QualifiedName(null, resume.name()));
       case Statement.GrantPrivileges grant -> {
         if (grant.target() == Statement.GrantTarget.SCHEMA) {
           grant.names().forEach(name -> checkOwner(ObjectKind.SCHEMA, name));
@@ -116,6 +112,9 @@ final class StatementAuthorizer {
         }
       }
       case Statement.Query _,
+          Statement.SwapViews _,
+          Statement.PauseJob _,
+          Statement.ResumeJob _,
           Statement.ExecuteJob _,
           Statement.WaitForJob _,
           Statement.CancelJob _,
@@ -154,24 +153,17 @@ final class StatementAuthorizer {
 
   private void checkOwner(ObjectKind kind, QualifiedName name) {
     switch (kind) {
-      case TABLE, VIEW, SOURCE -> findRelation(name).ifPresent(access::checkOwner);
-      case MATERIALIZED_VIEW, SINK -> checkStreamOwner(name);
+      case TABLE, VIEW, MATERIALIZED_VIEW, SOURCE ->
+          findRelation(name).ifPresent(access::checkOwner);
+
       case SCHEMA ->
           scope
               .transaction()
               .get(Relations.SCHEMAS, name.name())
               .ifPresent(schema -> access.checkOwner(schema.ownerName(), "schema", schema.name()));
       case ROLE, SECRET -> access.checkSuperuser("drop a role or a secret");
-      case JOB -> {}
+      case JOB, SINK -> {}
     }
-  }
-
-  /** A sink is no relation, but every view and sink has an error table of the same owner. */
-  private void checkStreamOwner(QualifiedName name) {
-    findRelation(
-            new QualifiedName(
-                scope.resolveSchema(name), name.name() + StreamService.ERROR_TABLE_SUFFIX))
-        .ifPresent(errorTable -> access.checkOwner(errorTable.ownerName(), "stream", name.name()));
   }
 
   private Optional<Relation> findRelation(QualifiedName name) {

@@ -22,7 +22,6 @@ import io.crossdock.plan.table.WriteResult;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ObjectKind;
-import io.crossdock.sql.optimizer.PlanPrinter;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -315,6 +314,7 @@ public final class StatementExecutor {
                 plan.writeId(),
                 scope.settings().getWorkloadClass(WorkloadClass.BATCH),
                 scope.userName(),
+                scope.getRoleId(),
                 sql,
                 cancellation);
     transaction.addJob(tracked);
@@ -398,7 +398,7 @@ public final class StatementExecutor {
         new ArrayList<>(
             explain.isAnalyze()
                 ? AnalyzedPlanPrinter.formatPlan(plan, execution.get(), scope)
-                : PlanPrinter.formatPlan(plan));
+                : AnalyzedPlanPrinter.formatWithoutMetrics(plan));
     if (explain.isAnalyze()) {
       lines.add(
           String.format(Locale.ROOT, "Planning Time: %.3f ms", (plannedNanos - startNanos) / 1e6));

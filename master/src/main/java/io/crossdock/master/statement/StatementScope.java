@@ -6,6 +6,7 @@ import io.crossdock.catalog.IcebergTable;
 import io.crossdock.master.catalog.AccessControl;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.Role;
 import io.crossdock.master.catalog.TemporarySchema;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.query.JobPlan;
@@ -129,9 +130,14 @@ public record StatementScope(
         startTime,
         scheduledTime,
         noticeSink,
-        null,
+        planEvaluator,
         null,
         fileListings);
+  }
+
+  /** See {@link Role#id}. */
+  @Nullable String getRoleId() {
+    return Role.findId(transaction, userName);
   }
 
   AccessControl getAccessControl() {

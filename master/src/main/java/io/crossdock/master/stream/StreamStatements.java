@@ -3,6 +3,7 @@ package io.crossdock.master.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.MasterContext;
+import io.crossdock.master.catalog.AccessControl;
 import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
@@ -188,7 +189,8 @@ final class StreamStatements {
 
   private void createSink(Statement.CreateSink create, String sql) {
     QualifiedName name = resolveName(create.name());
-    StreamOutput previous = create.orReplace() ? findSink(name).orElse(null) : null;
+    StreamOutput previous =
+        create.orReplace() ? findSink(name).map(this::requireOwnership).orElse(null) : null;
     if (previous == null && !claimName(name, create.ifNotExists())) {
       return;
     }
@@ -403,6 +405,7 @@ final class StreamStatements {
     QualifiedName resolved = resolveName(new QualifiedName(null, name));
     return findSink(resolved)
         .or(() -> findRelation(resolved).flatMap(this::findView))
+        .map(this::requireOwnership)
         .orElseThrow(() ->
             transaction.get(DurableJob.KEYSPACE, name).isPresent()
                 ? QueryException.createUnsupported(
@@ -414,7 +417,28 @@ final class StreamStatements {
 
   private StreamOutput getOutput(QualifiedName name, ObjectKind kind) {
     Optional<StreamOutput> sink = kind == ObjectKind.SINK ? findSink(name) : Optional.empty();
-    return sink.or(() -> findView(getRelation(name, kind))).orElseThrow();
+    return requireOwnership(
+        sink.or(() -> findView(getRelation(name, kind)))
+            .orElseThrow(StreamStatements::createSnapshotConflict));
+  }
+
+  /** Returns {@code output}, or throws 42501. */
+  private StreamOutput requireOwnership(StreamOutput output) {
+    new AccessControl(transaction, context.getEvaluationContext().userName())
+        .checkOwner(
+            output.ownerName(),
+            "stream",
+            output.sinkName() == null
+                ? getTable(output.tableId()).name()
+                : output.sinkName().name());
+    return output;
+  }
+
+  /** REPEATABLE READ fixes the relations, but not the outputs. */
+  private static QueryException createSnapshotConflict() {
+    return new QueryException(
+        SqlState.SERIALIZATION_FAILURE,
+        "the materialized view or sink was created or dropped after the transaction's snapshot");
   }
 
   private Relation getRelation(QualifiedName name, ObjectKind kind) {
@@ -436,7 +460,7 @@ final class StreamStatements {
     return StreamCatalog.readRelationById(transaction, relationId)
         .filter(relation -> relation.id().equals(relationId))
         .or(() -> StreamCatalog.findRelationById(transaction, relationId))
-        .orElseThrow();
+        .orElseThrow(StreamStatements::createSnapshotConflict);
   }
 
   private Optional<Relation> findRelation(QualifiedName name) {

@@ -289,7 +289,7 @@ public final class PostgresCatalog {
 
   private static <T extends Record> Relation createRows(Class<T> rowType, Stream<T> rows) {
     return new Relation.Rows(
-        RecordColumns.getColumns(rowType), rows.map(RecordColumns::getValues).toList());
+        RecordColumns.getColumns(rowType, true), rows.map(RecordColumns::getValues).toList());
   }
 
   private static Map<QualifiedName, Statement> readDefinitions() {

@@ -29,12 +29,12 @@ final class RecordColumns {
 
   private RecordColumns() {}
 
-  static List<DataType.Field> getColumns(Class<?> rowType) {
+  static List<DataType.Field> getColumns(Class<?> rowType, boolean includesInternal) {
     List<DataType.Field> columns = new ArrayList<>();
     for (RecordComponent component : rowType.getRecordComponents()) {
       if (component.getType().isRecord()) {
-        columns.addAll(getColumns(component.getType()));
-      } else {
+        columns.addAll(getColumns(component.getType(), includesInternal));
+      } else if (includesInternal || !component.isAnnotationPresent(InternalColumn.class)) {
         String name = CaseFormat.LOWER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, component.getName());
         columns.add(new DataType.Field(name, getDataType(component.getType())));
       }

@@ -60,14 +60,25 @@ public final class SystemCatalog {
   }
 
   public Optional<List<DataType.Field>> findColumns(String tableName) {
+    return findRowType(tableName).map(type -> RecordColumns.getColumns(type, false));
+  }
+
+  /** Returns the columns of {@link #readRows}, which include each {@link InternalColumn}. */
+  List<String> listRowColumnNames(String tableName) {
+    return RecordColumns.getColumns(findRowType(tableName).orElseThrow(), true).stream()
+        .map(DataType.Field::name)
+        .toList();
+  }
+
+  private Optional<Class<?>> findRowType(String tableName) {
     return tables.stream()
         .filter(table -> table.name().equals(tableName))
         .findFirst()
-        .map(table -> RecordColumns.getColumns(table.rowType()));
+        .map(SystemTable::rowType);
   }
 
   /** Returns the current rows. Those of a master that does not answer are omitted. Blocks. */
-  public List<List<ScalarValue>> readRows(String tableName) {
+  List<List<ScalarValue>> readRows(String tableName) {
     List<CompletableFuture<Response<SystemRows>>> replies = new ArrayList<>();
     if (tables.stream()
         .anyMatch(table -> table.name().equals(tableName) && table.isDistributed())) {

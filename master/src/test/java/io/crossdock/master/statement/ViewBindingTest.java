@@ -84,6 +84,7 @@ class ViewBindingTest {
         "WITH RECURSIVE r (id) AS (" + OPEN_HUBS + " UNION SELECT id FROM r) TABLE r",
         "SELECT id FROM hubs ORDER BY id LIMIT (SELECT count(*) FROM (" + OPEN_HUBS + ") o)",
         "SELECT id FROM hubs WHERE id IN (SELECT id FROM gates FOR TIMESTAMP AS OF now())",
+        "WITH RECURSIVE r (n) AS (SELECT '0' UNION SELECT id FROM r, hubs WHERE id IN (SELECT id FROM gates)) TABLE r",
         "SELECT hubs.id FROM hubs NATURAL JOIN gates",
         "SELECT b FROM gates AS g (a, b)"
       })

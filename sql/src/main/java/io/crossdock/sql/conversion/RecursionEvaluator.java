@@ -43,7 +43,8 @@ final class RecursionEvaluator {
 
   EvaluatedRows evaluateUnion() {
     EvaluatedRows workTable = evaluateTerm(context, firstTerm);
-    for (int count = 0; !workTable.getRows().isEmpty(); count++) {
+    // The recursive term runs at least once, so a resolver that returns no rows also sees its plan.
+    for (int count = 0; count == 0 || !workTable.getRows().isEmpty(); count++) {
       if (count == MAX_ITERATION_COUNT) {
         throw new QueryException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,

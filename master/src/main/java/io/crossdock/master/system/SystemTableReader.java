@@ -1,0 +1,202 @@
+package io.crossdock.master.system;
+
+import com.google.common.base.Splitter;
+import io.crossdock.master.catalog.AccessControl;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.Role;
+import io.crossdock.master.job.DurableJob;
+import io.crossdock.master.metadata.MetadataView;
+import io.crossdock.master.query.StageSummary;
+import io.crossdock.sql.Relation.Rows;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.text.ValueText;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Reads the system tables for one role. A value in a row of another role is private unless this
+ * class lists it as public.
+ */
+public final class SystemTableReader {
+  private static final ScalarValue HIDDEN_TEXT = ScalarValue.ofText("<insufficient privilege>");
+  private static final Splitter NAME_SPLITTER =
+      Splitter.on(StageSummary.NAME_SEPARATOR).omitEmptyStrings();
+
+  /** The tables whose rows belong to no role. */
+  private static final Set<String> PUBLIC_TABLES =
+      Set.of("nodes", "worker_counters", "source_offsets");
+
+  private static final Map<String, Set<String>> PUBLIC_COLUMNS =
+      Map.of(
+          "jobs",
+              Set.of(
+                  "job_id",
+                  "name",
+                  "kind",
+                  "state",
+                  "user_name",
+                  "submitted_at",
+                  "queue_ms",
+                  "elapsed_ms"),
+          "job_runs",
+              Set.of(
+                  "job_id",
+                  "job_name",
+                  "run_number",
+                  "state",
+                  "scheduled_time",
+                  "started_at",
+                  "finished_at",
+                  "epoch",
+                  "sql_state"),
+          "tables",
+              Set.of("schema_name", "name", "kind", "owner_name", "metadata_location", "job_id"),
+          "streams",
+              Set.of(
+                  "job_id", "schema_name", "name", "state", "user_name", "checkpoint_interval_ms"),
+          "checkpoints",
+              Set.of(
+                  "job_id",
+                  "checkpoint_id",
+                  "state",
+                  "completed_at",
+                  "duration_ms",
+                  "alignment_ms",
+                  "max_buffered_bytes",
+                  "snapshot_bytes"));
+
+  private record Row(List<String> columnNames, List<ScalarValue> values) {
+    ScalarValue getValue(String columnName) {
+      return values.get(columnNames.indexOf(columnName));
+    }
+
+    /** Returns the empty string for NULL. */
+    String getText(String columnName) {
+      ScalarValue value = getValue(columnName);
+      return value.isNull() ? "" : ValueText.format(DataType.TEXT, value, ZoneOffset.UTC);
+    }
+  }
+
+  private final SystemCatalog catalog;
+  private final MetadataView metadata;
+  private final AccessControl access;
+
+  /** System tables are always current, so {@code metadata} must not be a transaction's snapshot. */
+  public SystemTableReader(SystemCatalog catalog, MetadataView metadata, String userName) {
+    this.catalog = catalog;
+    this.metadata = metadata;
+    access = new AccessControl(metadata, userName);
+  }
+
+  /** Returns the rows of an existing table. Blocks. */
+  public Rows readTable(String tableName) {
+    List<DataType.Field> columns = catalog.findColumns(tableName).orElseThrow();
+    return new Rows(
+        columns,
+        readVisibleRows(tableName).stream().map(row -> maskRow(tableName, row, columns)).toList());
+  }
+
+  private List<Row> readVisibleRows(String tableName) {
+    List<String> columnNames = catalog.listRowColumnNames(tableName);
+    List<Row> rows =
+        catalog.readRows(tableName).stream().map(values -> new Row(columnNames, values)).toList();
+    if (access.canActAs(null)) {
+      return rows;
+    }
+    return switch (tableName) {
+      case "stages", "finished_stages" -> filterStages(rows);
+      case "tasks" -> {
+        Set<String> jobIds =
+            readVisibleRows("stages").stream()
+                .map(stage -> stage.getText("job_id"))
+                .collect(Collectors.toSet());
+        yield rows.stream().filter(task -> jobIds.contains(task.getText("job_id"))).toList();
+      }
+      default -> rows;
+    };
+  }
+
+  /**
+   * Keeps the jobs that the role owns, if it may select every table that they read: the counters of
+   * a stage within a view include the rows that the view hides.
+   */
+  private List<Row> filterStages(List<Row> stages) {
+    Set<String> selectableNames =
+        metadata.list(Relations.KEYSPACE).values().stream()
+            .filter(access::canSelect)
+            .map(Relation::getQualifiedName)
+            .collect(Collectors.toSet());
+    Set<String> hiddenJobIds =
+        stages.stream()
+            .filter(stage ->
+                !canActAsSubmitter(stage)
+                    || stage.getValue("has_hidden_rows").equals(new ScalarValue.BooleanValue(true))
+                    || !selectableNames.containsAll(
+                        NAME_SPLITTER.splitToList(stage.getText("table_names"))))
+            .map(stage -> stage.getText("job_id"))
+            .collect(Collectors.toSet());
+    return stages.stream()
+        .filter(stage -> !hiddenJobIds.contains(stage.getText("job_id")))
+        .toList();
+  }
+
+  private List<ScalarValue> maskRow(String tableName, Row row, List<DataType.Field> columns) {
+    boolean isReadable = access.canActAs(null) || canReadWholeRow(tableName, row);
+    return columns.stream()
+        .map(column -> {
+          ScalarValue value = row.getValue(column.name());
+          if (isReadable || value.isNull() || isPublic(tableName, row, column.name())) {
+            return value;
+          }
+          return column.type().equals(DataType.TEXT) ? HIDDEN_TEXT : ScalarValue.ofNull();
+        })
+        .toList();
+  }
+
+  private boolean canReadWholeRow(String tableName, Row row) {
+    return switch (tableName) {
+      // readVisibleRows has removed the others.
+      case "stages", "finished_stages", "tasks" -> true;
+      // A role cannot be dropped while it owns a durable job or a stream, which are the jobs with a
+      // name.
+      case "jobs", "streams" ->
+          row.getValue("name").isNull()
+              ? canActAsSubmitter(row)
+              : access.canActAs(row.getText("user_name"));
+      case "job_runs" ->
+          metadata
+              .get(DurableJob.KEYSPACE, row.getText("job_name"))
+              .filter(job ->
+                  job.jobId().equals(row.getText("job_id")) && access.canActAs(job.userName()))
+              .isPresent();
+      case "tables" ->
+          Relations.findRelation(metadata, row.getText("schema_name"), row.getText("name"))
+              .filter(access::canSelect)
+              .isPresent();
+      default -> PUBLIC_TABLES.contains(tableName);
+    };
+  }
+
+  /** The record of a job outlives its role, whose name another role can take. */
+  private boolean canActAsSubmitter(Row row) {
+    String userName = row.getText("user_name");
+    return access.canActAs(userName)
+        && Objects.requireNonNullElse(Role.findId(metadata, userName), "")
+            .equals(row.getText("role_id"));
+  }
+
+  private static boolean isPublic(String tableName, Row row, String columnName) {
+    if (columnName.equals("queue_reason")) {
+      // These two refine the state. Another reason can quote an error.
+      String reason = row.getText(columnName);
+      return reason.equals("paused") || reason.startsWith("first due at ");
+    }
+    return PUBLIC_COLUMNS.getOrDefault(tableName, Set.of()).contains(columnName);
+  }
+}

@@ -1,0 +1,357 @@
+package io.crossdock.master.statement;
+
+import static io.crossdock.master.InProcessCluster.assertSqlState;
+import static io.crossdock.master.InProcessCluster.runSql;
+import static io.crossdock.master.InProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.InProcessCluster;
+import io.crossdock.master.session.Session;
+import io.crossdock.sql.Statement;
+import io.crossdock.vector.QueryException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a role can do and see without the privilege for it. */
+@Timeout(300)
+class PrivilegeTest {
+  /** The statements that use the objects of {@link #createObjects}, or need a superuser. */
+  private static final List<String> DENIED_STATEMENTS =
+      """
+      TABLE t
+      TABLE v
+      TABLE s
+      TABLE m
+      TABLE m_errors
+      TABLE "t$snapshots"
+      SELECT * FROM t FOR TIMESTAMP AS OF now()
+      SELECT * FROM read_csv('input.csv')
+      EXPLAIN TABLE t
+      EXPLAIN ANALYZE DELETE FROM t
+      DECLARE c CURSOR FOR TABLE t
+      ANALYZE t
+      CREATE TABLE x (id int)
+      CREATE TABLE x AS SELECT 1 AS id
+      CREATE TEMP TABLE x AS TABLE t
+      CREATE OR REPLACE TABLE t AS SELECT 2 AS id
+      INSERT INTO t VALUES (2)
+      INSERT OVERWRITE t VALUES (2)
+      UPDATE t SET id = 2
+      DELETE FROM t
+      MERGE INTO t USING (VALUES (2)) n (id) ON false WHEN NOT MATCHED THEN INSERT VALUES (2)
+      TRUNCATE t, t
+      COPY t FROM STDIN
+      COPY t FROM 'input.csv'
+      COPY t TO STDOUT
+      COPY (SELECT 1) TO 'output.csv'
+      CREATE VIEW x AS SELECT 1 AS id
+      CREATE OR REPLACE VIEW v AS SELECT 2 AS id
+      CREATE SCHEMA x
+      DROP TABLE t
+      DROP TABLE t, t CASCADE
+      DROP TABLE IF EXISTS pg_temp.t, t
+      DROP VIEW v, v
+      DROP VIEW IF EXISTS t CASCADE
+      DROP MATERIALIZED VIEW m, m CASCADE
+      DROP SINK k, k
+      DROP SOURCE s, s CASCADE
+      DROP JOB j, j
+      DROP SCHEMA public CASCADE
+      DROP ROLE admin
+      DROP SECRET p
+      ALTER TABLE t RENAME TO x
+      ALTER VIEW v RENAME TO x
+      ALTER SOURCE s RENAME TO x
+      ALTER MATERIALIZED VIEW m RENAME TO x
+      ALTER SINK k RENAME TO x
+      ALTER TABLE t ADD COLUMN x int
+      ALTER TABLE t RENAME id TO x
+      ALTER SOURCE s ADD COLUMN x int
+      ALTER TABLE t SET (snapshot_retention = '0')
+      ALTER SOURCE s SET (parallelism = 2)
+      ALTER MATERIALIZED VIEW m SET (parallelism = 2)
+      ALTER MATERIALIZED VIEW m SWAP WITH m2 FORCE
+      CREATE SOURCE x (id int) WITH (connector = 'kafka')
+      CREATE MATERIALIZED VIEW x AS TABLE s
+      CREATE SINK x INTO target AS TABLE s
+      CREATE OR REPLACE SINK k INTO target AS TABLE s
+      CREATE JOB x SCHEDULE '* * * * *' AS SELECT 1
+      CREATE JOB x AS DROP TABLE IF EXISTS missing
+      EXECUTE JOB j
+      WAIT FOR JOB j
+      CANCEL JOB j
+      PAUSE JOB m
+      PAUSE JOB k
+      RESUME JOB m
+      CALL system.expire_snapshots('t')
+      CALL system.rollback_to_snapshot('t', 1)
+      CALL system.add_files('t', 'input')
+      CREATE ROLE x
+      ALTER ROLE admin PASSWORD 'x'
+      ALTER ROLE admin SET statement_timeout = 1
+      CREATE SECRET x AS 'x'
+      ALTER SECRET p AS 'x'
+      GRANT ALL ON t, t TO PUBLIC
+      GRANT ALL ON SCHEMA public TO PUBLIC
+      GRANT ALL ON ALL TABLES IN SCHEMA public TO PUBLIC
+      REVOKE ALL ON t FROM admin
+      GRANT readers TO admin
+      """
+          .lines()
+          .toList();
+
+  /** The statements that use only their session's state. */
+  private static final String SESSION_STATEMENTS =
+      """
+      SET timezone = 'UTC'; SHOW timezone; BEGIN; SET TRANSACTION READ ONLY; DISCARD ALL; COMMIT; ROLLBACK;
+      SAVEPOINT a; RELEASE a; ROLLBACK TO a; FETCH c; CLOSE c; UNLISTEN *; PREPARE q AS SELECT 1; EXECUTE q; DEALLOCATE q
+      """;
+
+  private static final String DECLARE_ENDLESS_QUERY =
+      "BEGIN; DECLARE c CURSOR FOR SELECT sum(i % 7) FROM generate_series(1, 1000000000000) g (i)";
+
+  @TempDir static Path directory;
+  private static InProcessCluster cluster;
+
+  private static Session admin;
+  private static int userCount;
+  private String userName;
+  private Session user;
+
+  @BeforeAll
+  static void createObjects() throws IOException {
+    cluster = new InProcessCluster(directory, 1, 1);
+    admin = cluster.openSession("master-1", "admin");
+    // With an invalid port, a Kafka client fails at once instead of after its timeout.
+    runSql(
+        admin,
+        """
+        CREATE TABLE t AS SELECT 1 AS id; CREATE TABLE target (id int); CREATE VIEW v AS TABLE t;
+        CREATE ROLE readers; CREATE SECRET p AS 'x'; CREATE JOB j SCHEDULE '0 0 29 2 *' AS SELECT 1;
+        CREATE SOURCE s (id int) WITH (connector = 'kafka', topic = 's', bootstrap_servers = '127.0.0.1:99999');
+        CREATE MATERIALIZED VIEW m AS SELECT id, count(*) FROM s GROUP BY id; PAUSE JOB m;
+        CREATE MATERIALIZED VIEW m2 AS SELECT id, count(*) FROM s GROUP BY id; PAUSE JOB m2;
+        CREATE SINK k INTO target AS TABLE s; PAUSE JOB k\
+        """);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    admin.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createUser() {
+    userName = "user_" + ++userCount;
+    user = openNewUser(userName);
+  }
+
+  @AfterEach
+  void closeSession() {
+    user.close();
+  }
+
+  private static Session openNewUser(String name) {
+    runSql(admin, "CREATE USER %s PASSWORD 'x'".formatted(name));
+    return cluster.openSession("master-1", name);
+  }
+
+  /** Returns the SQLSTATE of {@code sql}, and ends the user's transaction. */
+  private String tryStatement(String sql) {
+    try {
+      runSql(user, sql);
+      return "00000";
+    } catch (QueryException e) {
+      return e.getSqlState().getCode();
+    } finally {
+      runSql(user, "ROLLBACK");
+    }
+  }
+
+  @Test
+  void coversEveryKindOfStatement() {
+    assertThat(
+            Stream.concat(DENIED_STATEMENTS.stream(), Stream.of(SESSION_STATEMENTS))
+                .flatMap(sql -> user.parse(sql).stream())
+                .<Class<?>>map(parsed -> parsed.statement().getClass()))
+        .contains(Statement.class.getPermittedSubclasses());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ"})
+  void deniesEveryStatementToRoleWithoutGrants(String level) {
+    assertThat(
+            DENIED_STATEMENTS.stream()
+                .map(sql ->
+                    tryStatement("BEGIN ISOLATION LEVEL %s; %s".formatted(level, sql)) + " " + sql))
+        .filteredOn(outcome -> !outcome.startsWith("42501"))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ"})
+  void temporaryTablesGiveNoAccessToShadowedObjects(String level) {
+    List<String> expectedState = readPermanentState();
+    for (String sql : DENIED_STATEMENTS) {
+      for (String name : List.of("t", "v", "s", "m", "m2", "k", "m_errors", "k_errors", "target")) {
+        runSql(user, "CREATE TEMP TABLE IF NOT EXISTS %s (id int)".formatted(name));
+      }
+      assertThat(tryStatement("BEGIN ISOLATION LEVEL %s; %s; COMMIT".formatted(level, sql)))
+          .as(sql)
+          .isNotEqualTo("XX000");
+      assertThat(readPermanentState()).as(sql).containsExactlyInAnyOrderElementsOf(expectedState);
+      runSql(user, "DROP TABLE IF EXISTS pg_temp.x");
+    }
+  }
+
+  private static List<String> readPermanentState() {
+    return Stream.of(
+            "SELECT name, owner_name, definition FROM system.tables WHERE schema_name = 'public' OR kind <> 'table'",
+            "SELECT metadata_location FROM system.tables WHERE schema_name = 'public' AND name = 't'",
+            "SELECT * FROM information_schema.table_privileges WHERE table_schema = 'public'",
+            "SELECT name, state FROM system.streams")
+        .flatMap(sql -> runSql(admin, sql).stream())
+        .toList();
+  }
+
+  @Test
+  void deniesStreamThatIsNewerThanSnapshot() {
+    List<String> sqlStates = new ArrayList<>();
+    for (String sql : List.of("PAUSE JOB late", "RESUME JOB late", "DROP SINK late")) {
+      runSql(admin, "CREATE TABLE late_target (id int)");
+      runSql(user, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      runSql(admin, "CREATE SINK late INTO late_target AS TABLE s; PAUSE JOB late");
+      sqlStates.add(tryStatement(sql));
+      runSql(admin, "DROP SINK late; DROP TABLE late_target");
+    }
+    assertThat(sqlStates).containsOnly("42501");
+  }
+
+  @Test
+  void jobRequiresSomePrivilege() {
+    assertSqlState(user, "CREATE JOB mine AS SELECT 1", "42501");
+    runSql(admin, "GRANT SELECT ON t TO " + userName);
+    runSql(user, "CREATE JOB mine AS SELECT sum(id) FROM t; WAIT FOR JOB mine");
+    String sql = "SELECT count(task_count) FROM system.job_runs WHERE job_name = 'mine'";
+    assertThat(runSql(user, sql)).containsExactly("1");
+    try (Session other = openNewUser(userName + "_other")) {
+      assertThat(runSql(other, sql)).containsExactly("0");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH RECURSIVE r (id) AS (TABLE t UNION SELECT id + 1 FROM r WHERE id < 3) TABLE r",
+        "SELECT generate_series(1, 9) AS id LIMIT (SELECT max(id) FROM t)",
+        "SELECT row_count AS id FROM \"t$snapshots\""
+      })
+  void hidesPlanAndStagesOfRowsThatWereReadDuringPlanning(String query) {
+    runSql(
+        admin,
+        "CREATE OR REPLACE VIEW planned AS %s; GRANT SELECT ON planned TO %s"
+            .formatted(query, userName));
+    String sql = "SELECT sum(id) FROM planned";
+    for (String prefix :
+        List.of("EXPLAIN ", "EXPLAIN ANALYZE ", "EXPLAIN ANALYZE CREATE TEMP TABLE x AS ")) {
+      assertThat(runSql(user, prefix + sql))
+          .as(prefix)
+          .filteredOn(line -> !line.contains(" Time: "))
+          .singleElement()
+          .asString()
+          .contains("requires SELECT");
+    }
+    runSql(user, sql);
+    assertThat(runSql(user, "TABLE system.finished_stages")).isEmpty();
+
+    runSql(admin, "GRANT SELECT ON t TO " + userName);
+    assertThat(runSql(user, "EXPLAIN ANALYZE " + sql)).anyMatch(line -> line.contains("rows="));
+    waitUntil(() -> !runSql(user, "TABLE system.finished_stages").isEmpty());
+  }
+
+  @Test
+  void hidesTasksAndCountersOfOtherUsers() {
+    runSql(user, DECLARE_ENDLESS_QUERY);
+    waitUntil(() -> !runSql(user, "TABLE system.tasks").isEmpty());
+    try (Session other = openNewUser(userName + "_other")) {
+      assertThat(runSql(other, "TABLE system.tasks")).isEmpty();
+      assertThat(runSql(other, "SELECT job_id FROM system.jobs WHERE shuffled_bytes IS NOT NULL"))
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void hidesTasksThatScanTableBehindView() {
+    runSql(admin, "GRANT SELECT ON v TO " + userName);
+    runSql(user, DECLARE_ENDLESS_QUERY + ", v WHERE i > id");
+    String jobId =
+        runSql(user, "SELECT job_id FROM system.jobs WHERE user_name = current_user").getFirst();
+    waitUntil(() -> runSql(admin, "SELECT job_id FROM system.tasks").contains(jobId));
+    assertThat(runSql(user, "TABLE system.tasks")).isEmpty();
+  }
+
+  @Test
+  void hidesQueueReasonThatQuotesError() throws IOException {
+    // A gzip header without a body is an I/O error, after which the run waits for a retry.
+    Path file =
+        Files.write(
+            directory.resolve("private.csv.gz"), HexFormat.of().parseHex("1f8b0800000000000003"));
+    runSql(admin, "CREATE JOB retried AS COPY t FROM '%s' (FORMAT csv)".formatted(file));
+    String sql =
+        "SELECT queue_reason FROM system.jobs WHERE name = 'retried' AND queue_reason IS NOT NULL";
+    List<String> reasons = new ArrayList<>();
+    waitUntil(() -> {
+      if (runSql(admin, "SELECT state FROM system.jobs WHERE name = 'retried'")
+          .contains("failed")) {
+        runSql(admin, "EXECUTE JOB retried");
+      }
+      return reasons.addAll(runSql(user, sql));
+    });
+    runSql(admin, "DROP JOB retried");
+    assertThat(reasons).containsExactly("<insufficient privilege>");
+    assertThat(runSql(user, "SELECT queue_reason FROM system.jobs WHERE name = 'j'"))
+        .singleElement()
+        .asString()
+        .startsWith("first due at");
+  }
+
+  @Test
+  void reusedRoleNameGivesNoAccessToJobs() {
+    runSql(user, "SELECT sum(i) FROM generate_series(1, 9) g (i)");
+    runSql(user, DECLARE_ENDLESS_QUERY);
+    runSql(admin, "DROP ROLE " + userName);
+    try (Session successor = openNewUser(userName)) {
+      String ownJobs = " FROM system.jobs WHERE user_name = current_user";
+      assertThat(runSql(successor, "SELECT sql" + ownJobs))
+          .hasSize(2)
+          .containsOnly("<insufficient privilege>");
+      assertThat(runSql(successor, "TABLE system.stages")).isEmpty();
+      assertThat(runSql(successor, "TABLE system.finished_stages")).isEmpty();
+      String jobId =
+          runSql(successor, "SELECT job_id" + ownJobs + " AND state = 'running'").getFirst();
+      assertSqlState(successor, "CANCEL JOB \"%s\"".formatted(jobId), "42704");
+    }
+  }
+
+  @Test
+  void droppedRoleCannotFetch() {
+    runSql(user, "BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 9); FETCH c");
+    runSql(admin, "DROP ROLE " + userName);
+    assertSqlState(user, "FETCH c", "42501");
+  }
+}
