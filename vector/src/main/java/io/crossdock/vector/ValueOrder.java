@@ -57,6 +57,47 @@ public final class ValueOrder {
     };
   }
 
+  /** Orders two equal values by their representation: -0.0 and 0.0, or 1 day and 24 hours. */
+  public static int compareRepresentations(
+      ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
+    FlatVector first = left.getBase();
+    FlatVector second = right.getBase();
+    int i = left.getBaseIndex(leftRow);
+    int j = right.getBaseIndex(rightRow);
+    if (first.isNull(i)) {
+      return 0;
+    }
+    return switch (first) {
+      case LongVector _, IntVector _, BooleanVector _ -> 0;
+      case BytesVector bytes -> compareBytes(bytes, i, (BytesVector) second, j);
+      case DoubleVector doubles -> Double.compare(doubles.getDouble(i), second.getDouble(j));
+      case Int128Vector wide ->
+          Long.compare(wide.getHighs()[i], ((Int128Vector) second).getHighs()[j]);
+      case ArrayVector arrays -> {
+        ArrayVector others = (ArrayVector) second;
+        int order = 0;
+        for (int k = 0; order == 0 && k < arrays.lengths[i]; k++) {
+          order =
+              compareRepresentations(
+                  arrays.getElements(),
+                  arrays.starts[i] + k,
+                  others.getElements(),
+                  others.starts[j] + k);
+        }
+        yield order;
+      }
+      case RowVector rows -> {
+        int order = 0;
+        for (int k = 0; order == 0 && k < rows.getFields().size(); k++) {
+          order =
+              compareRepresentations(
+                  rows.getFields().get(k), i, ((RowVector) second).getFields().get(k), j);
+        }
+        yield order;
+      }
+    };
+  }
+
   /** Compares two non-NULL rows by their unsigned bytes. */
   public static int compareBytes(BytesVector left, int i, BytesVector right, int j) {
     if (left.starts[i] <= left.getData().length - Long.BYTES

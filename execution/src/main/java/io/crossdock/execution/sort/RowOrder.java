@@ -4,7 +4,6 @@ import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.SortKey;
 import io.crossdock.vector.ColumnVector;
-import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
 import java.util.ArrayList;
@@ -46,10 +45,7 @@ record RowOrder(SortTerm[] terms) {
 
   private static List<SortTerm> createBitwiseTerms(List<Column> columns, List<SortTerm> terms) {
     return terms.stream()
-        .filter(term -> {
-          DataType type = columns.get(term.columnIndex()).type();
-          return !type.hasExactEquality() && !type.isNested();
-        })
+        .filter(term -> !columns.get(term.columnIndex()).hasExactEquality())
         .map(term -> new SortTerm(term.columnIndex(), term.isAscending(), false, true))
         .toList();
   }

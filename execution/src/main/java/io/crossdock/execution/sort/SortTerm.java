@@ -30,6 +30,9 @@ public record SortTerm(
       int order = Boolean.compare(left.isNull(leftRow), right.isNull(rightRow));
       return nullsFirst ? -order : order;
     }
+    if (isBitwise && left.getType().isNested()) {
+      return ValueOrder.compareRepresentations(left, leftRow, right, rightRow);
+    }
     if (isBitwise && left.getBase() instanceof BytesVector bytes) {
       return ValueOrder.compareBytes(
           bytes,

@@ -1,10 +1,8 @@
 package io.crossdock.execution.aggregate.accumulator;
 
-import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ValueOrder;
 import java.util.Arrays;
@@ -52,14 +50,8 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
     int order = ValueOrder.compareRows(values, row, candidates, candidateRow);
     // Equal values can differ in form (1 month, 30 days); the choice must not depend on input
     // order.
-    if (order == 0 && candidates instanceof BytesVector bytes) {
-      return ValueOrder.compareBytes(
-          (BytesVector) values.getBase(), values.getBaseIndex(row), bytes, candidateRow);
-    }
-    return order == 0 && candidates instanceof Int128Vector wide
-        ? Long.compare(
-            ((Int128Vector) values.getBase()).getHighs()[values.getBaseIndex(row)],
-            wide.getHighs()[candidateRow])
+    return order == 0
+        ? ValueOrder.compareRepresentations(values, row, candidates, candidateRow)
         : order;
   }
 
