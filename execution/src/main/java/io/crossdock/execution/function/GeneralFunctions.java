@@ -46,6 +46,22 @@ final class GeneralFunctions {
             ACCEPTS_NULL);
     table
         .define(
+            "check_row_count",
+            "Internal: the row count of the clause `'LIMIT'` or `'OFFSET'`, or error 2201W or 2201X if it is negative.")
+        .addRowFunction(
+            "bigint, text -> bigint",
+            row -> {
+              if (row.getLong(0) < 0) {
+                throw new QueryException(
+                    row.getString(1).equals("LIMIT")
+                        ? SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE
+                        : SqlState.INVALID_ROW_COUNT_IN_OFFSET_CLAUSE,
+                    row.getString(1) + " must not be negative");
+              }
+              return row.getLong(0);
+            });
+    table
+        .define(
             "check_single_match",
             "True, or error 21000 of `MERGE` if the number of matches of a target row exceeds 1.")
         .addRowFunction(

@@ -81,7 +81,12 @@ public final class DecimalArithmetic {
                     : createNumericType(
                         Math.min(getIntegerDigits(types.get(0)), getIntegerDigits(types.get(1))),
                         getMaxScale(types)),
-            mapRows(row -> row.getDecimal(0).remainder(checkDivisor(row.getDecimal(1)))));
+            mapRows(row ->
+                row.getDecimal(0)
+                    .remainder(checkDivisor(row.getDecimal(1)))
+                    .setScale(
+                        Math.max(row.getDecimal(0).scale(), row.getDecimal(1).scale()),
+                        RoundingMode.UNNECESSARY)));
     table
         .define(
             "widen_for_comparison",

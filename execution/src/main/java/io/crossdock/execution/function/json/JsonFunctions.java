@@ -113,16 +113,11 @@ public final class JsonFunctions {
         .addRowFunction(
             "anyjson, text[], anyjson, boolean? -> jsonb",
             row ->
-                replacePath(
-                    readJson(row),
-                    readKeys(row).toList(),
-                    row.getJson(2).normalize(),
-                    row.getCount() == 3 || row.getBoolean(3)));
+                editDocument(
+                    row, row.getJson(2).normalize(), row.getCount() == 3 || row.getBoolean(3)));
     table
         .define("#-", "Removes the value at a path.")
-        .addRowFunction(
-            "anyjson, text[] -> jsonb",
-            row -> replacePath(readJson(row), readKeys(row).toList(), null, false));
+        .addRowFunction("anyjson, text[] -> jsonb", row -> editDocument(row, null, false));
     table
         .define("jsonb_pretty", "Indented text.")
         .addRowFunction(
@@ -310,7 +305,7 @@ public final class JsonFunctions {
   }
 
   private static boolean isIndex(String step) {
-    return step.matches("[+-]?\\d{1,9}");
+    return step.matches("[+-]?\\d+") && Ints.tryParse(step.replace("+", "")) != null;
   }
 
   private static @Nullable JsonValue followPath(JsonValue root, List<String> path) {
@@ -400,7 +395,8 @@ public final class JsonFunctions {
       throw createInvalidArgument(
           "cannot delete from a JSON %s by index".formatted(array.getTypeName()));
     }
-    return replacePath(array, List.of(Long.toString(row.getLong(1))), null, false);
+    return replacePath(
+        array, List.of(ScalarValue.ofText(Long.toString(row.getLong(1)))), null, false);
   }
 
   private static String removeKeys(JsonValue value, List<String> keys) {
@@ -419,15 +415,39 @@ public final class JsonFunctions {
     return JsonValue.formatObject(members);
   }
 
+  /** Applies {@link #replacePath} to the document and the path in the first two arguments. */
+  private static String editDocument(
+      Arguments row, @Nullable String replacement, boolean addsMissing) {
+    JsonValue document = readJson(row);
+    if (!document.isArray() && !document.isObject()) {
+      throw createInvalidArgument(
+          "cannot %s path in scalar".formatted(replacement == null ? "delete" : "set"));
+    }
+    return !addsMissing
+            && (document.isArray() ? document.getElements() : document.getMembers()).isEmpty()
+        ? document.normalize()
+        : replacePath(document, row.getElements(1), replacement, addsMissing);
+  }
+
   /** Replaces the value at {@code path}, or removes it if {@code replacement} is null. */
   private static String replacePath(
-      JsonValue value, List<String> path, @Nullable String replacement, boolean addsMissing) {
-    JsonValue child = path.isEmpty() ? null : followPath(value, path.subList(0, 1));
+      JsonValue value, List<ScalarValue> path, @Nullable String replacement, boolean addsMissing) {
+    if (path.isEmpty()) {
+      return value.normalize();
+    } else if (path.getFirst().isNull()) {
+      throw new QueryException(SqlState.NULL_VALUE_NOT_ALLOWED, "path element is null");
+    }
+    String step = path.getFirst().toString();
+    if (value.isArray() && !isIndex(step)) {
+      throw new QueryException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "path element \"%s\" is not an integer".formatted(step));
+    }
+    JsonValue child = followPath(value, List.of(step));
     if ((child == null && (path.size() != 1 || !addsMissing))
         || (!value.isArray() && !value.isObject())) {
       return value.normalize();
     }
-    String step = path.getFirst();
     String newChild =
         child == null || path.size() == 1
             ? replacement
@@ -436,11 +456,6 @@ public final class JsonFunctions {
       Map<String, String> members = value.normalizeMembers();
       members.compute(step, (_, _) -> newChild);
       return JsonValue.formatObject(members);
-    }
-    if (!isIndex(step)) {
-      throw new QueryException(
-          SqlState.INVALID_TEXT_REPRESENTATION,
-          "path element \"%s\" is not an integer".formatted(step));
     }
     List<String> elements = new ArrayList<>(value.normalizeElements());
     int index = Integer.parseInt(step);

@@ -1,17 +1,20 @@
 package io.crossdock.execution.function.regex;
 
 import io.crossdock.execution.function.regex.RegexNode.Preference;
-import java.util.ArrayDeque;
+import io.crossdock.vector.QueryException;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Selects the match and the groups that PostgreSQL does. There the first quantifier decides whether
@@ -20,6 +23,7 @@ import java.util.regex.Pattern;
  */
 final class PreferenceMatcher implements RegexMatcher {
   private final RegexMatcher searcher;
+  private final boolean hasExactEnd;
   private final RegexNode root;
   private final BacktrackingMatcher.MeteredText input;
   private final Map<Pattern, Matcher> atomMatchers = new HashMap<>();
@@ -27,8 +31,12 @@ final class PreferenceMatcher implements RegexMatcher {
   private final int[] ends;
   private boolean isResolved;
 
-  /** {@code searcher} finds the longest match, unless {@code root} prefers the shortest. */
-  PreferenceMatcher(RegexMatcher searcher, RegexNode root, String text) {
+  /**
+   * {@code hasExactEnd} is false if {@code root} prefers a shorter match than {@code searcher}
+   * finds.
+   */
+  PreferenceMatcher(RegexMatcher searcher, boolean hasExactEnd, RegexNode root, String text) {
+    this.hasExactEnd = hasExactEnd;
     this.searcher = searcher;
     this.root = root;
     input = new BacktrackingMatcher.MeteredText(text);
@@ -68,60 +76,125 @@ final class PreferenceMatcher implements RegexMatcher {
     Arrays.fill(ends, -1);
     starts[0] = searcher.getStart(0);
     ends[0] = searcher.getEnd(0);
-    if (root.getPreference() == Preference.SHORTEST) {
+    if (!hasExactEnd) {
       ends[0] = findPositions(root, Set.of(starts[0]), true).first();
     }
-    if (getGroupCount() > 0) {
-      assignGroups(root, starts[0], ends[0]);
+    if (getGroupCount() > 0 && !assignGroups(root, starts[0], ends[0])) {
+      throw QueryException.createUnsupported(
+          "a back reference that requires another division of a nested or repeated group");
     }
   }
 
-  /** Requires that {@code node} matches exactly the text from {@code start} to {@code end}. */
-  private void assignGroups(RegexNode node, int start, int end) {
-    switch (node) {
-      case RegexNode.Atom _ -> {}
+  /**
+   * Requires that {@link #matchesRange} is true. Returns false if a back reference differs from its
+   * group.
+   */
+  private boolean assignGroups(RegexNode node, int start, int end) {
+    return switch (node) {
+      case RegexNode.Atom _ -> true;
+      case RegexNode.BackReference reference -> matchesCopies(reference, 1, 1, start, end);
       case RegexNode.Group(RegexNode body, int number) -> {
         starts[number] = start;
         ends[number] = end;
-        assignGroups(body, start, end);
+        yield assignGroups(body, start, end);
       }
       case RegexNode.Alternation(List<RegexNode> branches) ->
           branches.stream()
-              .filter(branch -> matchesRange(branch, start, end))
-              .findFirst()
-              .ifPresent(branch -> assignGroups(branch, start, end));
-      case RegexNode.Sequence(List<RegexNode> items) -> assignSequence(items, start, end);
+              .anyMatch(branch ->
+                  matchesRange(branch, start, end)
+                      && tryAssignment(() -> assignGroups(branch, start, end)));
+      case RegexNode.Sequence(List<RegexNode> items) -> {
+        List<Set<Integer>> allowedEnds = new ArrayList<>(List.of(Set.of(end)));
+        for (int i = items.size() - 1; i > 0; i--) {
+          allowedEnds.add(findPositions(items.get(i), allowedEnds.getLast(), false));
+        }
+        yield assignSequence(items, allowedEnds.reversed(), 0, start);
+      }
+      case RegexNode.Repetition(RegexNode.BackReference reference, int minCount, int maxCount, _) ->
+          matchesCopies(reference, minCount, maxCount, start, end);
       case RegexNode.Repetition repetition -> assignLastIteration(repetition, start, end);
-    }
+    };
   }
 
-  private void assignSequence(List<RegexNode> items, int start, int end) {
-    Deque<Set<Integer>> allowedEnds = new ArrayDeque<>(List.of(Set.of(end)));
-    for (int i = items.size() - 1; i > 0; i--) {
-      allowedEnds.push(findPositions(items.get(i), allowedEnds.getFirst(), false));
-    }
+  /** Tries the ends of each item from {@code firstIndex}, in the order of its preference. */
+  private boolean assignSequence(
+      List<RegexNode> items, List<Set<Integer>> allowedEnds, int firstIndex, int start) {
     int position = start;
-    for (RegexNode item : items) {
-      int itemEnd = selectEnd(item, position, allowedEnds.pop());
-      assignGroups(item, position, itemEnd);
-      position = itemEnd;
+    for (int i = firstIndex; i < items.size(); i++) {
+      RegexNode item = items.get(i);
+      NavigableSet<Integer> itemEnds = listEnds(item, position, allowedEnds.get(i));
+      if (itemEnds.size() != 1) {
+        int itemStart = position;
+        int nextIndex = i + 1;
+        for (int end : itemEnds) {
+          if (tryAssignment(
+              () ->
+                  assignGroups(item, itemStart, end)
+                      && assignSequence(items, allowedEnds, nextIndex, end))) {
+            return true;
+          }
+        }
+        return false;
+      } else if (!assignGroups(item, position, itemEnds.first())) {
+        return false;
+      }
+      position = itemEnds.first();
     }
+    return true;
   }
 
-  private void assignLastIteration(RegexNode.Repetition repetition, int start, int end) {
+  /** Restores the groups if {@code assignment} returns false. */
+  private boolean tryAssignment(BooleanSupplier assignment) {
+    input.countStep();
+    int[] previousStarts = starts.clone();
+    int[] previousEnds = ends.clone();
+    if (assignment.getAsBoolean()) {
+      return true;
+    }
+    System.arraycopy(previousStarts, 0, starts, 0, starts.length);
+    System.arraycopy(previousEnds, 0, ends, 0, ends.length);
+    return false;
+  }
+
+  private boolean matchesCopies(
+      RegexNode.BackReference reference, int minCount, int maxCount, int start, int end) {
+    int number = reference.number();
+    if (number >= starts.length || starts[number] < 0) {
+      return start == end && minCount == 0;
+    }
+    int length = ends[number] - starts[number];
+    if (length == 0) {
+      return start == end;
+    }
+    int count = (end - start) / length;
+    return (end - start) % length == 0
+        && count >= minCount
+        && count <= maxCount
+        && IntStream.range(0, count)
+            .allMatch(i ->
+                input.text.regionMatches(
+                    reference.ignoresCase(),
+                    start + i * length,
+                    input.text,
+                    starts[number],
+                    length));
+  }
+
+  private boolean assignLastIteration(RegexNode.Repetition repetition, int start, int end) {
     RegexNode body = repetition.body();
     if (repetition.minCount() > 0) {
-      assignGroups(
+      return assignGroups(
           body,
           selectEnd(repetition.removeIteration(), start, findPositions(body, Set.of(end), false)),
           end);
     } else if (start < end) {
-      assignGroups(body, findLastIterationStart(repetition, start, end), end);
+      return assignGroups(body, findLastIterationStart(repetition, start, end), end);
     } else if (repetition.maxCount() > 0
         && body.getPreference() != Preference.SHORTEST
         && matchesRange(body, start, end)) {
-      assignGroups(body, start, end);
+      tryAssignment(() -> assignGroups(body, start, end));
     }
+    return true;
   }
 
   /** Divides a range into iterations that are not empty, each of its preferred length. */
@@ -147,12 +220,19 @@ final class PreferenceMatcher implements RegexMatcher {
   }
 
   private int selectEnd(RegexNode node, int start, Set<Integer> allowedEnds) {
+    return listEnds(node, start, allowedEnds).first();
+  }
+
+  /**
+   * Returns the allowed ends of {@code node}, the preferred one first. Requires that there is one.
+   */
+  private NavigableSet<Integer> listEnds(RegexNode node, int start, Set<Integer> allowedEnds) {
     if (allowedEnds.size() == 1) {
-      return allowedEnds.iterator().next();
+      return new TreeSet<>(allowedEnds);
     }
     NavigableSet<Integer> candidates = findPositions(node, Set.of(start), true);
     candidates.retainAll(allowedEnds);
-    return node.getPreference() == Preference.SHORTEST ? candidates.first() : candidates.last();
+    return node.getPreference() == Preference.SHORTEST ? candidates : candidates.descendingSet();
   }
 
   /**
@@ -166,6 +246,16 @@ final class PreferenceMatcher implements RegexMatcher {
     switch (node) {
       case RegexNode.Atom(Pattern pattern) ->
           addAtomPositions(pattern, origins, isForward, positions);
+      // Any text can match here, because the groups are not assigned yet.
+      case RegexNode.BackReference _ -> {
+        if (!origins.isEmpty()) {
+          int last = isForward ? ends[0] : Collections.max(origins);
+          for (int i = isForward ? Collections.min(origins) : starts[0]; i <= last; i++) {
+            input.countStep();
+            positions.add(i);
+          }
+        }
+      }
       case RegexNode.Group group -> positions = findPositions(group.body(), origins, isForward);
       case RegexNode.Alternation(List<RegexNode> branches) -> {
         for (RegexNode branch : branches) {

@@ -15,6 +15,9 @@ sealed interface RegexNode {
   /** One character, or a constraint that consumes none. */
   record Atom(Pattern pattern) implements RegexNode {}
 
+  /** The text that the group {@code number} has matched. */
+  record BackReference(int number, boolean ignoresCase) implements RegexNode {}
+
   /** Consecutive items. */
   record Sequence(List<RegexNode> items) implements RegexNode {}
 
@@ -41,7 +44,7 @@ sealed interface RegexNode {
 
   default Preference getPreference() {
     return switch (this) {
-      case Atom _ -> Preference.NONE;
+      case Atom _, BackReference _ -> Preference.NONE;
       case Alternation _ -> Preference.LONGEST;
       case Group group -> group.body().getPreference();
       case Repetition repetition ->

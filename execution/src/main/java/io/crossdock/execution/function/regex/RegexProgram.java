@@ -105,6 +105,8 @@ final class RegexProgram {
       return next;
     }
     return switch (node) {
+      case RegexNode.BackReference _ ->
+          throw new IllegalStateException("a program cannot match " + node);
       case RegexNode.Atom(Pattern pattern) ->
           switch (pattern.pattern()) {
             case BacktrackingMatcher.STEP_COUNTER -> next;
@@ -174,7 +176,7 @@ final class RegexProgram {
   /** Counts the quantifiers, and each alternation twice. */
   private static int countChoices(RegexNode node) {
     return switch (node) {
-      case RegexNode.Atom _ -> 0;
+      case RegexNode.Atom _, RegexNode.BackReference _ -> 0;
       case RegexNode.Alternation _ -> 2;
       case RegexNode.Group group -> countChoices(group.body());
       case RegexNode.Repetition repetition -> 1 + countChoices(repetition.body());

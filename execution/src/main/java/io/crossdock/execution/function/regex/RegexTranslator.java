@@ -151,11 +151,16 @@ public final class RegexTranslator {
         RegexTreeParser.parsePattern(translateForJdk(source, flags), convertFlags(flags));
     boolean prefersShortest = root.getPreference() == Preference.SHORTEST;
     if (hasBackReference) {
-      return prefersShortest ? compileForJdk(flags, Preference.SHORTEST) : longestSearch;
+      Function<String, RegexMatcher> exactSearch =
+          prefersShortest ? compileForJdk(flags, Preference.SHORTEST) : longestSearch;
+      // The JDK gives each quantifier its preferred length, but takes the first alternative.
+      return source.contains("|")
+          ? text -> new PreferenceMatcher(exactSearch.apply(text), true, root, text)
+          : exactSearch;
     }
     Function<String, RegexMatcher> search =
         prefersShortest ? compileSearch(flags, Preference.NONE) : longestSearch;
-    return text -> new PreferenceMatcher(search.apply(text), root, text);
+    return text -> new PreferenceMatcher(search.apply(text), !prefersShortest, root, text);
   }
 
   private Function<String, RegexMatcher> compileSearch(int flags, Preference preference) {

@@ -6,10 +6,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/**
- * Parses a valid pattern that {@link RegexTranslator} wrote for the JDK. A back reference becomes
- * an atom that never matches.
- */
+/** Parses a valid pattern that {@link RegexTranslator} wrote for the JDK. */
 final class RegexTreeParser {
   private static final Pattern TOKEN =
       Pattern.compile(
@@ -60,6 +57,9 @@ final class RegexTreeParser {
     String first = readToken();
     if (first.equals("(?:")) {
       return parseAlternation();
+    } else if (first.matches("\\\\[1-9]")) {
+      return new RegexNode.BackReference(
+          first.charAt(1) - '0', (flags & Pattern.CASE_INSENSITIVE) != 0);
     } else if (first.equals("(")) {
       int number = ++groupCount;
       return new RegexNode.Group(parseAlternation(), number);

@@ -107,13 +107,11 @@ public final class TextUtilityFunctions {
         .addRowFunction("text -> text", row -> quoteIdentifier(row.getString(0)));
     table
         .define("quote_literal", "Quotes a string literal.")
-        .addRowFunction("any -> text", row -> quoteLiteral(row.formatValue(0)));
+        .addRowFunction("any -> text", TextUtilityFunctions::quoteArgument);
     table
         .define("quote_nullable", "Like `quote_literal`, with `NULL` for NULL.")
         .addRowFunction(
-            "any -> text",
-            row -> row.isNull(0) ? "NULL" : quoteLiteral(row.formatValue(0)),
-            ACCEPTS_NULL);
+            "any -> text", row -> row.isNull(0) ? "NULL" : quoteArgument(row), ACCEPTS_NULL);
     table
         .define(
             "format",
@@ -234,6 +232,14 @@ public final class TextUtilityFunctions {
     return name.matches("[a-z_][a-z0-9_]*") && !RESERVED_WORDS.contains(name)
         ? name
         : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** Quotes the argument's cast to text, which for a boolean is not its output form. */
+  private static String quoteArgument(Arguments row) {
+    return quoteLiteral(
+        row.getVector(0).getType().equals(DataType.BOOLEAN)
+            ? String.valueOf(row.getBoolean(0))
+            : row.formatValue(0));
   }
 
   private static String quoteLiteral(String text) {
