@@ -84,4 +84,26 @@ public final class Expressions {
     }
     return false;
   }
+
+  /**
+   * Returns the conjuncts of all {@code terms} of a disjunction that can be evaluated before it.
+   * One that can fail qualifies only if it passes no other conjunct, which could be its guard.
+   */
+  public static Set<Expression> findCommonConjuncts(
+      List<Expression> terms,
+      Predicate<Expression> isDeterministic,
+      Predicate<Expression> canFail) {
+    List<List<Expression>> conjunctLists = terms.stream().map(Expressions::splitConjuncts).toList();
+    Set<Expression> common = new LinkedHashSet<>();
+    for (Expression conjunct : conjunctLists.getFirst()) {
+      if (conjunctLists.stream().allMatch(list -> list.contains(conjunct))
+          && isDeterministic.test(conjunct)
+          && (!canFail.test(conjunct)
+              || conjunctLists.stream()
+                  .allMatch(list -> common.containsAll(list.subList(0, list.indexOf(conjunct)))))) {
+        common.add(conjunct);
+      }
+    }
+    return common;
+  }
 }

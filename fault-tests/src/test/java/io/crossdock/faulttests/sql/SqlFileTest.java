@@ -3,6 +3,7 @@ package io.crossdock.faulttests.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import io.crossdock.faulttests.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +49,31 @@ class SqlFileTest {
               .isEmpty();
         }
       }
+    }
+  }
+
+  @Test
+  @ExpectedFailure("22P02")
+  void correlationGuardsLaterConditionOfSubquery() throws SQLException {
+    assertReturnsOne(
+        "SELECT (SELECT count(*) FROM attributes WHERE k = o AND v::int > 0) FROM generate_series(1, 1) o");
+  }
+
+  @Test
+  @ExpectedFailure("22P02")
+  void skipsUncorrelatedSubqueryThatNoRowReaches() throws SQLException {
+    assertReturnsOne(
+        "SELECT min(CASE WHEN k < 0 THEN (SELECT max(v::int) FROM attributes) ELSE 1 END) FROM attributes");
+  }
+
+  private static void assertReturnsOne(String query) throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      Outcome outcome =
+          Outcome.executeSql(
+              connection, "WITH attributes(k, v) AS (VALUES (1, '10'), (2, 'abc')) " + query);
+      assertThat(
+              outcome.error() == null ? outcome.getLines(false) : List.of(outcome.describeError()))
+          .containsExactly("1");
     }
   }
 

@@ -53,6 +53,7 @@ final class Coercions {
   private final EvaluationContext context;
   private final List<Literal> parameters;
   final ParameterTypes parameterTypes;
+  final CharPadding charPadding = new CharPadding();
 
   Coercions(EvaluationContext context, List<Literal> parameters) {
 
@@ -212,6 +213,7 @@ final class Coercions {
     if (EXTREME_FUNCTIONS.contains(name)) {
       arguments = convertPreservingScales(arguments);
     }
+    arguments = charPadding.padArguments(name, arguments);
     ResolvedFunction function = FunctionRegistry.resolveFunction(name, arguments);
     return new Expression.Call(
         name, convertTypes(arguments, function.argumentTypes()), function.resultType());
@@ -226,7 +228,14 @@ final class Coercions {
   Expression castExplicitly(Expression operand, TypeName typeName) {
     DataType type = typeName.type();
     if (type.kind() == TypeKind.TEXT) {
-      return castToText(operand, typeName);
+      if (typeName.name().equals(TypeName.SINGLE_BYTE_CHAR) && operand.type().isNumber()) {
+        throw QueryException.createUnsupported("a cast of a number to type \"char\"");
+      }
+      Expression text = castToText(operand, typeName);
+      if (typeName.hasModifier()) {
+        charPadding.recordLength(text, typeName.modifier());
+      }
+      return text;
     } else if (!typeName.hasModifier()) {
       return type.kind() == TypeKind.NUMERIC
           ? castToAnyNumeric(operand, type)

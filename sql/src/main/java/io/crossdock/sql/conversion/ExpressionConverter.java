@@ -1,6 +1,6 @@
 package io.crossdock.sql.conversion;
 
-import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.execution.function.array.ArrayDimensions;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.execution.window.WindowFunctions;
 import io.crossdock.plan.Column;
@@ -41,6 +41,7 @@ final class ExpressionConverter {
   private final List<Column> fields;
   private final @Nullable RowMultiplier multiplier;
   private final Predicates predicates;
+  private final @Nullable Guard guard;
 
   /** True if CASE, COALESCE, GREATEST and LEAST return each NUMERIC operand with its own scale. */
   private final boolean preservesScales;
@@ -60,13 +61,24 @@ final class ExpressionConverter {
       List<Column> fields,
       @Nullable RowMultiplier multiplier,
       boolean preservesScales) {
+    this(context, builder, fields, multiplier, preservesScales, null);
+  }
+
+  private ExpressionConverter(
+      QueryContext context,
+      PlanBuilder builder,
+      List<Column> fields,
+      @Nullable RowMultiplier multiplier,
+      boolean preservesScales,
+      @Nullable Guard guard) {
+    this.guard = guard;
     this.preservesScales = preservesScales;
     this.context = context;
     this.builder = builder;
     this.fields = fields;
     this.multiplier = multiplier;
     coercions = context.coercions;
-    predicates = new Predicates(context);
+    predicates = new Predicates(context, builder);
   }
 
   /** Returns a converter for operands that are evaluated before set-returning functions. */
@@ -76,7 +88,22 @@ final class ExpressionConverter {
 
   /** Returns a converter for the operands of CASE and COALESCE. */
   private ExpressionConverter createBranchConverter() {
-    return new ExpressionConverter(context, builder, fields, null, preservesScales);
+    return new ExpressionConverter(context, builder, fields, null, preservesScales, guard);
+  }
+
+  /** Returns a converter for operands that only the rows with a true {@code condition} reach. */
+  private ExpressionConverter addGuard(Expression condition) {
+    return new ExpressionConverter(
+        context, builder, fields, multiplier, preservesScales, new Guard(guard, condition));
+  }
+
+  @Nullable Expression createGuardPredicate() {
+    return guard == null ? null : guard.createPredicate(builder);
+  }
+
+  private SubqueryConverter createSubqueryConverter() {
+    return new SubqueryConverter(
+        context, builder, new ExpressionConverter(context, builder, fields, null, false, guard));
   }
 
   /** Applies {@code preservesScales} to the possible results of a conditional expression. */
@@ -111,8 +138,7 @@ final class ExpressionConverter {
     return AlgebraNodes.findConstruct(operands.getFirst()) instanceof Construct.Row row
             && !row.isWholeRow()
             && AlgebraNodes.findConstruct(operands.getLast()) == Form.SCALAR_SUBQUERY
-        ? new SubqueryConverter(context, builder, withoutMultiplier())
-            .convertRowSubquery((RexCall) operands.getLast())
+        ? createSubqueryConverter().convertRowSubquery((RexCall) operands.getLast())
         : convertTuple(operands.getLast());
   }
 
@@ -127,8 +153,7 @@ final class ExpressionConverter {
     List<RexNode> operands = ((RexCall) node).getOperands();
     Construct construct = Objects.requireNonNull(AlgebraNodes.findConstruct(node));
     if (SubqueryConverter.isSubquery(node)) {
-      return new SubqueryConverter(context, builder, withoutMultiplier())
-          .convertSubquery((RexCall) node);
+      return createSubqueryConverter().convertSubquery((RexCall) node);
     }
     return switch (construct) {
       case Construct.Constant _, Construct.Parameter _ -> convertLeaf(construct);
@@ -179,12 +204,8 @@ final class ExpressionConverter {
 
   private Expression convertForm(Form form, List<RexNode> operands) {
     return switch (form) {
-      case AND ->
-          new Expression.And(
-              operands.stream().map(operand -> convertCondition(operand, "AND")).toList());
-      case OR ->
-          new Expression.Or(
-              operands.stream().map(operand -> convertCondition(operand, "OR")).toList());
+      case AND -> new Expression.And(convertTerms(form, operands));
+      case OR -> new Expression.Or(convertTerms(form, operands));
       case NOT -> new Expression.Not(convertCondition(operands.getFirst(), "NOT"));
       case IS_NULL, IS_NOT_NULL ->
           Predicates.testNull(
@@ -214,7 +235,7 @@ final class ExpressionConverter {
       case COALESCE ->
           new Expression.Coalesce(
               coercions.convertPreservingScales(
-                  preserveScales(createBranchConverter().convertExpressions(operands))));
+                  preserveScales(createBranchConverter().convertCoalesceOperands(operands))));
       case NULLIF ->
           convertNullIf(
               convertExpression(operands.getFirst()), convertExpression(operands.getLast()));
@@ -227,22 +248,65 @@ final class ExpressionConverter {
             "array", coercions.convertPreservingScales(convertExpressions(operands)));
       }
       case SUBSCRIPT ->
-          coercions.createCall(
-              operands.size() == 2 ? "subscript" : "array_slice", convertExpressions(operands));
+          operands.size() == 2
+              ? convertSubscript(operands, true)
+              : coercions.createCall("array_slice", convertExpressions(operands));
       case ORDINALITY -> Objects.requireNonNull(multiplier).getOrdinality();
       case WINDOW_START, WINDOW_END ->
           Objects.requireNonNull(multiplier)
               .getTimeWindowColumn(convertExpressions(operands), form == Form.WINDOW_START);
       case OVERLAPS -> predicates.testOverlap(convertExpressions(operands));
-      case WITH_TIES -> convertExpression(operands.getFirst());
+      case WITH_TIES, DIRECT_ARGUMENT -> convertExpression(operands.getFirst());
       case SHARED ->
           builder.computeSharedColumn(operands.getFirst(), withoutMultiplier()::convertExpression);
       case ALL_FIELDS ->
           throw QueryException.createUnsupported("(row).* other than as a select item");
       case DEFAULT -> convertLeaf(form);
-      case QUERY, EXISTS, SCALAR_SUBQUERY, ARRAY_SUBQUERY, OPERAND ->
+      case QUERY, EXISTS, SCALAR_SUBQUERY, ARRAY_SUBQUERY, COLLATE, OPERAND ->
           throw new IllegalStateException("unexpected construct in an expression: " + form);
     };
+  }
+
+  /** Converts the terms of an AND or OR. */
+  private List<Expression> convertTerms(Form form, List<RexNode> operands) {
+    List<Expression> terms = new ArrayList<>();
+    ExpressionConverter converter = this;
+    for (RexNode operand : operands) {
+      Expression term = converter.convertCondition(operand, form.name());
+      terms.add(term);
+      Expression isDecisive =
+          Predicates.testTrue(form == Form.OR ? term : new Expression.Not(term));
+      converter = converter.addGuard(new Expression.Not(isDecisive));
+    }
+    return List.copyOf(terms);
+  }
+
+  private List<Expression> convertCoalesceOperands(List<RexNode> operands) {
+    List<Expression> values = new ArrayList<>();
+    ExpressionConverter converter = this;
+    for (RexNode operand : operands) {
+      values.add(converter.convertExpression(operand));
+      if (!Coercions.isUntyped(values.getLast())) {
+        converter = converter.addGuard(new Expression.IsNull(values.getLast()));
+      }
+    }
+    return values;
+  }
+
+  /** With too few subscripts PostgreSQL returns NULL, whereas other systems return an array. */
+  private Expression convertSubscript(List<RexNode> operands, boolean isLast) {
+    Expression container =
+        operands.getFirst() instanceof RexCall call
+                && AlgebraNodes.findConstruct(call) == Form.SUBSCRIPT
+                && call.getOperands().size() == 2
+            ? convertSubscript(call.getOperands(), false)
+            : convertExpression(operands.getFirst());
+    if (isLast && ArrayDimensions.isMultidimensional(container.type())) {
+      throw QueryException.createUnsupported(
+          "fewer subscripts than array dimensions; element_at(array, index) returns an inner array");
+    }
+    return coercions.createCall(
+        "subscript", List.of(container, convertExpression(operands.getLast())));
   }
 
   /** The comparison can widen a date, a REAL or a scale, but the result is {@code value} itself. */
@@ -266,7 +330,7 @@ final class ExpressionConverter {
     if (type.equals(comparisonType) && type.equals(call.type())) {
       return call;
     }
-    Expression operand = evaluateOnce(value);
+    Expression operand = predicates.evaluateOnce(value);
     Expression isEqual = coercions.createComparison(ComparisonOperator.EQUAL, operand, other);
     return new Expression.Case(
         List.of(new Expression.When(isEqual, Literal.ofNull(type))),
@@ -376,36 +440,30 @@ final class ExpressionConverter {
         ((Construct.ValueList) Objects.requireNonNull(AlgebraNodes.findConstruct(list))).items()) {
       items.add(item == Form.OPERAND ? convertTuple(operands.next()) : List.of(convertLeaf(item)));
     }
-    return predicates.testMembership(value.stream().map(this::evaluateOnce).toList(), items);
+    return predicates.testMembership(value.stream().map(predicates::evaluateOnce).toList(), items);
   }
 
   private Expression convertCase(@Nullable Expression operand, List<RexNode> operands) {
-    Expression value = operand == null ? null : evaluateOnce(operand);
+    Expression value = operand == null ? null : predicates.evaluateOnce(operand);
     List<Expression> conditions = new ArrayList<>();
     List<Expression> results = new ArrayList<>();
+    ExpressionConverter converter = this;
     for (int i = 0; i < operands.size() - 1; i += 2) {
       conditions.add(
           value == null
-              ? convertCondition(operands.get(i), "CASE/WHEN")
+              ? converter.convertCondition(operands.get(i), "CASE/WHEN")
               : coercions.createComparison(
-                  ComparisonOperator.EQUAL, value, convertExpression(operands.get(i))));
-      results.add(convertExpression(operands.get(i + 1)));
+                  ComparisonOperator.EQUAL, value, converter.convertExpression(operands.get(i))));
+      Expression isSelected = Predicates.testTrue(conditions.getLast());
+      results.add(converter.addGuard(isSelected).convertExpression(operands.get(i + 1)));
+      converter = converter.addGuard(new Expression.Not(isSelected));
     }
-    results.add(convertExpression(operands.getLast()));
+    results.add(converter.convertExpression(operands.getLast()));
     List<Expression> typedResults = coercions.convertToCommonType(preserveScales(results));
     return new Expression.Case(
         IntStream.range(0, conditions.size())
             .mapToObj(i -> new Expression.When(conditions.get(i), typedResults.get(i)))
             .toList(),
         typedResults.getLast());
-  }
-
-  /**
-   * Returns an operand that can be repeated: {@code CASE floor(random() * 3) WHEN ...} draws one
-   * number.
-   */
-  private Expression evaluateOnce(Expression operand) {
-    Predicates.validateRepeatedOperand(operand);
-    return FunctionRegistry.isDeterministic(operand) ? operand : builder.computeColumn(operand);
   }
 }

@@ -9,6 +9,7 @@ import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.SortKey;
 import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.sql.decorrelation.OuterColumns;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructOperator;
 import io.crossdock.sql.validation.AlgebraNodes;
@@ -17,6 +18,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,7 +30,9 @@ import java.util.stream.Stream;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexSubQuery;
 import org.apache.calcite.util.ImmutableBitSet;
 
 /** Converts one aggregation. Several grouping sets become an Expand below one Aggregate. */
@@ -184,6 +188,9 @@ final class GroupingConverter {
       groupingCalls.put(output, operandIndexes);
       return output;
     }
+    if (grouping.getGroupingSets().size() > 1) {
+      operandIndexes.forEach(index -> validateDirectArguments(inputValues.get(index), false));
+    }
     // An argument that is also a sort key has one value, even if it is a subquery.
     Map<Integer, Expression> values = new HashMap<>();
     List<Expression> operands =
@@ -243,6 +250,38 @@ final class GroupingConverter {
                 List.of())
             : call);
     return output;
+  }
+
+  /**
+   * Direct arguments are evaluated on the input rows, where a key is not yet NULL in the grouping
+   * sets that lack it. {@code isDirect} is true within such an argument.
+   */
+  private void validateDirectArguments(RexNode value, boolean isDirect) {
+    if (isDirect) {
+      List<Column> variableFields = new ArrayList<>(inputFields);
+      for (int i = 0; i < keys.size(); i++) {
+        if (grouping.getGroupingSets().stream().allMatch(keyInputs.get(i)::intersects)) {
+          if (keyInputs.get(i).asList().stream().map(inputValues::get).anyMatch(value::equals)) {
+            return;
+          }
+          variableFields.remove(keys.get(i));
+        }
+      }
+      if (value instanceof RexInputRef
+          || (value instanceof RexSubQuery subquery
+              && !Collections.disjoint(
+                  variableFields,
+                  OuterColumns.findOuterColumns(
+                      new RelationConverter(context).convertNode(subquery.rel).node())))) {
+        throw QueryException.createUnsupported(
+            "a direct argument of an ordered-set aggregate with a column that is not in every grouping set");
+      }
+    }
+    if (value instanceof RexCall call) {
+      boolean areOperandsDirect =
+          isDirect || AlgebraNodes.findConstruct(call) == Construct.Form.DIRECT_ARGUMENT;
+      call.getOperands().forEach(operand -> validateDirectArguments(operand, areOperandsDirect));
+    }
   }
 
   /**

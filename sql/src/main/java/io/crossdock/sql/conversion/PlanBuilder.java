@@ -110,6 +110,7 @@ final class PlanBuilder {
                   ? call.name()
                   : "expression",
               typed.type());
+      context.coercions.charPadding.copyLength(typed, column);
       pendingAssignments.add(new Assignment(column, typed));
       pendingColumns.add(column);
       if (FunctionRegistry.isDeterministic(typed)) {

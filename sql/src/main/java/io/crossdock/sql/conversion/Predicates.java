@@ -23,8 +23,10 @@ final class Predicates {
 
   private final QueryContext context;
   private final Coercions coercions;
+  private final PlanBuilder builder;
 
-  Predicates(QueryContext context) {
+  Predicates(QueryContext context, PlanBuilder builder) {
+    this.builder = builder;
     this.context = context;
     coercions = context.coercions;
   }
@@ -62,6 +64,15 @@ final class Predicates {
     }
   }
 
+  /**
+   * Returns an operand that can be repeated: {@code CASE floor(random() * 3) WHEN ...} draws one
+   * number.
+   */
+  Expression evaluateOnce(Expression operand) {
+    validateRepeatedOperand(operand);
+    return FunctionRegistry.isDeterministic(operand) ? operand : builder.computeColumn(operand);
+  }
+
   /** Applies an operator that is not a comparison. */
   Expression applyOperator(String name, List<Expression> operands) {
     return name.startsWith(NEGATION_PREFIX)
@@ -95,14 +106,16 @@ final class Predicates {
         operator.matchesOrder(-1) ? ComparisonOperator.LESS : ComparisonOperator.GREATER;
     Expression result = comparisons.getLast();
     for (int i = left.size() - 2; i >= 0; i--) {
+      Expression leftField = evaluateOnce(left.get(i));
+      Expression rightField = evaluateOnce(right.get(i));
       result =
           new Expression.Or(
               List.of(
-                  coercions.createComparison(strictOperator, left.get(i), right.get(i)),
+                  coercions.createComparison(strictOperator, leftField, rightField),
                   new Expression.And(
                       List.of(
                           coercions.createComparison(
-                              ComparisonOperator.EQUAL, left.get(i), right.get(i)),
+                              ComparisonOperator.EQUAL, leftField, rightField),
                           result))));
     }
     return result;
@@ -188,9 +201,8 @@ final class Predicates {
   Expression testOverlap(List<Expression> operands) {
     List<Expression> bounds = new ArrayList<>();
     for (int i = 0; i < operands.size(); i += 2) {
-      Expression first = operands.get(i);
-      Expression second = operands.get(i + 1);
-      List.of(first, second).forEach(Predicates::validateRepeatedOperand);
+      Expression first = evaluateOnce(operands.get(i));
+      Expression second = evaluateOnce(operands.get(i + 1));
       List<Expression> period =
           List.of(
               first,

@@ -11,6 +11,7 @@ import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.decorrelation.Decorrelator;
 import io.crossdock.sql.decorrelation.Materializer;
 import io.crossdock.sql.decorrelation.PlanSize;
+import io.crossdock.sql.decorrelation.VolatileCalls;
 import io.crossdock.sql.stream.StreamPlanner;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.validation.AlgebraNodes;
@@ -47,6 +48,7 @@ final class QueryContext {
   final Decorrelator decorrelator;
   final Materializer materializer;
   final WithQueries withQueries;
+  final VolatileCalls volatileCalls = new VolatileCalls();
 
   /** Distinguishes the plans of one statement's recursive iterations. */
   final int iterationId;
@@ -64,6 +66,9 @@ final class QueryContext {
   private final Map<WithQuery, WorkTable> workTables = new HashMap<>();
 
   private final Map<WithQuery, EvaluatedRows> recursionResults = new HashMap<>();
+
+  /** The recursive queries that read no enclosing work table. All iterations share them. */
+  private final Map<WithQuery, EvaluatedRows> invariantRecursionResults;
 
   /** The construct that is converted apart from its enclosing query; null for a whole query. */
   private final @Nullable String detachedFeature;
@@ -83,7 +88,8 @@ final class QueryContext {
     materializer = new Materializer();
     withQueries = new WithQueries(materializer);
     iterationId = 0;
-    decorrelator = new Decorrelator(ids, materializer);
+    decorrelator = new Decorrelator(ids, materializer, volatileCalls, resolver.isStreaming());
+    invariantRecursionResults = new HashMap<>();
     detachedFeature = null;
     evaluatesRows = true;
   }
@@ -96,7 +102,8 @@ final class QueryContext {
     materializer = parent.materializer;
     withQueries = parent.withQueries;
     iterationId = withQueries.createIterationId();
-    decorrelator = new Decorrelator(ids, materializer);
+    decorrelator = new Decorrelator(ids, materializer, volatileCalls, resolver.isStreaming());
+    invariantRecursionResults = parent.invariantRecursionResults;
     workTables.putAll(parent.workTables);
     this.detachedFeature = detachedFeature;
     this.evaluatesRows = evaluatesRows;
@@ -116,9 +123,17 @@ final class QueryContext {
   /** Returns the rows of a recursive query, which all its references share. */
   EvaluatedRows evaluateRecursion(RecursiveUnion union) {
     EvaluatedRows rows = recursionResults.get(union.getWorkTable());
+    if (rows != null) {
+      // The reader of these rows depends on the work tables too.
+      workTables.values().forEach(table -> table.readCount++);
+      return rows;
+    }
+    rows = invariantRecursionResults.get(union.getWorkTable());
     if (rows == null) {
+      int readCount = getWorkTableReadCount();
       rows = new RecursionEvaluator(this, union).evaluateUnion();
-      recursionResults.put(union.getWorkTable(), rows);
+      boolean isInvariant = evaluatesRows && readCount == getWorkTableReadCount();
+      (isInvariant ? invariantRecursionResults : recursionResults).put(union.getWorkTable(), rows);
     }
     return rows;
   }

@@ -1,6 +1,5 @@
 package io.crossdock.sql.conversion;
 
-import com.google.common.math.LongMath;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
@@ -8,30 +7,26 @@ import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Assignment;
-import io.crossdock.plan.SortKey;
-import io.crossdock.plan.WindowCall;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.Relation;
 import io.crossdock.sql.decorrelation.Decorrelator;
 import io.crossdock.sql.decorrelation.ElementOrder;
 import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.sql.decorrelation.OuterColumns;
 import io.crossdock.sql.decorrelation.PlanCopier;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.validation.AlgebraNodes;
 import io.crossdock.sql.validation.QueryAnalyzer.ResolvedRelation;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.QueryException;
-import io.crossdock.vector.ScalarValue;
-import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.calcite.rel.RelFieldCollation;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.rel.logical.LogicalFilter;
@@ -41,7 +36,6 @@ import org.apache.calcite.rel.logical.LogicalSort;
 import org.apache.calcite.rel.logical.LogicalValues;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
-import org.jspecify.annotations.Nullable;
 
 /** Converts the relational operators of the algebra. */
 final class RelationConverter {
@@ -60,7 +54,8 @@ final class RelationConverter {
     return switch (node) {
       case LogicalProject project when !ValuesConverter.isValues(project) ->
           convertProject(project, convertClientResult(project.getInput()), true);
-      case LogicalSort sort -> convertSort(sort, convertClientResult(sort.getInput()));
+      case LogicalSort sort ->
+          new LimitConverter(context, sort).convertSort(convertClientResult(sort.getInput()), true);
       default -> convertNode(node);
     };
   }
@@ -95,7 +90,8 @@ final class RelationConverter {
                 applyCondition(input.node(), input.fields(), filter.getCondition(), "WHERE")));
       }
       case LogicalJoin join -> convertJoin(join);
-      case LogicalSort sort -> convertSort(sort, convertNode(sort.getInput()));
+      case LogicalSort sort ->
+          new LimitConverter(context, sort).convertSort(convertNode(sort.getInput()), false);
       case SetOp operation -> new SetOperationConverter(context).convertOperation(operation);
       default ->
           throw new IllegalStateException(
@@ -131,11 +127,7 @@ final class RelationConverter {
               PlanNode.TableScan.of(
                   context.ids.createScanId(),
                   scan.source(),
-                  scan.columns().stream()
-                      .map(column ->
-                          new PlanNode.ScanColumn(
-                              context.createColumn(column.name(), column.type()), column))
-                      .toList());
+                  scan.columns().stream().map(this::createScanColumn).toList());
       case Relation.Rows rows ->
           node =
               new PlanNode.Values(
@@ -145,6 +137,14 @@ final class RelationConverter {
                   rows.rows());
     }
     return new ConvertedPlan(node, node.getOutputColumns());
+  }
+
+  private PlanNode.ScanColumn createScanColumn(TableColumn source) {
+    Column column = context.createColumn(source.name(), source.type());
+    if (source.modifier() != null) {
+      context.coercions.charPadding.recordLength(column, source.modifier().value());
+    }
+    return new PlanNode.ScanColumn(column, source);
   }
 
   private ConvertedPlan convertProject(
@@ -177,6 +177,7 @@ final class RelationConverter {
       } else {
         assignments.put(column, new Assignment(column, expression));
       }
+      context.coercions.charPadding.copyLength(expression, column);
       fields.add(column);
     }
     // Sort keys that are not select items stay available to an enclosing query.
@@ -243,15 +244,19 @@ final class RelationConverter {
       JoinType type, PlanNode left, PlanNode right, List<Column> fields, RexNode condition) {
     Decorrelator decorrelator = context.decorrelator;
     if (!AlgebraNodes.containsSubquery(condition)) {
-      ExpressionConverter converter =
-          new ExpressionConverter(context, new PlanBuilder(context, left), fields, null);
+      PlanBuilder builder = new PlanBuilder(context, LogicalNodes.SINGLE_ROW);
+      ExpressionConverter converter = new ExpressionConverter(context, builder, fields, null);
       List<Expression> conjuncts =
           Expressions.splitConjuncts(
               Expressions.combineConjuncts(
                   splitConjuncts(condition)
                       .map(conjunct -> converter.convertCondition(conjunct, "JOIN/ON"))
                       .toList()));
-      return new ConvertedPlan(decorrelator.createJoin(type, left, right, conjuncts, null), fields);
+      // Like a subquery, a repeated volatile operand needs a column for each pair of rows.
+      if (builder.getNode().equals(LogicalNodes.SINGLE_ROW)) {
+        return new ConvertedPlan(
+            decorrelator.createJoin(type, left, right, conjuncts, null), fields);
+      }
     }
     // An outer join's condition becomes a correlated filter on the side that can be unmatched.
     return switch (type) {
@@ -271,6 +276,9 @@ final class RelationConverter {
 
   private ConvertedPlan joinMatches(
       PlanNode outer, PlanNode inner, List<Column> fields, RexNode condition) {
+    if (Collections.disjoint(OuterColumns.findOuterColumns(inner), outer.getOutputColumns())) {
+      context.volatileCalls.markSingleEvaluation(inner);
+    }
     return new ConvertedPlan(
         context.decorrelator.createJoin(
             JoinType.LEFT,
@@ -314,84 +322,5 @@ final class RelationConverter {
                 context.projectValues(leftJoin, fields),
                 context.projectValues(unmatchedRows, unmatchedValues)));
     return new ConvertedPlan(union, union.getOutputColumns());
-  }
-
-  private ConvertedPlan convertSort(LogicalSort sort, ConvertedPlan input) {
-    Map<Column, SortKey> keys = new LinkedHashMap<>();
-    for (RelFieldCollation key : sort.getCollation().getFieldCollations()) {
-      keys.computeIfAbsent(
-          input.fields().get(key.getFieldIndex()),
-          column ->
-              new SortKey(
-                  column,
-                  !key.direction.isDescending(),
-                  key.nullDirection == RelFieldCollation.NullDirection.FIRST));
-    }
-    List<SortKey> sortKeys = List.copyOf(keys.values());
-    long offset =
-        evaluateRowCount(sort.offset, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_OFFSET_CLAUSE)
-            .orElse(0);
-    long count =
-        evaluateRowCount(sort.fetch, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)
-            .orElse(Long.MAX_VALUE);
-    PlanNode node = input.node();
-    if (sort.fetch != null
-        && AlgebraNodes.findConstruct(sort.fetch) == Construct.Form.WITH_TIES
-        && count > 0) {
-      if (sortKeys.isEmpty()) {
-        throw new QueryException(
-            SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
-      }
-      Column rank = context.createColumn("rank", DataType.BIGINT);
-      node =
-          new PlanNode.Filter(
-              new PlanNode.Window(
-                  node,
-                  List.of(),
-                  sortKeys,
-                  List.of(
-                      new WindowCall(
-                          rank, "rank", List.of(), null, false, LogicalNodes.DEFAULT_FRAME))),
-              new Expression.Comparison(
-                  ComparisonOperator.LESS_OR_EQUAL,
-                  rank,
-                  Expression.Literal.ofLong(
-                      DataType.BIGINT, LongMath.saturatedAdd(offset, count))));
-      count = Long.MAX_VALUE;
-    }
-    node = sortKeys.isEmpty() ? node : new PlanNode.Sort(node, sortKeys);
-    return input.withNode(
-        offset == 0 && count == Long.MAX_VALUE
-            ? node
-            : new PlanNode.Limit(
-                ElementOrder.orderPrefix(node, LongMath.saturatedAdd(offset, count)),
-                offset,
-                count));
-  }
-
-  private OptionalLong evaluateRowCount(
-      @Nullable RexNode rowCount, String clauseName, SqlState negativeCountState) {
-    if (rowCount == null) {
-      return OptionalLong.empty();
-    }
-    PlanBuilder builder = new PlanBuilder(context, LogicalNodes.SINGLE_ROW);
-    Expression expression =
-        context.coercions.convertForAssignment(
-            new ExpressionConverter(context, builder, List.of(), null).convertExpression(rowCount),
-            new DataType.Field(clauseName, DataType.BIGINT));
-    List<List<ScalarValue>> rows =
-        AlgebraNodes.containsSubquery(rowCount)
-            ? EvaluatedRows.evaluatePlan(
-                    context, builder.getNode(), List.of(expression), "a subquery in " + clauseName)
-                .getRows()
-            : List.of(List.of(context.evaluateConstant(expression, clauseName).value()));
-    if (rows.isEmpty()
-        || !(rows.getFirst().getFirst() instanceof ScalarValue.LongValue(long value))) {
-      return OptionalLong.empty();
-    } else if (value < 0) {
-      throw new QueryException(negativeCountState, clauseName + " must not be negative");
-    } else {
-      return OptionalLong.of(value);
-    }
   }
 }

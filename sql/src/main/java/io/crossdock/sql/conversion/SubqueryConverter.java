@@ -35,10 +35,14 @@ final class SubqueryConverter {
   private final PlanBuilder builder;
   private final ExpressionConverter converter;
 
+  /** True for at least the rows that reach the subquery; null for all rows. */
+  private final @Nullable Expression guard;
+
   SubqueryConverter(QueryContext context, PlanBuilder builder, ExpressionConverter converter) {
     this.context = context;
     this.builder = builder;
     this.converter = converter;
+    guard = converter.createGuardPredicate();
   }
 
   static boolean isSubquery(RexNode node) {
@@ -127,6 +131,7 @@ final class SubqueryConverter {
     }
     List<Expression> value =
         converter.convertTuple(call.getOperands().getFirst()).stream()
+            .map(this::applyGuard)
             .map(field ->
                 FunctionRegistry.isDeterministic(field) ? field : builder.computeColumn(field))
             .toList();
@@ -142,13 +147,20 @@ final class SubqueryConverter {
     boolean isNotIn = isAll && operator.equals("<>");
     Expression condition =
         context.coercions.requireBoolean(
-            new Predicates(context)
+            new Predicates(context, builder)
                 .applyOperator(isNotIn ? "=" : operator, value, List.copyOf(subquery.fields())),
             "ANY");
     return new Match(
         subquery.node(),
         Expressions.splitConjuncts(isAll && !isNotIn ? new Expression.Not(condition) : condition),
         isAll);
+  }
+
+  /** An operand of the join condition is computed for every row. */
+  private Expression applyGuard(Expression operand) {
+    return guard != null && FunctionRegistry.canFail(operand)
+        ? Expressions.selectIf(guard, operand)
+        : operand;
   }
 
   /** Removes the top nodes that do not change whether there is a row. */
@@ -170,7 +182,7 @@ final class SubqueryConverter {
       return value;
     }
     Column result = context.copyColumn(value);
-    if (OuterColumns.findOuterColumns(subquery).isEmpty()) {
+    if (guard == null && OuterColumns.findOuterColumns(subquery).isEmpty()) {
       joinAggregates(subquery, List.of(AggregateCall.of(result, "single_value", List.of(value))));
       return result;
     }
@@ -217,8 +229,11 @@ final class SubqueryConverter {
 
   private void joinSubquery(
       JoinType type, PlanNode subquery, List<Expression> conjuncts, @Nullable Column mark) {
+    if (OuterColumns.findOuterColumns(subquery).isEmpty()) {
+      context.volatileCalls.markSingleEvaluation(subquery);
+    }
     builder.setNode(
-        context.decorrelator.createJoin(type, builder.getNode(), subquery, conjuncts, mark));
+        context.decorrelator.createJoin(type, builder.getNode(), subquery, conjuncts, mark, guard));
   }
 
   private ConvertedPlan convertQuery(RexCall call) {

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rel.logical.LogicalValues;
@@ -30,6 +31,8 @@ import org.apache.calcite.rex.RexSubQuery;
 
 /** Adds a window function to the plan over which it is evaluated. */
 final class WindowConverter {
+  private static final Set<String> FRAME_VALUE_FUNCTIONS =
+      Set.of("first_value", "last_value", "nth_value");
 
   private final QueryContext context;
   private final PlanBuilder builder;
@@ -84,14 +87,27 @@ final class WindowConverter {
             || ((window.frame() == null || frame.mode() == WindowCall.FrameMode.ROWS)
                 && windowCall.getOperands().subList(window.partitionKeyCount(), keyCount).stream()
                     .allMatch(WindowConverter::isConstant));
+    // Such a frame has at most the current row, and sort keys would change the peers.
+    boolean excludesPeers =
+        (frame.exclusion() == WindowCall.Exclusion.GROUP
+                || frame.exclusion() == WindowCall.Exclusion.TIES)
+            && (AggregateRegistry.isAggregate(function.name())
+                || FRAME_VALUE_FUNCTIONS.contains(function.name()));
     if (areAllPeers
         && !inputOrder.isEmpty()
-        && frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
+        && !excludesPeers
         && !Repeatability.ignoresTies(
             new WindowCall(output, function.name(), arguments, null, false, frame))) {
       sortKeys = inputOrder;
       // Without ORDER BY all rows are peers, so a RANGE frame is the whole partition.
-      frame = frame.mode() == WindowCall.FrameMode.ROWS ? frame : LogicalNodes.WHOLE_PARTITION;
+      frame =
+          frame.mode() == WindowCall.FrameMode.ROWS
+              ? frame
+              : new WindowCall.Frame(
+                  WindowCall.FrameMode.ROWS,
+                  LogicalNodes.WHOLE_PARTITION.start(),
+                  LogicalNodes.WHOLE_PARTITION.end(),
+                  frame.exclusion());
     }
     builder.addWindowCall(
         partitionKeys,

@@ -58,6 +58,7 @@ final class WithQueries {
   ConvertedPlan convertReference(QueryContext context, WithQuery query, RelNode definition) {
     int workTableReadCount = context.getWorkTableReadCount();
     ConvertedPlan plan = new RelationConverter(context).convertNode(definition);
+    context.volatileCalls.markSingleEvaluation(plan.node());
     if (!query.isRepeated() || Repeatability.isRepeatable(plan.node())) {
       return plan;
     }

@@ -20,10 +20,21 @@ import org.jspecify.annotations.Nullable;
  * output columns than the two inputs.
  */
 public final class Decorrelator {
+  /** Bounds the copies that only prevent errors, because each can double the plan. */
+  private static final int MAX_COPIED_NODE_COUNT = 200;
+
   private final IdAllocator ids;
   private final Materializer materializer;
+  private final VolatileCalls volatileCalls;
+  private final boolean isStreaming;
 
-  public Decorrelator(IdAllocator ids, Materializer materializer) {
+  public Decorrelator(
+      IdAllocator ids,
+      Materializer materializer,
+      VolatileCalls volatileCalls,
+      boolean isStreaming) {
+    this.volatileCalls = volatileCalls;
+    this.isStreaming = isStreaming;
     this.materializer = materializer;
     this.ids = ids;
   }
@@ -35,6 +46,20 @@ public final class Decorrelator {
       PlanNode right,
       List<Expression> conjuncts,
       @Nullable Column markColumn) {
+    return createJoin(type, left, right, conjuncts, markColumn, null);
+  }
+
+  /**
+   * Like the other overload, but the result of {@code right} is arbitrary for a left row that fails
+   * {@code guard}. With a guard, the join must return each left row exactly once.
+   */
+  public PlanNode createJoin(
+      JoinType type,
+      PlanNode left,
+      PlanNode right,
+      List<Expression> conjuncts,
+      @Nullable Column markColumn,
+      @Nullable Expression guard) {
     Set<Column> outerColumns = OuterColumns.findOuterColumns(right);
     if (!outerColumns.isEmpty()) {
       outerColumns.retainAll(new HashSet<>(left.getOutputColumns()));
@@ -48,24 +73,47 @@ public final class Decorrelator {
           SqlState.INVALID_COLUMN_REFERENCE,
           "the join type must be INNER or LEFT for a LATERAL reference");
     }
-    boolean isInner =
-        type == JoinType.INNER
-            || (type == JoinType.LEFT && conjuncts.isEmpty() && LogicalNodes.hasOneRow(right));
-    PlanNode result =
-        isInner
-            ? moveAboveJoin(left, right, outerColumns)
-            : type == JoinType.LEFT && conjuncts.isEmpty() ? unnestOuter(left, right) : null;
-    if (result != null) {
-      return LogicalNodes.addFilter(result, conjuncts);
+    // A stream cannot read its events a second time for a domain.
+    boolean preventsErrors =
+        !isStreaming
+            && PartialFunctions.occurInPlan(right)
+            && left.findNodes(PlanNode.class).size() <= MAX_COPIED_NODE_COUNT;
+    boolean needsDomain =
+        (preventsErrors && guard != null) || volatileCalls.hasUncorrelatedCall(right, outerColumns);
+    boolean isVolatile = volatileCalls.hasRepeatedCall(right, outerColumns);
+    boolean canLift =
+        !needsDomain
+            && !isVolatile
+            && !(preventsErrors && PartialFunctions.occurAboveCorrelation(right, outerColumns));
+    boolean isScalar =
+        (type == JoinType.INNER || type == JoinType.LEFT)
+            && conjuncts.isEmpty()
+            && LogicalNodes.hasOneRow(right);
+    if (!needsDomain) {
+      PlanNode result =
+          type == JoinType.INNER || isScalar
+              ? moveAboveJoin(left, right, outerColumns, canLift)
+              : type == JoinType.LEFT && conjuncts.isEmpty() ? unnestOuter(left, right) : null;
+      if (result != null) {
+        return LogicalNodes.addFilter(result, conjuncts);
+      }
     }
-    boolean isVolatile = Repeatability.hasCorrelatedVolatileCall(right, outerColumns);
     LiftedPlan lifted =
-        isVolatile ? null : new PredicateLifter(outerColumns, ids).liftPredicates(right);
+        canLift ? new PredicateLifter(outerColumns, ids).liftPredicates(right) : null;
     if (lifted == null) {
       OuterRows outerRows =
-          OuterRows.prepareRows(left, outerColumns, isVolatile, ids, materializer);
+          OuterRows.prepareRows(
+              left,
+              outerColumns,
+              isVolatile,
+              preventsErrors,
+              preventsErrors ? guard : null,
+              ids,
+              materializer);
       left = outerRows.node();
-      lifted = new DomainPusher(outerRows, ids).joinDomain(right);
+      lifted = new DomainPusher(outerRows, ids, volatileCalls).joinDomain(right);
+      // Each row has one match. The domain of a later subquery can skip a left join.
+      type = isScalar ? JoinType.LEFT : type;
     }
     List<Expression> correlation =
         type == JoinType.MARK
@@ -77,7 +125,7 @@ public final class Decorrelator {
 
   /** Applies the top operator of {@code right} after an inner join, if that is equivalent. */
   private @Nullable PlanNode moveAboveJoin(
-      PlanNode left, PlanNode right, Set<Column> outerColumns) {
+      PlanNode left, PlanNode right, Set<Column> outerColumns, boolean canLift) {
     return switch (right) {
       case PlanNode.Project project ->
           LogicalNodes.appendColumns(
@@ -87,9 +135,7 @@ public final class Decorrelator {
                   .toList());
       case PlanNode.Filter _, PlanNode.Unnest _ -> right.mapInputs(input -> joinInner(left, input));
       case PlanNode.Sort sort -> joinInner(left, sort.input());
-      case PlanNode.Aggregate aggregate
-          when aggregate.groupKeys().isEmpty()
-              && !Repeatability.hasCorrelatedVolatileCall(right, outerColumns) -> {
+      case PlanNode.Aggregate aggregate when aggregate.groupKeys().isEmpty() && canLift -> {
         PredicateLifter lifter = new PredicateLifter(outerColumns, ids);
         LiftedPlan lifted = lifter.liftEqualities(aggregate.input());
         yield lifted == null || lifter.getKeys(lifted).isEmpty()

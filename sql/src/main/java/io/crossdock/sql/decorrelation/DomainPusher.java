@@ -33,8 +33,10 @@ final class DomainPusher {
   private final Set<Column> outerColumnSet;
   private final List<Column> outerColumns;
   private final IdAllocator ids;
+  private final VolatileCalls volatileCalls;
 
-  DomainPusher(OuterRows outerRows, IdAllocator ids) {
+  DomainPusher(OuterRows outerRows, IdAllocator ids, VolatileCalls volatileCalls) {
+    this.volatileCalls = volatileCalls;
     domainSource = outerRows.domainSource();
     outerColumns = outerRows.keys();
     outerColumnSet = Set.copyOf(outerColumns);
@@ -53,8 +55,13 @@ final class DomainPusher {
     return new DomainPlan(LogicalNodes.createAggregate(source, columns, List.of()), columns);
   }
 
+  private boolean needsDomain(PlanNode node) {
+    return OuterColumns.readsAny(node, outerColumnSet)
+        || volatileCalls.hasUncorrelatedCall(node, outerColumnSet);
+  }
+
   private DomainPlan pushDomain(PlanNode node) {
-    if (!OuterColumns.readsAny(node, outerColumnSet)) {
+    if (!needsDomain(node)) {
       DomainPlan domain = createDomain();
       return node.equals(LogicalNodes.SINGLE_ROW)
           ? domain
@@ -99,6 +106,7 @@ final class DomainPusher {
           case PlanNode.Materialize materialize ->
               new PlanNode.Materialize(
                   materialize.id(), input.node(), input.node().getOutputColumns());
+          case PlanNode.Barrier _ -> new PlanNode.Barrier(input.node());
           case PlanNode.Filter filter ->
               new PlanNode.Filter(input.node(), bindOuterColumns(filter.predicate(), keys));
           case PlanNode.Project project ->
@@ -128,12 +136,11 @@ final class DomainPusher {
   /** A side needs the domain if it reads outer columns, or if its unmatched rows are returned. */
   private DomainPlan pushIntoJoin(PlanNode.Join join) {
     JoinType type = join.type();
-    boolean pushesRight =
-        type.tracksBuildMatches() || OuterColumns.readsAny(join.right(), outerColumnSet);
+    boolean pushesRight = type.tracksBuildMatches() || needsDomain(join.right());
     boolean pushesLeft =
         !pushesRight
             || (type != JoinType.INNER && type != JoinType.RIGHT)
-            || OuterColumns.readsAny(join.left(), outerColumnSet);
+            || needsDomain(join.left());
     DomainPlan left = pushesLeft ? pushDomain(join.left()) : new DomainPlan(join.left(), List.of());
     DomainPlan right =
         pushesRight ? pushDomain(join.right()) : new DomainPlan(join.right(), List.of());

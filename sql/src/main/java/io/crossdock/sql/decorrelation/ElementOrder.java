@@ -85,9 +85,14 @@ public final class ElementOrder {
       return new PlanNode.Sort(prefix, findSequenceOrder(prefix));
     }
     List<SortKey> order =
-        node instanceof PlanNode.Filter || node instanceof PlanNode.Join
-            ? findSequenceOrder(node)
-            : List.of();
+        switch (node) {
+          // A filter keeps the order of a sort, but a join does not.
+          case PlanNode.Filter _, PlanNode.Join _ ->
+              node.findNodes(PlanNode.Join.class).isEmpty()
+                  ? findSequenceOrder(node)
+                  : LogicalNodes.findOrder(node);
+          default -> List.of();
+        };
     if (!order.isEmpty()
         && node.findNodes(PlanNode.TableScan.class).stream()
             .noneMatch(scan ->
@@ -112,7 +117,7 @@ public final class ElementOrder {
   }
 
   /** Returns true for the kinds of join that subquery expressions become. */
-  private static boolean followsLeftInput(PlanNode.Join join) {
+  static boolean followsLeftInput(PlanNode.Join join) {
     return join.type() == JoinType.INNER
         ? LogicalNodes.hasOneRow(join.right())
         : !join.type().tracksBuildMatches();

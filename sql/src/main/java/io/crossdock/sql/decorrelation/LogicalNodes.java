@@ -16,6 +16,7 @@ import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -105,6 +106,11 @@ public final class LogicalNodes {
           findOrder(project.input()).stream()
               .takeWhile(key -> project.getOutputColumns().contains(key.column()))
               .toList();
+      case PlanNode.Join join when ElementOrder.followsLeftInput(join) -> findOrder(join.left());
+      case PlanNode.Window window when window.partitionKeys().isEmpty() -> {
+        List<SortKey> order = findOrder(window.input());
+        yield Collections.indexOfSubList(order, window.sortKeys()) == 0 ? order : List.of();
+      }
       default -> ElementOrder.findSequenceOrder(node);
     };
   }

@@ -1,8 +1,10 @@
 package io.crossdock.sql.decorrelation;
 
 import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outer side of a correlated subquery, prepared for a second read that computes the domain.
@@ -22,11 +25,19 @@ import java.util.Set;
  *     evaluation of the subquery
  */
 record OuterRows(PlanNode node, PlanNode domainSource, List<Column> keys) {
-  /** {@code isVolatile} requires an evaluation of the subquery for each row. */
+  /**
+   * Prepares {@code left}.
+   *
+   * @param isVolatile requires an evaluation of the subquery for each row
+   * @param isExact excludes the rows that a limit or a volatile filter drops from the domain
+   * @param guard a condition over {@code left} that the rows of the domain must satisfy
+   */
   static OuterRows prepareRows(
       PlanNode left,
       Set<Column> outerColumns,
       boolean isVolatile,
+      boolean isExact,
+      @Nullable Expression guard,
       IdAllocator ids,
       Materializer materializer) {
     List<Column> keys = new ArrayList<>(outerColumns);
@@ -44,16 +55,43 @@ record OuterRows(PlanNode node, PlanNode domainSource, List<Column> keys) {
         }
       }
     }
-    return findDomainSource(node, List.copyOf(keys), materializer);
+    OuterRows rows =
+        findDomainSource(
+            node,
+            LogicalNodes.concatenate(keys, Expressions.findColumns(guard)),
+            isExact,
+            materializer);
+    return guard == null
+        ? rows
+        : new OuterRows(
+            rows.node(), applyGuard(rows.domainSource(), keys, guard, ids), List.copyOf(keys));
   }
 
-  /** Skips the operators that only add columns, and those that drop arbitrary rows. */
+  /** The optimizer would move a plain filter to rows for which {@code guard} itself can fail. */
+  private static PlanNode applyGuard(
+      PlanNode source, List<Column> keys, Expression guard, IdAllocator ids) {
+    Column isRowSelected = ids.createColumn("guard", DataType.BOOLEAN);
+    Column isKeySelected = ids.createColumn("guard", DataType.BOOLEAN);
+    return new PlanNode.Filter(
+        LogicalNodes.createAggregate(
+            LogicalNodes.appendColumn(source, isRowSelected, guard),
+            keys,
+            List.of(AggregateCall.of(isKeySelected, "bool_or", List.of(isRowSelected)))),
+        isKeySelected);
+  }
+
+  /**
+   * Skips the operators that only add columns, and unless {@code isExact} those that drop arbitrary
+   * rows.
+   */
   private static OuterRows findDomainSource(
-      PlanNode node, List<Column> keys, Materializer materializer) {
+      PlanNode node, List<Column> keys, boolean isExact, Materializer materializer) {
     boolean canSkip =
         switch (node) {
-          case PlanNode.Project _, PlanNode.Limit _, PlanNode.Sort _, PlanNode.Window _ -> true;
-          case PlanNode.Filter filter -> !FunctionRegistry.isDeterministic(filter.predicate());
+          case PlanNode.Project _, PlanNode.Sort _, PlanNode.Window _ -> true;
+          case PlanNode.Limit _ -> !isExact;
+          case PlanNode.Filter filter ->
+              !isExact && !FunctionRegistry.isDeterministic(filter.predicate());
           case PlanNode.Join join ->
               join.type() == JoinType.LEFT
                   || join.type() == JoinType.MARK
@@ -65,7 +103,7 @@ record OuterRows(PlanNode node, PlanNode domainSource, List<Column> keys) {
       return new OuterRows(source, source, keys);
     }
     Deque<PlanNode> inputs = new ArrayDeque<>(node.getInputs());
-    OuterRows first = findDomainSource(inputs.removeFirst(), keys, materializer);
+    OuterRows first = findDomainSource(inputs.removeFirst(), keys, isExact, materializer);
     inputs.addFirst(first.node());
     return new OuterRows(node.mapInputs(_ -> inputs.removeFirst()), first.domainSource(), keys);
   }

@@ -163,8 +163,9 @@ final class PredicateLifter {
         || !FunctionRegistry.isDeterministic(conjunct)) {
       return List.of(conjunct);
     }
-    List<Expression> common = Expressions.splitConjuncts(terms.getFirst());
-    terms.forEach(term -> common.retainAll(Expressions.splitConjuncts(term)));
+    Set<Expression> common =
+        Expressions.findCommonConjuncts(
+            terms, FunctionRegistry::isDeterministic, FunctionRegistry::canFail);
     List<Expression> remainders = new ArrayList<>();
     for (Expression term : terms) {
       List<Expression> remainder = Expressions.splitConjuncts(term);

@@ -141,7 +141,7 @@ final class ExpressionParser {
         if (!CODE_POINT_COLLATIONS.contains(collation)) {
           throw QueryException.createUnsupported("collation \"" + collation + "\"");
         }
-        yield left;
+        yield left instanceof SqlIdentifier ? createCall(Form.COLLATE, left) : left;
       }
       default -> parseOperatorCall(left, precedence);
     };

@@ -222,6 +222,10 @@ final class FunctionParser {
     cursor.expectTokens(")");
     boolean isWithinGroup = sortItems.isEmpty() && cursor.acceptTokens("within", "group", "(");
     if (isWithinGroup) {
+      arguments =
+          arguments.stream()
+              .<SqlNode>map(argument -> createCall(Form.DIRECT_ARGUMENT, argument))
+              .toList();
       sortItems = cursor.OrderBy(true);
       cursor.expectTokens(")");
     }

@@ -39,12 +39,12 @@ final class SelectParser {
     } else {
       cursor.acceptTokens("all");
     }
-    // An empty select list occurs in EXISTS, where its columns do not matter.
     select
         .getSelectList()
         .addAll(
             cursor.isAt("from")
-                ? List.of(SyntaxNodes.createNull())
+                ? List.of(
+                    SyntaxNodes.addAlias(SyntaxNodes.createNull(), Queries.PLACEHOLDER_COLUMN))
                 : cursor.parseList(this::parseSelectItem));
     cursor.refuseTokens("into");
     return select;

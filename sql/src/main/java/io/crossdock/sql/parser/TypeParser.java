@@ -78,9 +78,16 @@ final class TypeParser {
   /** Parses the type of a cast of {@code operand}. */
   SqlNode parseCast(SqlNode operand) throws ParseException {
     cursor.acceptTokens("pg_catalog", ".");
-    return CatalogMacros.isOidAlias(cursor.peekToken().getKeyword())
-        ? CatalogMacros.expandCast(cursor.readToken().image, operand)
-        : SyntaxNodes.createCast(operand, parseType());
+    SqlToken first = cursor.peekToken();
+    if (CatalogMacros.isOidAlias(first.getKeyword())) {
+      return CatalogMacros.expandCast(cursor.readToken().image, operand);
+    }
+    TypeName type = parseType();
+    boolean isSingleByte =
+        first.category == Category.QUOTED_IDENTIFIER
+            && first.image.equals(TypeName.SINGLE_BYTE_CHAR);
+    return SyntaxNodes.createCast(
+        operand, isSingleByte ? new TypeName(first.image, type.type(), type.modifier()) : type);
   }
 
   /** Returns true if a type name and a string are next. */

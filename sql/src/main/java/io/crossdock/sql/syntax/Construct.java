@@ -54,6 +54,10 @@ public sealed interface Construct {
     WITH_TIES,
     /** A value that is computed once per row, although the select list has several copies of it. */
     SHARED,
+    /** An argument before WITHIN GROUP, which has one value for each group. */
+    DIRECT_ARGUMENT,
+    /** A name with COLLATE, which as a sort key is an expression and not an output name. */
+    COLLATE,
     /** In a {@link ValueList}, the next operand. */
     OPERAND
   }

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the query nodes of a syntax tree. Every FROM item but a join has an alias. */
 public final class Queries {
+  /** The only column of an empty select list, because Calcite requires one. A star omits it. */
+  public static final String PLACEHOLDER_COLUMN = "*NO COLUMNS*";
+
   private Queries() {}
 
   public static SqlNodeList createList(List<? extends SqlNode> nodes) {

@@ -14,6 +14,9 @@ public record TypeName(String name, DataType type, int modifier) {
   public static final int NO_MODIFIER = -1;
   public static final int MICROSECOND_DIGITS = 6;
 
+  /** The name of PostgreSQL's internal type {@code "char"} in a cast. It is held as CHAR(1). */
+  public static final String SINGLE_BYTE_CHAR = "char";
+
   /** Returns PostgreSQL's display name of a type, without a modifier. */
   public static String formatType(DataType type) {
     return switch (type.kind()) {

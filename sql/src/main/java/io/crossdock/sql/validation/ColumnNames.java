@@ -48,7 +48,7 @@ final class ColumnNames {
           switch (form) {
             case COALESCE, NULLIF, ARRAY, EXISTS, OVERLAPS -> Ascii.toLowerCase(form.name());
             case ARRAY_SUBQUERY -> "array";
-            case SUBSCRIPT, SCALAR_SUBQUERY -> findName(call.operand(0), validator);
+            case SUBSCRIPT, SCALAR_SUBQUERY, COLLATE -> findName(call.operand(0), validator);
             case CASE, SIMPLE_CASE -> findName(call.getOperandList().getLast(), validator);
             case QUERY ->
                 RowTypes.getColumnNames(validator.getValidatedNodeType(call.operand(0))).getFirst();

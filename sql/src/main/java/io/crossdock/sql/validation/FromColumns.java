@@ -2,6 +2,7 @@ package io.crossdock.sql.validation;
 
 import com.google.common.collect.Sets;
 import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -24,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class FromColumns {
   /** A column, its fully qualified expression and the FROM items that it comes from. */
-  record VisibleColumn(String name, SqlNode expression, Set<SqlValidatorNamespace> sources) {}
+  record VisibleColumn(String name, SqlNode expression, Set<SqlValidatorNamespace> sources) {
+    boolean isPlaceholder() {
+      return name.equals(Queries.PLACEHOLDER_COLUMN);
+    }
+  }
 
   private record MergedColumnKey(String name, Set<SqlValidatorNamespace> sources) {}
 
@@ -55,6 +60,7 @@ final class FromColumns {
                 SyntaxNodes.createIdentifier(alias, fieldName),
                 Set.of(namespace)));
       }
+      columns.removeIf(VisibleColumn::isPlaceholder);
     }
     return columns;
   }

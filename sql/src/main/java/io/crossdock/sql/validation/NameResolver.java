@@ -5,6 +5,7 @@ import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Construct.WindowSpecification;
 import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.ScalarFunctionQuery;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.validation.FromColumns.VisibleColumn;
@@ -76,6 +77,8 @@ final class NameResolver {
     if (construct == Construct.Form.QUERY) {
       validator.validateQuery(call.operand(0), scope, validator.getUnknownType());
       return call;
+    } else if (construct == Construct.Form.COLLATE) {
+      return resolveExpression(call.operand(0));
     } else if (call.operandCount() == 0 && !(construct instanceof WindowSpecification)) {
       return call;
     }
@@ -106,6 +109,12 @@ final class NameResolver {
           .extractIfOuter(SyntaxNodes.createCall(construct, operands));
     } else if (!operands.isEmpty()
         && SyntaxNodes.findConstruct(operands.getLast()) == Construct.Form.QUERY) {
+      SqlNode query = ((ConstructCall) operands.getLast()).operand(0);
+      if (construct != Construct.Form.EXISTS
+          && RowTypes.getColumnNames(validator.getValidatedNodeType(query))
+              .contains(Queries.PLACEHOLDER_COLUMN)) {
+        throw new QueryException(SqlState.SYNTAX_ERROR, "subquery has too few columns");
+      }
       return validator
           .getOuterAggregates()
           .bindAggregates(SyntaxNodes.createCall(construct, operands), firstAggregateId, this);
@@ -136,6 +145,7 @@ final class NameResolver {
         .mapToObj(i ->
             new VisibleColumn(
                 names.get(i), createReference(item.namespace, i), Set.of(item.namespace)))
+        .filter(column -> !column.isPlaceholder())
         .toList();
   }
 
@@ -213,7 +223,7 @@ final class NameResolver {
         level = inner.getParent()) {
       for (SqlValidatorNamespace item :
           level instanceof ListScope list ? list.getChildren() : List.<SqlValidatorNamespace>of()) {
-        if (RowTypes.findColumn(item.getRowType(), columnName) >= 0) {
+        if (validator.isVisible(item) && RowTypes.findColumn(item.getRowType(), columnName) >= 0) {
           items.add(item);
         }
       }
@@ -246,7 +256,8 @@ final class NameResolver {
       return null;
     }
     Resolve item = resolved.only();
-    return qualifier.schema() == null || validator.isRelation(item.namespace, qualifier)
+    return validator.isVisible(item.namespace)
+            && (qualifier.schema() == null || validator.isRelation(item.namespace, qualifier))
         ? item
         : findOuterItem(item, qualifier);
   }

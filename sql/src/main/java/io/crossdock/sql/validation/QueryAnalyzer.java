@@ -6,6 +6,7 @@ import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Relation;
 import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.parser.TextParser;
+import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.RowChange;
 import io.crossdock.sql.syntax.TableReference;
 import io.crossdock.vector.DataType;
@@ -69,8 +70,11 @@ public final class QueryAnalyzer {
           new QueryValidator(catalog, this::resolveRelation, resolver::qualifyName, typeDeriver);
       SqlNode query = validator.validate(tree);
       RelNode root = validator.createConverter().convertToAlgebra(query);
-      return new AnalyzedQuery(
-          root, RowTypes.getColumnNames(validator.getValidatedNodeType(query)));
+      List<String> columnNames = RowTypes.getColumnNames(validator.getValidatedNodeType(query));
+      if (columnNames.contains(Queries.PLACEHOLDER_COLUMN)) {
+        throw QueryException.createUnsupported("a result without columns");
+      }
+      return new AnalyzedQuery(root, columnNames);
     } catch (CalciteException error) {
       // Calcite's errors have no codes, and it raises few of them with this package's rules in
       // place.

@@ -23,6 +23,7 @@ import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.runtime.CalciteException;
 import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
@@ -60,6 +61,7 @@ final class QueryValidator extends SqlValidatorImpl {
 
   private final OuterAggregates outerAggregates = new OuterAggregates();
   private final Set<SqlValidatorNamespace> markedItems = Sets.newIdentityHashSet();
+  private final Set<SqlValidatorNamespace> hiddenItems = Sets.newIdentityHashSet();
   private final CatalogReader catalog;
   private final Function<String, ResolvedRelation> relationLoader;
   private final UnaryOperator<QualifiedName> nameQualifier;
@@ -139,8 +141,11 @@ final class QueryValidator extends SqlValidatorImpl {
     if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
       condition = fromColumns.mergeColumns(join);
     } else if (condition != null) {
+      List<SqlValidatorNamespace> earlierItems = listItemsBeforeComma(join);
+      hiddenItems.addAll(earlierItems);
       condition =
           new NameResolver(this, fromColumns, joinScope, Map.of()).resolveExpression(condition);
+      earlierItems.forEach(hiddenItems::remove);
       SelectResolver.refuseAggregates(condition, "JOIN conditions");
     }
     if (condition != null) {
@@ -148,6 +153,26 @@ final class QueryValidator extends SqlValidatorImpl {
       join.setOperand(4, JoinConditionType.ON.symbol(SqlParserPos.ZERO));
       join.setOperand(5, condition);
     }
+  }
+
+  /**
+   * The parser turns {@code a, b JOIN LATERAL c} into {@code (a, b) JOIN LATERAL c}. Returns the
+   * items of {@code a}, which the join condition must not see.
+   */
+  private List<SqlValidatorNamespace> listItemsBeforeComma(SqlJoin join) {
+    for (SqlNode item = join.getLeft(); item instanceof SqlJoin left; item = left.getLeft()) {
+      if (left.getJoinType() == JoinType.COMMA) {
+        return fromColumns.getColumns(left.getLeft()).stream()
+            .flatMap(column -> column.sources().stream())
+            .toList();
+      }
+    }
+    return List.of();
+  }
+
+  /** Returns false for a FROM item that the join condition being resolved must not see. */
+  boolean isVisible(SqlValidatorNamespace item) {
+    return !hiddenItems.contains(item);
   }
 
   /** This is the first step after the FROM clause. */

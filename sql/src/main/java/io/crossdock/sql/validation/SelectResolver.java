@@ -68,6 +68,9 @@ final class SelectResolver {
     }
     select.getWindowList().clear();
     select.getSelectList().forEach(this::addOutputs);
+    if (outputs.isEmpty()) {
+      addOutput(Queries.PLACEHOLDER_COLUMN, SyntaxNodes.createNull());
+    }
 
     if (select.getWhere() != null) {
       select.setWhere(refuseAggregates(nameResolver.resolveExpression(select.getWhere()), "WHERE"));

@@ -24,7 +24,6 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -125,9 +124,9 @@ public final class ExpressionSimplifier {
     if (!(expression instanceof Or(List<Expression> terms))) {
       return expression;
     }
-    Set<Expression> common = new LinkedHashSet<>(Expressions.splitConjuncts(terms.getFirst()));
-    terms.forEach(term -> common.retainAll(Expressions.splitConjuncts(term)));
-    common.removeIf(conjunct -> !FunctionRegistry.isDeterministic(conjunct));
+    Set<Expression> common =
+        Expressions.findCommonConjuncts(
+            terms, FunctionRegistry::isDeterministic, FunctionRegistry::canFail);
     if (common.isEmpty()) {
       return expression;
     }
