@@ -70,6 +70,24 @@ class StreamSafeguardsTest {
   }
 
   @Test
+  void deeplyNestedViewRuns() throws Exception {
+    fixture.createSource("chained", 1, "v INTEGER");
+    StringBuilder steps = new StringBuilder("s0 AS (SELECT v * 0 AS v FROM chained)");
+    for (int i = 1; i <= 700; i++) {
+      steps.append(
+          ", s%d AS (SELECT CASE WHEN v > %d THEN v - 1 ELSE v + 1 END AS v FROM s%d)"
+              .formatted(i, i, i - 1));
+    }
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW chained_total AS WITH %s SELECT sum(v) FROM s700"
+            .formatted(steps));
+    sendValues("chained", 0, 1);
+    fixture.waitUntilCommitted("chained_total");
+    fixture.assertRows("TABLE chained_total", "700");
+    fixture.executeSql("DROP MATERIALIZED VIEW chained_total");
+  }
+
+  @Test
   void errorOfOneOutputIsHiddenFromTheOthers() throws Exception {
     fixture.createSource("shared", 1, "v INTEGER");
     fixture.executeSql(

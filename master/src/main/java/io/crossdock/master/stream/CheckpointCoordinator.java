@@ -179,7 +179,7 @@ final class CheckpointCoordinator {
           List.of(e.getOutputId()),
           error.getSqlState(),
           error.getMessage());
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError e) {
       LOGGER.debug("Stream job {} failed in state {}", job, state, e);
       if (state == State.ENDING) {
         deadlineMillis = environment.getMonotonicMillis() + RETRY_DELAY_MILLIS;

@@ -3,6 +3,7 @@ package io.crossdock.master.stream;
 import io.crossdock.master.MasterContext;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.cluster.LiveWorker;
+import io.crossdock.master.cluster.MasterThreads;
 import io.crossdock.master.cluster.Membership;
 import io.crossdock.master.cluster.PeriodicTask;
 import io.crossdock.master.job.JobKind;
@@ -245,9 +246,8 @@ public final class StreamManager implements StreamService {
         BlockingQueue<Event> events = new LinkedBlockingQueue<>();
         eventQueues.put(job, events);
         JobHistory history = histories.computeIfAbsent(lease.jobId(), _ -> new JobHistory());
-        Thread.ofVirtual()
-            .name("stream-" + job)
-            .start(() -> runCoordinator(lease, events, history));
+        // The coordinator encodes the plans, which can be as deep as a session permits.
+        MasterThreads.startThread("stream-" + job, () -> runCoordinator(lease, events, history));
       }
     }
 

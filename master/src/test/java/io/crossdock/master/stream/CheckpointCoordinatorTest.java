@@ -37,6 +37,7 @@ class CheckpointCoordinatorTest {
   private Duration clockOffset = Duration.ZERO;
   private boolean hasBrokenSinkTable;
   private boolean refusesStateFiles;
+  private boolean overflowsNextCommand;
 
   /** The time after the start of each epoch at which the view runs out of memory. */
   private long failurePeriodMillis = Long.MAX_VALUE;
@@ -51,6 +52,13 @@ class CheckpointCoordinatorTest {
     hasBrokenSinkTable = true;
     runFor(Duration.ofMinutes(1));
     assertThat(getOutput("sink").error()).contains("the manifest cannot be written");
+    assertThat(StreamCatalog.getOffsets(log.readSnapshot(), "view").getNextOffset(0)).isEqualTo(1);
+  }
+
+  @Test
+  void restartsAfterAStackOverflow() {
+    overflowsNextCommand = true;
+    runFor(Duration.ofMinutes(1));
     assertThat(StreamCatalog.getOffsets(log.readSnapshot(), "view").getNextOffset(0)).isEqualTo(1);
   }
 
@@ -181,6 +189,10 @@ class CheckpointCoordinatorTest {
 
     @Override
     public void sendCommand(NodeAddress worker, StreamCommand command) {
+      if (overflowsNextCommand) {
+        overflowsNextCommand = false;
+        throw new StackOverflowError();
+      }
       workers.handleCommand(worker, command, reports::add);
     }
   }
