@@ -8,4 +8,4 @@
 
 **Fix.** A subquery of one row is attached by a left join, which a domain skips. Nested subqueries, and those in successive conditions of `WHERE`, still copy the plan before them.
 
-**Test.** The last record of `subquery_guards.slt`.
+**Test.** The last record of `subquery_guards.slt`. `SqlFileTest.plansManyCorrelatedConditions` is an expected failure.

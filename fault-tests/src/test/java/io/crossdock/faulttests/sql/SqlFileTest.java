@@ -66,6 +66,14 @@ class SqlFileTest {
         "SELECT min(CASE WHEN k < 0 THEN (SELECT max(v::int) FROM attributes) ELSE 1 END) FROM attributes");
   }
 
+  @Test
+  @ExpectedFailure("54001")
+  void plansManyCorrelatedConditions() throws SQLException {
+    assertReturnsOne(
+        "SELECT k FROM attributes a WHERE k = 1"
+            + " AND (SELECT count(*) FROM attributes b WHERE b.k > a.k) > 0".repeat(16));
+  }
+
   private static void assertReturnsOne(String query) throws SQLException {
     try (Connection connection = CLUSTER.openConnection()) {
       Outcome outcome =
