@@ -25,4 +25,4 @@ unless a join above has a condition that can fail.
 - Join ordering can evaluate the reader's join key before the view's anti join.
 - The domain of a correlated subquery skipped a `LIMIT` of the outer side, so the subquery ran on rows beyond a view's limit.
 
-The counters of `system.tasks` still count the rows that a running query's stages exchange within a view.
+The counters of `system.tasks` were [restricted later](bugs/tasks-table-counted-hidden-rows.md).

@@ -6,6 +6,7 @@ import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -177,6 +178,24 @@ CREATE TABLE allowed AS SELECT generate_series(-5000, 6) AS id
           .anyMatch(line -> line.contains("Scan public.codes") && line.contains("'hidden'"))
           .noneMatch(line -> line.contains("rows"));
       assertThat(queryRows(admin, explain)).anyMatch(line -> line.contains("rows=1 "));
+    }
+  }
+
+  @Test
+  @ExpectedFailure("invalid input syntax for type integer: \"hidden\"")
+  void conditionOfViewSkipsRowsThatPrecedingSubqueryHides() throws SQLException {
+    try (Connection admin = CLUSTER.connectAdmin();
+        Connection user = createUser(admin, "account_reader")) {
+      executeSql(
+          admin,
+"""
+CREATE TABLE accounts (id, code) AS VALUES (1, 'hidden'), (2, '7');
+CREATE TABLE restricted AS SELECT 1 AS id;
+CREATE VIEW open_accounts AS SELECT id FROM accounts a
+  WHERE NOT EXISTS (SELECT FROM restricted r WHERE r.id = a.id) AND code::int > 0;
+GRANT SELECT ON open_accounts TO account_reader
+""");
+      assertThat(queryRows(user, "TABLE open_accounts")).containsExactly("2");
     }
   }
 
