@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -68,6 +69,27 @@ class CacheRecoveryTest {
     checkSummary();
     cluster.startNodes("worker-2");
     checkSummary();
+  }
+
+  @Test
+  void evictsDeletedFilesOnRunningAndRestartedWorkers() throws Exception {
+    checkSummary();
+    assertThat(listCachedFiles(WORKERS)).isNotEmpty();
+    cluster.killNode("worker-1");
+    cluster.executeSql("DROP TABLE numbers");
+    TestCluster.waitUntil(
+        "the running workers have evicted the table",
+        () -> listCachedFiles(List.of("worker-2", "worker-3")).isEmpty());
+    cluster.startNodes("worker-1");
+    TestCluster.waitUntil("every cache is empty", () -> listCachedFiles(WORKERS).isEmpty());
+  }
+
+  private List<Path> listCachedFiles(List<String> workers) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (String worker : workers) {
+      files.addAll(MoreFiles.listFiles(getCacheDirectory(worker)));
+    }
+    return files;
   }
 
   private void checkSummary() throws SQLException {

@@ -15,6 +15,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.sql.Timestamp;
 import java.time.LocalDate;
@@ -253,6 +254,58 @@ class ClientsTest {
       }
       assertThat(ascending.next() || descending.next()).isFalse();
     }
+  }
+
+  @Test
+  void keepsOnlyThePortalsThatPrecedeTheSavepointOfAnError() throws SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      ResultSet earlier = openPortal(connection, "SELECT generate_series(1, 3)");
+      Savepoint savepoint = connection.setSavepoint();
+      ResultSet later = openPortal(connection, "SELECT generate_series(1, 3)");
+      assertThatThrownBy(() -> openPortal(connection, "SELECT 1 / 0"))
+          .hasMessageContaining("division by zero");
+      assertThatThrownBy(earlier::next).hasMessageContaining("current transaction is aborted");
+      connection.rollback(savepoint);
+      assertThat(earlier.next()).isTrue();
+      assertThat(earlier.getInt(1)).isEqualTo(2);
+      assertThatThrownBy(later::next).hasMessageContaining("does not exist");
+    }
+  }
+
+  /** Returns a result at its first row, which fetches each further row with its own request. */
+  private static ResultSet openPortal(Connection connection, String sql) throws SQLException {
+    connection.setAutoCommit(false);
+    PreparedStatement statement = connection.prepareStatement(sql);
+    statement.setFetchSize(1);
+    ResultSet rows = statement.executeQuery();
+    assertThat(rows.next()).isTrue();
+    return rows;
+  }
+
+  @Test
+  void cancelsAJobWhoseClientDoesNotRead() throws Exception {
+    String sql = "SELECT x AS unread FROM generate_series(1, 1000000) g(x)";
+    try (Connection connection = cluster.openConnection()) {
+      ResultSet rows = openPortal(connection, sql);
+      waitForJobState(sql, "running");
+      String jobId =
+          cluster
+              .queryRows("SELECT job_id FROM system.jobs WHERE sql = '%s'".formatted(sql))
+              .getFirst();
+      cluster.executeSql("CANCEL JOB \"%s\"".formatted(jobId));
+      waitForJobState(sql, "cancelled");
+      assertSqlState(() -> readRows(rows), "57014");
+    }
+  }
+
+  @Test
+  void cancelsTheQueryOfAClientThatSendsTerminate() throws Exception {
+    String sql = ENDLESS_QUERY + " WHERE x <> 19";
+    try (Connection connection = cluster.openConnection()) {
+      Tasks.startTask("query", () -> connection.createStatement().execute(sql));
+      waitForJobState(sql, "running");
+    }
+    waitForJobState(sql, "cancelled");
   }
 
   @Test

@@ -4,8 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.data.SqlResources;
+import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.Prerequisites;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,11 +19,19 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Spark and PyIceberg read tables and a running view through the REST catalog. */
 class IcebergCatalogTest {
   private static final List<String> TABLE_NAMES = List.of("parcels", "per hub+minute", "archive");
 
+  private static final String OPEN_CATALOG_SCRIPT =
+      """
+      import os, sys
+      from pyiceberg.catalog.rest import RestCatalog
+      login = {"username": os.environ["PGUSER"], "password": os.environ["PGPASSWORD"]}
+      catalog = RestCatalog("c", uri=os.environ["CROSSDOCK_HTTP_URL"] + "/iceberg", auth={"type": "basic", "basic": login})
+      """;
   private static StreamFixture fixture;
 
   @BeforeAll
@@ -114,19 +128,61 @@ class IcebergCatalogTest {
     fixture.executeSql(
         "CREATE TABLE leased WITH (snapshot_retention = '0') AS SELECT 1 AS version");
     String script =
-        """
-        import os, subprocess, time
-        from pyiceberg.catalog.rest import RestCatalog
-        login = {"username": os.environ["PGUSER"], "password": os.environ["PGPASSWORD"]}
-        catalog = RestCatalog("c", uri=os.environ["CROSSDOCK_HTTP_URL"] + "/iceberg", auth={"type": "basic", "basic": login})
-        old_table = catalog.load_table("public.leased")
-        subprocess.run(["psql", "-Xqc", "INSERT OVERWRITE leased SELECT 2"], check=True)
-        time.sleep(3)  # Three rounds of the garbage collector.
-        for table in old_table, catalog.load_table("public.leased"):
-            print(table.scan().to_arrow()["version"][0])
-        """;
+        OPEN_CATALOG_SCRIPT
+            + """
+            import subprocess, time
+            old_table = catalog.load_table("public.leased")
+            subprocess.run(["psql", "-Xqc", "INSERT OVERWRITE leased SELECT 2"], check=True)
+            time.sleep(3)  # Three rounds of the garbage collector.
+            for table in old_table, catalog.load_table("public.leased"):
+                print(table.scan().to_arrow()["version"][0])
+            """;
     CommandResult result =
         fixture.getCluster().runClient(script, System.getenv("CROSSDOCK_PYICEBERG_PYTHON"), "-");
     assertThat(result.output().lines()).as(result.errorOutput()).containsExactly("1", "2");
+  }
+
+  /** Returns the values of {@code value} in the rows that PyIceberg finds for {@code rowFilter}. */
+  private static List<String> readWithPyIceberg(String tableName, String rowFilter) {
+    Prerequisites.requireProgram(
+        "test -x \"$CROSSDOCK_PYICEBERG_PYTHON\"", "pyiceberg as .ci/run does");
+    String script =
+        OPEN_CATALOG_SCRIPT
+            + """
+            for value in catalog.load_table(sys.argv[1]).scan(row_filter=sys.argv[2]).to_arrow()["value"]:
+                print(value.as_py())
+            """;
+    CommandResult result =
+        fixture
+            .getCluster()
+            .runClient(
+                script, System.getenv("CROSSDOCK_PYICEBERG_PYTHON"), "-", tableName, rowFilter);
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+    return result.output().lines().toList();
+  }
+
+  @Test
+  @ExpectedFailure("Expecting actual:\\s+\\[\\]")
+  void pyIcebergFindsTheRowOfAUuidPartition() throws SQLException {
+    String value = "f79c3e09-677c-4bbd-a479-3f349cb785e7";
+    fixture.executeSql(
+        "CREATE TABLE tenants WITH (partitioning = 'value') AS SELECT '%s'::uuid AS value"
+            .formatted(value));
+    assertThat(readWithPyIceberg("public.tenants", "value = '%s'".formatted(value)))
+        .containsExactly(value);
+  }
+
+  @Test
+  @ExpectedFailure("Expecting actual:\\s+\\[\"None\"\\]")
+  void pyIcebergReadsTheDirectoryValueZero(@TempDir Path directory) throws Exception {
+    Path file = Files.createDirectory(directory.resolve("value=0")).resolve("a.parquet");
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement()) {
+      statement.execute("COPY (SELECT 5 AS id) TO '%s'".formatted(file));
+    }
+    fixture.executeSql(
+        "CREATE TABLE hours (id int, value int)",
+        "CALL system.add_files('hours', '%s')".formatted(directory));
+    assertThat(readWithPyIceberg("public.hours", "true")).containsExactly("0");
   }
 }
