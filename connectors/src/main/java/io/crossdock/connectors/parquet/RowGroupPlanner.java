@@ -210,7 +210,8 @@ final class RowGroupPlanner {
    * Returns true if equal values of the SQL type have equal stored bytes, which can be computed.
    */
   private static boolean hasUniqueEncoding(LeafColumn leaf, DataType type) {
-    if (leaf.representation() != LeafColumn.Representation.STANDARD
+    if ((leaf.representation() != LeafColumn.Representation.STANDARD
+            && leaf.representation() != LeafColumn.Representation.NARROW_UNSIGNED)
         || leaf.calendar() != null
         || leaf.requiresNumberCast(type)) {
       return false;

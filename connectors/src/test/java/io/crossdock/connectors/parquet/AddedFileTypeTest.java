@@ -59,6 +59,8 @@ class AddedFileTypeTest {
         "TIMESTAMP_MS '2026-01-01'",
         "TIMESTAMP_NS '2026-01-01'",
         "[{'at': TIMESTAMP_MS '2026-01-01'}]",
+        "1::UTINYINT",
+        "1::USMALLINT",
         "1::UINTEGER",
         "1::UBIGINT",
         "INTERVAL 1 DAY"

@@ -27,6 +27,8 @@ public record LeafColumn(
   public enum Representation {
     STANDARD,
     UNSIGNED,
+    /** UINT8 or UINT16, whose stored values equal those of the signed type. */
+    NARROW_UNSIGNED,
     MILLISECONDS,
     NANOSECONDS,
     FLOAT16,

@@ -254,7 +254,9 @@ public final class SchemaParser {
       case TIME_MICROS -> new LeafType(DataType.TIME);
       case TIMESTAMP_MILLIS -> new LeafType(DataType.TIMESTAMPTZ, Representation.MILLISECONDS);
       case TIMESTAMP_MICROS -> new LeafType(DataType.TIMESTAMPTZ);
-      case INT_8, INT_16, UINT_8 -> new LeafType(DataType.SMALLINT);
+      case INT_8, INT_16 -> new LeafType(DataType.SMALLINT);
+      case UINT_8 -> getIntegerType(Byte.SIZE, false);
+      case UINT_16 -> getIntegerType(isInt64 ? Long.SIZE : Short.SIZE, false);
       case UINT_32, UINT_64 -> getIntegerType(isInt64 ? Long.SIZE : Integer.SIZE, false);
       case null, default -> new LeafType(isInt64 ? DataType.BIGINT : DataType.INTEGER);
     };
@@ -267,10 +269,13 @@ public final class SchemaParser {
           Representation.UNSIGNED);
     }
     int signedBitWidth = bitWidth + (signed ? 0 : 1);
+    Representation representation =
+        signed ? Representation.STANDARD : Representation.NARROW_UNSIGNED;
     if (signedBitWidth <= Short.SIZE) {
-      return new LeafType(DataType.SMALLINT);
+      return new LeafType(DataType.SMALLINT, representation);
     }
-    return new LeafType(signedBitWidth <= Integer.SIZE ? DataType.INTEGER : DataType.BIGINT);
+    return new LeafType(
+        signedBitWidth <= Integer.SIZE ? DataType.INTEGER : DataType.BIGINT, representation);
   }
 
   private static Representation getRepresentation(TimeUnit unit) {
