@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,6 @@ final class MessageReader {
 
   private static final int BUFFER_BYTES = 16 << 10;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
-  private static final byte[] TERMINATE_MESSAGE = {'X', 0, 0, 0, 4};
 
   private final Socket socket;
   private final DataInputStream input;
@@ -157,8 +155,8 @@ final class MessageReader {
   }
 
   /**
-   * Returns whether the client has closed its socket, without Terminate, while one of its messages
-   * has been in progress for a second. Consumes no input and blocks for about a millisecond.
+   * Returns whether the client has closed its socket while one of its messages has been in progress
+   * for a second. Consumes no input and blocks for about a millisecond.
    */
   boolean isClientLost() {
     if (System.nanoTime() - lastMessageNanos < TimeUnit.SECONDS.toNanos(1)
@@ -169,11 +167,7 @@ final class MessageReader {
       input.mark(BUFFER_BYTES);
       socket.setSoTimeout(1);
       try {
-        byte[] pending = input.readNBytes(BUFFER_BYTES);
-        int tailOffset = Math.max(0, pending.length - HEADER_BYTES);
-        return pending.length < BUFFER_BYTES
-            && !Arrays.equals(
-                pending, tailOffset, pending.length, TERMINATE_MESSAGE, 0, HEADER_BYTES);
+        return input.readNBytes(BUFFER_BYTES).length < BUFFER_BYTES;
       } finally {
         socket.setSoTimeout(0);
         input.reset();

@@ -16,13 +16,19 @@ final class Portal implements AutoCloseable {
   private final ClientStatement statement;
   private final List<Literal> parameters;
   private final FormatCodes resultFormats;
+  private final long savepointId;
   private @Nullable StatementResult result;
   private @Nullable RowBatch batch;
   private int nextRow;
   private boolean isSuspended;
   private @Nullable String commandTag;
 
-  Portal(ClientStatement statement, List<Literal> parameters, FormatCodes resultFormats) {
+  Portal(
+      ClientStatement statement,
+      List<Literal> parameters,
+      FormatCodes resultFormats,
+      long savepointId) {
+    this.savepointId = savepointId;
     this.statement = statement;
     this.parameters = parameters;
     this.resultFormats = resultFormats;
@@ -30,6 +36,11 @@ final class Portal implements AutoCloseable {
 
   ClientStatement getStatement() {
     return statement;
+  }
+
+  /** Returns the id of the session's last savepoint when the portal was created. */
+  long getSavepointId() {
+    return savepointId;
   }
 
   FormatCodes getResultFormats() {

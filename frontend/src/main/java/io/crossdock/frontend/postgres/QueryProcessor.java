@@ -2,6 +2,7 @@ package io.crossdock.frontend.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.master.session.ResultColumn;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.session.TransactionStatus;
@@ -66,7 +67,7 @@ final class QueryProcessor {
       }
     } finally {
       reader.releaseMessage();
-      closePortals();
+      closePortalsFrom(0);
     }
   }
 
@@ -121,7 +122,8 @@ final class QueryProcessor {
       String commandTag;
       ClientStatement statement =
           new ClientStatement(session, statements, parsedStatements.get(index), List.of());
-      try (Portal portal = new Portal(statement, List.of(), FormatCodes.ALL_TEXT)) {
+      try (Portal portal =
+          new Portal(statement, List.of(), FormatCodes.ALL_TEXT, session.getLastSavepointId())) {
         List<ResultColumn> columns = portal.openResult().getColumns();
         if (columns != null) {
           RowEncoder.writeDescription(columns, FormatCodes.ALL_TEXT, writer);
@@ -190,7 +192,10 @@ final class QueryProcessor {
     }
     checkLimit(portals.size(), MAX_PORTAL_COUNT, "portals");
     List<Literal> parameters = readParameters(message, statement.getParameterTypes());
-    portals.put(name, new Portal(statement, parameters, FormatCodes.readFrom(message)));
+    portals.put(
+        name,
+        new Portal(
+            statement, parameters, FormatCodes.readFrom(message), session.getLastSavepointId()));
     writer.writeEmptyMessage('2');
   }
 
@@ -287,10 +292,12 @@ final class QueryProcessor {
     return objectType == 'S';
   }
 
-  /** Portals last as long as their transaction. */
+  /**
+   * Portals last as long as their transaction. An error ends those that follow its last savepoint.
+   */
   private void endImplicitTransaction() {
     if (session.getTransactionStatus() != TransactionStatus.IN_TRANSACTION) {
-      closePortals();
+      closePortalsFrom(session.getLastSavepointId());
     }
     session.sync();
   }
@@ -339,8 +346,10 @@ final class QueryProcessor {
     }
   }
 
-  private void closePortals() {
-    List.copyOf(portals.keySet()).forEach(this::closePortal);
+  private void closePortalsFrom(long savepointId) {
+    List.copyOf(
+            Maps.filterValues(portals, portal -> portal.getSavepointId() >= savepointId).keySet())
+        .forEach(this::closePortal);
   }
 
   private static void checkLimit(int count, int limit, String objectDescription) {

@@ -47,7 +47,7 @@ public final class JobRegistry {
   /** The reply to {@link CancelSessionJob}. */
   public record CancelReply(boolean wasActive) {}
 
-  /** A job from its admission request to its end. One thread drives it. */
+  /** A job from its admission request to its end. One thread drives it, but any may finish it. */
   public final class TrackedJob {
     private final String jobId;
     private final WorkloadClass workloadClass;
@@ -141,7 +141,7 @@ public final class JobRegistry {
     }
 
     /** Releases the job and records its outcome: success if {@code error} is null. Idempotent. */
-    public void finish(@Nullable QueryException error) {
+    public synchronized void finish(@Nullable QueryException error) {
       if (activeJobs.get(jobId) != this) {
         return;
       }

@@ -46,6 +46,7 @@ final class MasterSession implements Session {
 
   /** The state that ROLLBACK TO SAVEPOINT restores. */
   private record Savepoint(
+      long id,
       String name,
       SqlTransaction.Mark mark,
       SessionSettings settings,
@@ -88,6 +89,7 @@ final class MasterSession implements Session {
   private @Nullable OpenTransaction transaction;
   private boolean isFailed;
   private boolean isPipelined;
+  private long createdSavepointCount;
 
   /**
    * Why the failed transaction block could not write acknowledged rows. A driver can have ignored
@@ -326,12 +328,20 @@ final class MasterSession implements Session {
     }
     open.savepoints.add(
         new Savepoint(
+            ++createdSavepointCount,
             name,
             open.changes.createMark(),
             settings,
             open.settingsAfterCommit,
             Set.copyOf(openResults),
             open.cursors.getDeclaredCount()));
+  }
+
+  @Override
+  public long getLastSavepointId() {
+    return transaction == null || transaction.savepoints.isEmpty()
+        ? 0
+        : transaction.savepoints.getLast().id();
   }
 
   /** Makes the newest savepoint called {@code name} the last one. */
@@ -653,7 +663,13 @@ final class MasterSession implements Session {
   }
 
   private void checkNotFailed(Statement statement) {
-    if (isFailed && !(statement instanceof Statement.Commit || isRollback(statement))) {
+    if (!(statement instanceof Statement.Commit || isRollback(statement))) {
+      checkNotFailed();
+    }
+  }
+
+  private void checkNotFailed() {
+    if (isFailed) {
       throw new QueryException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
@@ -752,6 +768,7 @@ final class MasterSession implements Session {
     @Override
     public void checkResumable() {
       runOrFail(() -> {
+        checkNotFailed();
         user.checkNotDropped(services.context().log().readSnapshot());
         return this;
       });

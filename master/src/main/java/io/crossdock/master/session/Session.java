@@ -68,6 +68,9 @@ public interface Session extends AutoCloseable {
 
   TransactionStatus getTransactionStatus();
 
+  /** Returns the id of the newest existing savepoint, or 0. Later savepoints have higher ids. */
+  long getLastSavepointId();
+
   /** Returns the current values of the settings that ParameterStatus messages report. */
   Map<String, String> getReportedSettings();
 

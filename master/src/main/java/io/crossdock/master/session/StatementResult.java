@@ -13,8 +13,8 @@ public interface StatementResult extends AutoCloseable {
   @Nullable RowBatch readBatch();
 
   /**
-   * Throws 42501 if the session's role was dropped. Call it before a later request continues to
-   * read the result.
+   * Throws 42501 if the session's role was dropped, and 25P02 in a failed transaction. Call it
+   * before a later request continues to read the result.
    */
   default void checkResumable() {}
 

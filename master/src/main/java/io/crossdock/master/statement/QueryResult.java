@@ -81,11 +81,18 @@ final class QueryResult implements StatementResult {
                 sql,
                 cancellation);
     try {
+      RunningJob job = tracked.start(jobPlan);
+      // The session's thread can be blocked by a client that does not read.
+      cancellation.addListener(reason -> {
+        if (reason.getSqlState() == SqlState.QUERY_CANCELED) {
+          tracked.finish(reason);
+        }
+      });
       return new QueryResult(
           columns,
           plan.getRootStage().root().getOutputTypes(),
           tracked,
-          tracked.start(jobPlan),
+          job,
           services.segments(),
           cancellation);
     } catch (RuntimeException e) {
