@@ -39,8 +39,10 @@ import io.crossdock.master.stream.StreamManager;
 import io.crossdock.master.system.ClusterTables;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.master.system.SystemTable;
+import io.crossdock.protocol.EvictFiles;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FindLiveJobs;
+import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.RecordCodec;
@@ -133,6 +135,7 @@ public final class MasterServer implements AutoCloseable {
                     .findStatus(name)
                     .map(MasterGroup.MasterStatus::pinnedFiles)
                     .orElse(SnapshotPins.PinnedFiles.ALL));
+    collector.setDeletionListener(this::evictCachedFiles);
 
     SnapshotExpirer expirer = new SnapshotExpirer(context);
     RecentQueries recentQueries = new RecentQueries();
@@ -299,6 +302,13 @@ public final class MasterServer implements AutoCloseable {
       case FindLiveJobs request ->
           Thread.startVirtualThread(() -> replyWithLiveJobs(request, context));
       default -> forwardToScheduler(message, context);
+    }
+  }
+
+  private void evictCachedFiles(List<String> locations) {
+    EvictFiles message = new EvictFiles(locations.stream().filter(BlobStores::isRemote).toList());
+    if (!message.locations().isEmpty()) {
+      workers.getLiveWorkers().forEach(worker -> worker.connection().send(Lane.CONTROL, message));
     }
   }
 

@@ -9,6 +9,7 @@ import io.crossdock.execution.operator.JoinInputCache;
 import io.crossdock.execution.scheduler.CpuScheduler;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.ClassUsage;
+import io.crossdock.protocol.EvictFiles;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.AdoptJob;
 import io.crossdock.protocol.MasterMessage.CancelTask;
@@ -148,6 +149,8 @@ public final class WorkerServer implements AutoCloseable {
     store.chooseCompression(config.masters());
     store.setOrphanListener(this::reportOrphanCopy);
     transport.registerHandler(MasterMessage.class, this::handleMessage);
+    transport.registerHandler(
+        EvictFiles.class, (message, _) -> diskCache.evictFiles(message.locations()));
     HeapGuard.addPool(memoryPool);
   }
 

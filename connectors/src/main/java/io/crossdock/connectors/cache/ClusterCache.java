@@ -50,6 +50,7 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
   private final ScanHistory history;
   private final PageFetcher fetcher;
   private final PageServer server;
+  private final DeletedFileEvictor evictor;
 
   /** The next query reads these files, so they do not wait behind {@link #backgroundCopies}. */
   private final CopyQueue queriedFileCopies;
@@ -78,7 +79,13 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
                     : IDLE_COPY_BYTES_PER_CORE_SECOND);
     queriedFileCopies = new CopyQueue(disk, fetcher, copyRate);
     backgroundCopies = new CopyQueue(disk, fetcher, copyRate);
+    evictor = new DeletedFileEvictor(disk, blobStore);
     transport.registerHandler(CacheMessage.class, this::handleMessage);
+  }
+
+  /** Removes the files at or below {@code locations} from the local disk. Never blocks. */
+  public void evictFiles(List<String> locations) {
+    locations.forEach(disk::evictLocation);
   }
 
   public void setMembers(CacheMembers members) {
@@ -257,5 +264,6 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
   public void close() {
     queriedFileCopies.close();
     backgroundCopies.close();
+    evictor.close();
   }
 }

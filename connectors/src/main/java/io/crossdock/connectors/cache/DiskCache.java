@@ -3,6 +3,8 @@ package io.crossdock.connectors.cache;
 import static io.crossdock.connectors.cache.ExtentFile.EXTENT_BYTES;
 import static io.crossdock.connectors.cache.ExtentFile.PAGE_COUNT;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.crossdock.connectors.cache.ExtentFile.ExtentKey;
@@ -21,11 +23,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -63,12 +69,19 @@ final class DiskCache {
 
   /** The fields are guarded by the cache. */
   private static final class Extent {
+    final String location;
+
+    /** Unique, and starts with the location and a slash. */
+    final String sortKey;
+
     final ExtentFile file;
     final RoaringBitmap pages;
     long unsyncedBytes;
     long lastUseNanos = System.nanoTime() - ACTIVE_PERIOD.toNanos();
 
-    Extent(ExtentFile file, RoaringBitmap pages) {
+    Extent(String location, ExtentFile file, RoaringBitmap pages) {
+      this.location = location;
+      sortKey = location + "/" + file.path().getFileName();
       this.file = file;
       this.pages = pages;
     }
@@ -83,15 +96,18 @@ final class DiskCache {
    */
   private static final class Segment {
     final SequencedMap<ExtentKey, Extent> extents = new LinkedHashMap<>();
+    final NavigableMap<String, Extent> extentsBySortKey = new TreeMap<>();
     long sizeBytes;
 
     void addExtent(Extent extent) {
       extents.put(extent.file.key(), extent);
+      extentsBySortKey.put(extent.sortKey, extent);
       sizeBytes += extent.getWeightBytes();
     }
 
     boolean removeExtent(Extent extent) {
       boolean isRemoved = extents.remove(extent.file.key(), extent);
+      extentsBySortKey.remove(extent.sortKey);
       sizeBytes -= isRemoved ? extent.getWeightBytes() : 0;
       return isRemoved;
     }
@@ -108,6 +124,11 @@ final class DiskCache {
   private final IoScheduler ioScheduler;
   private final Segment probationary = new Segment();
   private final Segment protectedSegment = new Segment();
+
+  /** A fetch or a copy that started before a deletion must not store its pages after it. */
+  private final Cache<String, Boolean> deletedLocations =
+      CacheBuilder.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofMinutes(5)).build();
+
   private final Queue<ByteBuffer> freeBuffers = new ConcurrentLinkedQueue<>();
   private final AtomicLong syncingBytes = new AtomicLong();
   private volatile long writeRetryNanos = System.nanoTime();
@@ -138,11 +159,11 @@ final class DiskCache {
   }
 
   private synchronized boolean addLoadedExtent(ExtentFile file, ExtentFile.Header header) {
-    if (findExtent(file.key()) != null) {
+    if (header.location().isEmpty() || findExtent(file.key()) != null) {
       return false;
     }
     (header.isProtected() ? protectedSegment : probationary)
-        .addExtent(new Extent(file, header.pages()));
+        .addExtent(new Extent(header.location(), file, header.pages()));
     evictExtents();
     return true;
   }
@@ -251,9 +272,11 @@ final class DiskCache {
     for (int done = 0; done < length && canAdmit(0); ) {
       int start = (int) ((position + done) % EXTENT_BYTES);
       int count = Math.min(length - done, EXTENT_BYTES - start);
-      Extent extent = openExtent(new ExtentKey(blobHash, (int) ((position + done) / EXTENT_BYTES)));
+      Extent extent =
+          openExtent(
+              blob.location(), new ExtentKey(blobHash, (int) ((position + done) / EXTENT_BYTES)));
       try {
-        extent.file.writePages(start, source, offset + done, count);
+        extent.file.writePages(blob.location(), start, source, offset + done, count);
         syncExtent(extent.file, addPages(extent, position + done, count));
       } catch (IOException failure) {
         writeRetryNanos = System.nanoTime() + WRITE_RETRY_DELAY.toNanos();
@@ -264,11 +287,13 @@ final class DiskCache {
     }
   }
 
-  private synchronized Extent openExtent(ExtentKey key) {
+  private synchronized Extent openExtent(String location, ExtentKey key) {
     Extent extent = findExtent(key);
     if (extent == null) {
-      extent = new Extent(ExtentFile.create(directory, key), new RoaringBitmap());
-      probationary.addExtent(extent);
+      extent = new Extent(location, ExtentFile.create(directory, key), new RoaringBitmap());
+      if (!isRecentlyDeleted(location)) {
+        probationary.addExtent(extent);
+      }
     }
     return extent;
   }
@@ -320,6 +345,38 @@ final class DiskCache {
     while (probationary.sizeBytes + protectedSegment.sizeBytes > capacityBytes) {
       deleteFile(probationary.removeOldest().file.path());
     }
+  }
+
+  /** Evicts the deleted object at {@code location}, or all objects below it. Never blocks. */
+  synchronized void evictLocation(String location) {
+    deletedLocations.put(location, true);
+    for (Segment segment : List.of(probationary, protectedSegment)) {
+      for (Extent extent :
+          List.copyOf(
+              segment
+                  .extentsBySortKey
+                  .subMap(location + "/", location + (char) ('/' + 1))
+                  .values())) {
+        segment.removeExtent(extent);
+        deleteFile(extent.file.path());
+      }
+    }
+  }
+
+  private boolean isRecentlyDeleted(String location) {
+    for (int end = location.length(); end > 0; end = location.lastIndexOf('/', end - 1)) {
+      if (deletedLocations.getIfPresent(location.substring(0, end)) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  synchronized Set<String> listLocations() {
+    return Stream.of(probationary, protectedSegment)
+        .flatMap(segment -> segment.extents.values().stream())
+        .map(extent -> extent.location)
+        .collect(Collectors.toSet());
   }
 
   private synchronized @Nullable Extent findExtent(ExtentKey key) {

@@ -1,6 +1,7 @@
 package io.crossdock.connectors.cache;
 
 import static io.crossdock.connectors.cache.Pages.PAGE_BYTES;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
 import io.crossdock.storage.LocalFiles;
@@ -11,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
@@ -22,22 +24,33 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * A sparse file with the cached pages of one aligned range of an object. Thread-safe.
  *
- * <p>The header has a checksum for each page, or 0 if the page is missing, and then the protection
- * flag. A checksum also covers the identity of the object and the index of the page, and each read
- * verifies it. Writes therefore need no order and no sync to be safe after a power loss.
+ * <p>The header has a checksum for each page, or 0 if the page is missing, then the protection
+ * flag, and the location of the object. A checksum also covers the identity of the object and the
+ * index of the page, and each read verifies it. Writes therefore need no order and no sync to be
+ * safe after a power loss.
  */
 record ExtentFile(ExtentKey key, Path path) {
   /** Identifies an extent by the hash of its object's identity, and its index in that object. */
   record ExtentKey(HashCode blobHash, int index) {}
 
-  /** What the header records: the pages by their index in the object, and the protection flag. */
-  record Header(RoaringBitmap pages, boolean isProtected) {}
+  /**
+   * What the header records.
+   *
+   * @param pages by their index in the object
+   * @param location that of the object; empty in a file of an earlier release
+   */
+  record Header(RoaringBitmap pages, boolean isProtected, String location) {}
 
   static final int PAGE_COUNT = 512;
   static final int EXTENT_BYTES = PAGE_COUNT * PAGE_BYTES;
 
   private static final int FLAG_OFFSET = PAGE_COUNT * Integer.BYTES;
   private static final int HEADER_BYTES = 4096;
+  private static final int LOCATION_OFFSET = FLAG_OFFSET + 1;
+
+  /** About twice the maximum length of an S3 key. A shorter location is padded with NUL. */
+  private static final int LOCATION_BYTES = HEADER_BYTES - LOCATION_OFFSET;
+
   private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{64})-([0-9]{1,7})-[0-9a-f]+");
 
   /** The name is unique, so deleting an evicted file cannot affect a later one of the same key. */
@@ -59,7 +72,7 @@ record ExtentFile(ExtentKey key, Path path) {
   }
 
   Header readHeader() throws IOException {
-    ByteBuffer header = ByteBuffer.allocate(FLAG_OFFSET + 1);
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     try (FileChannel channel = FileChannel.open(path)) {
       fillBuffer(channel, 0, header);
     }
@@ -70,7 +83,8 @@ record ExtentFile(ExtentKey key, Path path) {
       }
     }
     pages.runOptimize();
-    return new Header(pages, header.get(FLAG_OFFSET) != 0);
+    String location = new String(header.array(), LOCATION_OFFSET, LOCATION_BYTES, UTF_8);
+    return new Header(pages, header.get(FLAG_OFFSET) != 0, location.replace("\0", ""));
   }
 
   void writeProtectionFlag() throws IOException {
@@ -80,7 +94,8 @@ record ExtentFile(ExtentKey key, Path path) {
   }
 
   /** Writes whole pages at {@code position} in the extent. An object's last page can be short. */
-  void writePages(int position, byte[] source, int offset, int length) throws IOException {
+  void writePages(String location, int position, byte[] source, int offset, int length)
+      throws IOException {
     ByteBuffer checksums = ByteBuffer.allocate(Math.ceilDiv(length, PAGE_BYTES) * Integer.BYTES);
     ByteBuffer pages = ByteBuffer.wrap(source).slice(offset, length);
     for (int start = 0; start < length; start += PAGE_BYTES) {
@@ -92,6 +107,8 @@ record ExtentFile(ExtentKey key, Path path) {
     }
     try (FileChannel channel =
         FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      byte[] locationBytes = Arrays.copyOf(location.getBytes(UTF_8), LOCATION_BYTES);
+      LocalFiles.writeFully(channel, LOCATION_OFFSET, locationBytes, 0, LOCATION_BYTES);
       LocalFiles.writeFully(channel, HEADER_BYTES + position, source, offset, length);
       LocalFiles.writeFully(
           channel, getChecksumOffset(position), checksums.array(), 0, checksums.capacity());

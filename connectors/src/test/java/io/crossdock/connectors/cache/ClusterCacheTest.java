@@ -11,6 +11,7 @@ import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
 import io.crossdock.rpc.TransportConfig;
+import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.CachePlacement;
@@ -28,8 +29,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -51,6 +55,7 @@ class ClusterCacheTest {
   private final byte[] contents = new byte[FILE_BYTES];
   private final Blob blob = createBlob("a");
   private final List<Node> nodes = new ArrayList<>();
+  private final Set<String> deletedLocations = ConcurrentHashMap.newKeySet();
   private final AtomicLong storeBytes = new AtomicLong();
   private final AtomicLong storeRequestCount = new AtomicLong();
   private volatile IoScheduler.IoAction beforeStoreRead = () -> {};
@@ -104,7 +109,11 @@ class ClusterCacheTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {BlobStore.class},
-                (_, _, _) -> new StoreReader());
+                (_, method, arguments) ->
+                    method.getName().equals("findInfo")
+                        ? Optional.of(new BlobInfo((String) arguments[0], FILE_BYTES, 0))
+                            .filter(info -> !deletedLocations.contains(info.location()))
+                        : new StoreReader());
     ClusterCache.Config config =
         new ClusterCache.Config(directory.resolve(name), CAPACITY_BYTES, 64);
     Node node =
@@ -230,6 +239,34 @@ class ClusterCacheTest {
         .join();
     scanFile(nodes, small, IoClass.QUERY);
     assertThat(storeRequestCount).hasValue(1);
+  }
+
+  @Test
+  void evictsOnlyTheDeletedFiles() throws Exception {
+    Node node = startNode("worker");
+    List<Blob> files =
+        Stream.of("a/1", "ab/1", "b/1", "b/10", "c/1")
+            .map(name -> new Blob("s3://bucket/" + name, 300_000, 0))
+            .toList();
+    files.forEach(file -> scanFile(nodes, file, IoClass.QUERY));
+    node.cache().evictFiles(List.of("s3://bucket/a", "s3://bucket/b/1"));
+    // A fetch can end after the eviction.
+    scanFile(nodes, files.getFirst(), IoClass.QUERY);
+    waitForExtentCount("worker", 3);
+
+    stopNode(node);
+    deletedLocations.add("s3://bucket/c/1");
+    Node restarted = startNode("worker");
+    waitForExtentCount("worker", 2);
+    assertThat(files)
+        .filteredOn(file -> restarted.cache().tryRead(file, 0, new byte[1], 0, 1))
+        .containsExactly(files.get(1), files.get(3));
+  }
+
+  private void waitForExtentCount(String nodeName, int expectedCount) throws Exception {
+    while (MoreFiles.listFiles(directory.resolve(nodeName)).size() > expectedCount) {
+      Thread.sleep(10);
+    }
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,7 @@ public final class GarbageCollector implements AutoCloseable {
   private final PeriodicTask task = new PeriodicTask();
   private final Map<Kind, ExecutorService> executors;
   private final Map<String, Deletion> deletions = new HashMap<>();
+  private volatile Consumer<List<String>> deletionListener = _ -> {};
   private long round;
 
   public GarbageCollector(
@@ -102,6 +104,11 @@ public final class GarbageCollector implements AutoCloseable {
     this.pinsByMaster = pinsByMaster;
     pinnedVersions = new PinnedVersions(tableStore);
     executors = Maps.toMap(EnumSet.allOf(Kind.class), _ -> executorFactory.get());
+  }
+
+  /** Sets the callback for the locations of deleted files and directories. */
+  public void setDeletionListener(Consumer<List<String>> listener) {
+    deletionListener = listener;
   }
 
   public void start() {
@@ -180,7 +187,10 @@ public final class GarbageCollector implements AutoCloseable {
     if (deletion.remainder == null && round >= deletion.nextRound) {
       deletion.pinnedVersions = deletion.pinnedVersions.stream().filter(Version::isPinned).toList();
       deletion.remainder =
-          startAttempt(new GarbageDeleter(blobStore, deletion.pinnedVersions), garbage, isLastPass);
+          startAttempt(
+              new GarbageDeleter(blobStore, deletion.pinnedVersions, deletionListener),
+              garbage,
+              isLastPass);
     }
     if (deletion.remainder == null || !deletion.remainder.isDone()) {
       return Optional.of(garbage);

@@ -12,12 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Deletes the files of a {@link Garbage} entry that none of {@code pinnedVersions} contains. */
-record GarbageDeleter(BlobStore blobStore, List<Version> pinnedVersions) {
+record GarbageDeleter(
+    BlobStore blobStore, List<Version> pinnedVersions, Consumer<List<String>> deletionListener) {
   private static final Logger LOGGER = LoggerFactory.getLogger(GarbageDeleter.class);
 
   /**
@@ -35,7 +37,7 @@ record GarbageDeleter(BlobStore blobStore, List<Version> pinnedVersions) {
     }
     Map<Boolean, List<String>> filesByPinned =
         garbage.files().stream().collect(Collectors.partitioningBy(this::isPinned));
-    blobStore.deleteAll(requireNonNull(filesByPinned.get(false)));
+    deleteFiles(requireNonNull(filesByPinned.get(false)));
     List<String> pinnedFiles = requireNonNull(filesByPinned.get(true));
     if (!pinnedFiles.isEmpty()) {
       return Optional.of(new Garbage(pinnedFiles, garbage.directories(), garbage.retainedFiles()));
@@ -43,6 +45,11 @@ record GarbageDeleter(BlobStore blobStore, List<Version> pinnedVersions) {
     deleteDirectories(garbage);
     garbage.directories().forEach(this::abortUploads);
     return Optional.empty();
+  }
+
+  private void deleteFiles(List<String> files) throws IOException {
+    blobStore.deleteAll(files);
+    deletionListener.accept(files);
   }
 
   /** The credentials may lack the permission to list uploads, so a failure is not retried. */
@@ -83,8 +90,9 @@ record GarbageDeleter(BlobStore blobStore, List<Version> pinnedVersions) {
     for (String directory : garbage.directories()) {
       if (retainedNames.isEmpty()) {
         blobStore.deleteDirectory(directory);
+        deletionListener.accept(List.of(directory));
       } else {
-        blobStore.deleteAll(
+        deleteFiles(
             blobStore.list(directory).stream()
                 .map(BlobInfo::location)
                 .filter(location -> !retainedNames.contains(PinnedVersions.getName(location)))
