@@ -2,6 +2,7 @@ package io.crossdock.catalog;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
@@ -21,10 +22,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -222,6 +226,29 @@ public final class TableStore implements ScanPlanner {
 
   BlobStore getBlobStore() {
     return blobStore;
+  }
+
+  /**
+   * Returns whether one of the table's own data files has a dropped column. Reads footers, because
+   * manifests need not have metrics for every column.
+   */
+  public boolean storesDroppedColumn(IcebergTable table) {
+    Set<Integer> droppedIds =
+        table.getMetadata().schemas().stream()
+            .flatMap(schema -> schema.columns().stream())
+            .map(NestedField::fieldId)
+            .filter(id -> table.getMetadata().schema().findField(id) == null)
+            .collect(Collectors.toSet());
+    return !droppedIds.isEmpty()
+        && ConcurrentCalls.mapLazily(
+                table
+                    .streamDataFiles()
+                    .filter(file -> file.location().startsWith(table.getRootDirectory()))
+                    .toList(),
+                file ->
+                    ParquetFooter.readFooter(blobStore, file.location(), file.fileSizeInBytes()))
+            .flatMap(footer -> footer.fields().stream())
+            .anyMatch(field -> droppedIds.contains(field.fieldId()));
   }
 
   private VersionWriter startVersion(String baseLocation) {

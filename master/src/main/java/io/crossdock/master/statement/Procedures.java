@@ -1,5 +1,7 @@
 package io.crossdock.master.statement;
 
+import static io.crossdock.sql.QualifiedName.quoteIdentifier;
+
 import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.ParquetFileSet;
 import io.crossdock.catalog.RestorePoint;
@@ -8,6 +10,8 @@ import io.crossdock.catalog.TableStore;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.ReplacedTables;
+import io.crossdock.master.stream.ViewErasure;
+import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
@@ -38,6 +42,33 @@ final class Procedures {
         .findFirst()
         .filter(_ -> Set.of(ROLLBACK, EXPIRY).contains(call.name().toString()))
         .map(SqlParser::parseName);
+  }
+
+  /**
+   * Returns the UPDATE that must precede {@code call}, if that expires all snapshots of a table
+   * whose files have the values of a dropped column.
+   */
+  static Optional<ParsedStatement> findRequiredRewrite(Statement.Call call, StatementScope scope) {
+    if (!call.name().toString().equals(EXPIRY) || call.arguments().size() != 1) {
+      return Optional.empty();
+    }
+    QualifiedName name = SqlParser.parseName(call.arguments().getFirst());
+    Relation relation =
+        Relations.getRelation(scope.transaction(), scope.resolveSchema(name), name.name());
+    if (relation.kind() != Relation.Kind.TABLE
+        || !scope
+            .services()
+            .context()
+            .tableStore()
+            .storesDroppedColumn(scope.loadTable(relation))) {
+      return Optional.empty();
+    }
+    String column = quoteIdentifier(scope.loadTable(relation).getColumns().getFirst().name());
+    String schemaPrefix = name.schema() == null ? "" : quoteIdentifier(name.schema()) + ".";
+    String sql =
+        "UPDATE %s%s SET %s = %s"
+            .formatted(schemaPrefix, quoteIdentifier(name.name()), column, column);
+    return Optional.of(SqlParser.parseStatements(sql).getFirst());
   }
 
   static void stageCall(Statement.Call call, StatementScope scope, SqlTransaction transaction) {
@@ -157,6 +188,9 @@ final class Procedures {
         }
       }
       commit.applyTo(view, table);
+      if (cutoff.equals(Instant.MAX)) {
+        ViewErasure.stageRewrite(view, table.id());
+      }
     });
   }
 

@@ -146,6 +146,10 @@ public final class StatementExecutor {
           when JobStatements.tryCancelSessionJob(cancel.name(), scope) ->
           MaterializedResult.ofCommand("CANCEL JOB");
       default -> {
+        if (parsed.statement() instanceof Statement.Call call) {
+          Procedures.findRequiredRewrite(call, scope)
+              .ifPresent(rewrite -> executeWrite(rewrite, List.of(), scope, cancellation));
+        }
         // A staged change resolves its names again after a conflict, so it is authorized again.
         transaction.stageChange(view ->
             StatementAuthorizer.authorizeStatement(

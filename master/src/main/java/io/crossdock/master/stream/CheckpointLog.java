@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -156,7 +157,12 @@ final class CheckpointLog {
       // This snapshot is later than every event of the checkpoint, so none that follows a
       // revocation is committed.
       DependencyChecks.checkOutputs(transaction.getSnapshot(), outputs);
-      swapTables(transaction, updates, compaction, preparations);
+      swapTables(
+          transaction,
+          updates,
+          compaction,
+          ViewErasure.findRewrittenTables(transaction.getSnapshot(), checkpoint),
+          preparations);
       if (compaction != null
           && !requireNonNull(preparations.get(compaction.tableId())).includesCompaction()) {
         Garbage.addDirectory(transaction, compaction.directory());
@@ -228,6 +234,7 @@ final class CheckpointLog {
       MetadataTransaction transaction,
       Map<String, TableUpdate> updates,
       @Nullable Compaction compaction,
+      Set<String> erasedTableIds,
       Map<String, Preparation> preparations) {
     List<Relation> relations = new ArrayList<>();
     Map<CompletableFuture<?>, String> outputIdsByPreparation = new LinkedHashMap<>();
@@ -252,10 +259,12 @@ final class CheckpointLog {
             commitCounts.getOrDefault(tableId, 0) % EXPIRY_COMMIT_INTERVAL == 0;
         outputIdsByPreparation.put(
             CompletableFuture.runAsync(
-                () ->
-                    preparations.put(
-                        tableId,
-                        prepareTable(baseLocation, update.changes(), compacted, expiresSnapshots)),
+                () -> {
+                  Preparation prepared =
+                      prepareTable(baseLocation, update.changes(), compacted, expiresSnapshots);
+                  preparations.put(
+                      tableId, erasedTableIds.contains(tableId) ? addErasure(prepared) : prepared);
+                },
                 executor),
             update.outputId());
       }
@@ -292,6 +301,13 @@ final class CheckpointLog {
             ? new PreparedCommit(baseLocation, List.of())
             : tables.prepareCommit(baseLocation, changes, expiresSnapshots),
         false);
+  }
+
+  private Preparation addErasure(Preparation prepared) {
+    return new Preparation(
+        prepared.baseLocation(),
+        tables.prepareErasure(prepared.commit()),
+        prepared.includesCompaction());
   }
 
   private static void writeOffsets(MetadataTransaction transaction, PendingCheckpoint checkpoint) {

@@ -2,6 +2,7 @@ package io.crossdock.master.stream;
 
 import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.TableChange;
+import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.SnapshotPins;
@@ -15,12 +16,14 @@ import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The table operations of coordinators, on Iceberg tables. */
@@ -79,6 +82,18 @@ final class IcebergStreamTables implements StreamTables {
             toTableChange(compacted),
             RETAINED_SNAPSHOT_COUNT);
     return new PreparedCommit(expiry.metadataLocation(), expiry.unreferencedFiles());
+  }
+
+  @Override
+  public PreparedCommit prepareErasure(PreparedCommit commit) {
+    TableStore.PreparedVersion expiry =
+        store.prepareEdit(
+            commit.metadataLocation(), new TableEdit.ExpireSnapshots(Instant.MAX), true);
+    return new PreparedCommit(
+        expiry.metadataLocation(),
+        Stream.concat(commit.unreferencedFiles().stream(), expiry.unreferencedFiles().stream())
+            .distinct()
+            .toList());
   }
 
   private TableChange toTableChange(FileChanges changes) {

@@ -23,6 +23,9 @@ interface StreamTables {
   /** Prepares one commit of {@code changes} and {@code compacted}, and expires snapshots. */
   PreparedCommit prepareCompaction(String baseLocation, FileChanges changes, FileChanges compacted);
 
+  /** Extends {@code commit} by the expiry of all earlier snapshots and their bounds. */
+  PreparedCommit prepareErasure(PreparedCommit commit);
+
   /**
    * Returns the small files that the output has appended, as lists that should each become one
    * file.

@@ -73,6 +73,11 @@ final class SimulatedTables implements StreamTables {
     return prepareCommit(baseLocation, changes.combineWith(compacted), true);
   }
 
+  @Override
+  public PreparedCommit prepareErasure(PreparedCommit commit) {
+    return commit;
+  }
+
   /** Retains no old snapshot, which is the earliest that a removed file can be deleted. */
   PreparedCommit prepareSnapshot(String baseLocation, FileChanges changes) {
     Set<String> paths = new TreeSet<>(listFiles(baseLocation));
