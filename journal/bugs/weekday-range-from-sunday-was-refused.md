@@ -6,6 +6,7 @@
 
 **Cause.** The Unix parser of cron-utils reads `SUN` as 7.
 
-**Fix.** `CronSchedule` passes 0 for a `SUN` that starts a range.
+**Fix.** `CronSchedule` passes 0 for a `SUN` that starts a range to another day. The first fix did so for every range, which made `SUN-SUN` and `SUN-7` due daily;
+an independent model-run test of the fix found that.
 
 **Test.** `DurableJobTest.weekdayRangeCanIncludeSunday`.

@@ -32,9 +32,9 @@ public record CronSchedule(String expression, String timeZone) {
    */
   public Instant getNextDueTime(Instant time) {
     try {
-      // The parser reads SUN as 7, which cannot start a range.
+      // The parser reads SUN as 7, which cannot start a range that ends on another day.
       ExecutionTime times =
-          ExecutionTime.forCron(PARSER.parse(expression.replaceAll("(?i)SUN-", "0-")));
+          ExecutionTime.forCron(PARSER.parse(expression.replaceAll("(?i)SUN-(?!SUN|7)", "0-")));
       return findNextDueTime(times, time, TimeZones.parseZone(timeZone).getRules());
     } catch (IllegalArgumentException | DateTimeException e) {
       throw new QueryException(

@@ -71,6 +71,8 @@ class DurableJobTest {
         "SUN-THU | 3 4 5 6 7",
         "sun-sat | 2 3 4 5 6",
         "FRI-SUN | 2 3 8 9 10",
+        "SUN-SUN | 3 10 17 24 31",
+        "sun-7 | 3 10 17 24 31",
         "WED,Sun-1 | 3 4 6 10 11"
       })
   void weekdayRangeCanIncludeSunday(String weekdays, String expectedDays) {
