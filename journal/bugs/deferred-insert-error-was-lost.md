@@ -10,6 +10,8 @@ driver sends by itself. psqlODBC ignored its error and the tag `ROLLBACK` of the
 
 **Fix.** A failed write of buffered rows ends the whole transaction, and `ROLLBACK TO` and `COMMIT` raise its error again. Exempting the drivers' statements from the
 write would not help, since a savepoint must separate the rows. A number that the table cannot store is now reported by its own statement. The cost is that a
-savepoint cannot recover from a deferred error.
+savepoint cannot recover from a deferred error. The first fix still deferred an out-of-range partition value, so a savepoint no longer recovered from it;
+an independent model-run test of the fix found that. The statement now computes its partition values too.
 
-**Test.** `TransactionConflictTest.failedWriteOfAcknowledgedRowsFailsTheCommit` and `bufferedInsertReportsANumberThatTheTableCannotStore`.
+**Test.** `TransactionConflictTest.failedWriteOfAcknowledgedRowsFailsTheCommit`, `bufferedInsertReportsANumberThatTheTableCannotStore` and
+`savepointRecoversFromABufferedInsertWithAnInvalidPartitionValue`.

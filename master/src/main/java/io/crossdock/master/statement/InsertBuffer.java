@@ -4,13 +4,16 @@ import io.crossdock.master.catalog.Relation;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.table.PartitionTransforms;
 import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
@@ -37,6 +40,9 @@ final class InsertBuffer {
   private final List<TableColumn> columns;
   private final RowBuffer rows;
 
+  /** Only for validating partition values; the write has a target of its own. */
+  private final WriteTarget validationTarget;
+
   InsertBuffer(ParsedStatement firstStatement, PlannedQuery firstQuery, StatementScope scope) {
     this.firstStatement = firstStatement;
     this.firstQuery = firstQuery;
@@ -44,6 +50,7 @@ final class InsertBuffer {
     tableId = table.id();
     columns = scope.loadTable(table).getColumns();
     rows = new RowBuffer(getRowTypes(firstQuery));
+    validationTarget = scope.loadTable(table).createWriteTarget("");
   }
 
   ParsedStatement getFirstStatement() {
@@ -66,9 +73,12 @@ final class InsertBuffer {
     }
     RowBuffer statementRows = new RowBuffer(getRowTypes(query));
     newRows.forEach(statementRows::appendValues);
-    // Throws 22003 for this statement, instead of for the write of the whole buffer.
-    StoredNumerics.convertBatch(statementRows.getBatch());
-    rows.appendBatch(statementRows.getBatch());
+    RowBatch batch = statementRows.getBatch();
+    // A value that the table cannot store fails this statement, not the write of the whole buffer.
+    StoredNumerics.convertBatch(batch);
+    PartitionTransforms.applyTransforms(
+        validationTarget, batch, PartitionTransforms.createPartitionColumns(validationTarget));
+    rows.appendBatch(batch);
     return true;
   }
 

@@ -255,6 +255,21 @@ class TransactionConflictTest {
                 assertThat(error.getSqlState()).isEqualTo(SqlState.NUMERIC_VALUE_OUT_OF_RANGE));
   }
 
+  @Test
+  void savepointRecoversFromABufferedInsertWithAnInvalidPartitionValue() {
+    runSql(
+        session,
+        "CREATE TABLE t (price numeric, id int) WITH (partitioning = 'truncate(id, 10), price')");
+    runSql(session, "BEGIN");
+    String insert = "INSERT INTO t (id, price) VALUES ($1, 1.5)";
+    bufferInsert(insert, 1);
+    runSql(session, "SAVEPOINT s");
+    assertThatThrownBy(() -> bufferInsert(insert, Integer.MIN_VALUE))
+        .hasMessageContaining("truncate(-2147483648, 10) is out of range");
+    runSql(session, "ROLLBACK TO s; COMMIT");
+    assertRows("1.5,1");
+  }
+
   /**
    * Drivers send these statements by themselves, and ignore their errors or return to a savepoint.
    */
