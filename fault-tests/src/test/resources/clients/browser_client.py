@@ -126,10 +126,11 @@ def check_other_role() -> None:
     connection.execute(f"CREATE JOB foreign_job AS CREATE TABLE confidential AS {ENDLESS_QUERY}")
     try:
         open_page("visitor", "secret")
-        wait_for_text("#jobs tr", "foreign_job", " running")
+        wait_for_text("#jobs tr", "foreign_job", "\trunning\t")
         expand_job("foreign_job")
         wait_for_text(".details", "<insufficient privilege>", "No stages")
         assert "confidential" not in browser.page_source
+        assert not any(" running" in text for text in get_texts("#jobs tr:has(> .statement button)")), "the task count is visible"
         assert not any("null" in text for text in get_texts("#jobs tr"))
         assert not get_texts(".cancel")
     finally:
