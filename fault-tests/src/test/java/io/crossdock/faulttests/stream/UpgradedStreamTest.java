@@ -85,6 +85,11 @@ class UpgradedStreamTest {
     return query.replace("any_value(", "min(");
   }
 
+  /** Stored plans ignore a text key into an array, like an empty path. A new query fails. */
+  private static String removeInvalidPath(String query) {
+    return query.replaceAll("\"(#-|jsonb_set)\"\\(\\(raw -> 'ab'\\), labels", "$0[1:0]");
+  }
+
   private static List<String> findPrunedUuids(StreamFixture fixture) throws Exception {
     return IcebergPruning.findPrunedUuids(
         fixture
@@ -132,7 +137,7 @@ class UpgradedStreamTest {
     for (List<String> view : views) {
       fixture.assertRows("SELECT reason FROM %s_errors".formatted(view.get(0)));
       List<String> calls = ("key\n" + view.get(2)).lines().toList();
-      findDifferences(fixture, view.get(0), queryRewriter.apply(view.get(1)))
+      findDifferences(fixture, view.get(0), queryRewriter.apply(removeInvalidPath(view.get(1))))
           .forEach((column, difference) -> {
             if (callFilter.test(calls.get(column))) {
               differences.add(

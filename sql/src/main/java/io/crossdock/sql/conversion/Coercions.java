@@ -216,7 +216,9 @@ final class Coercions {
     arguments = charPadding.padArguments(name, arguments);
     ResolvedFunction function = FunctionRegistry.resolveFunction(name, arguments);
     return new Expression.Call(
-        name, convertTypes(arguments, function.argumentTypes()), function.resultType());
+        FunctionRegistry.getPlannedName(name),
+        convertTypes(arguments, function.argumentTypes()),
+        function.resultType());
   }
 
   List<Expression> convertTypes(List<Expression> expressions, List<DataType> types) {

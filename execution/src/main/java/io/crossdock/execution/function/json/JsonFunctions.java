@@ -111,13 +111,21 @@ public final class JsonFunctions {
             "jsonb_set",
             "Replaces the value at a path. A missing last step is added unless the fourth argument is false.")
         .addRowFunction(
-            "anyjson, text[], anyjson, boolean? -> jsonb",
-            row ->
-                editDocument(
-                    row, row.getJson(2).normalize(), row.getCount() == 3 || row.getBoolean(3)));
+            "anyjson, text[], anyjson, boolean? -> jsonb", row -> editDocument(row, false));
     table
         .define("#-", "Removes the value at a path.")
-        .addRowFunction("anyjson, text[] -> jsonb", row -> editDocument(row, null, false));
+        .addRowFunction("anyjson, text[] -> jsonb", row -> editDocument(row, false));
+    table
+        .define(
+            "checked_jsonb_set",
+            "Internal: `jsonb_set` with PostgreSQL's errors for an invalid path, which stored plans of earlier releases lack.")
+        .supersedeFunction("jsonb_set")
+        .addRowFunction(
+            "anyjson, text[], anyjson, boolean? -> jsonb", row -> editDocument(row, true));
+    table
+        .define("checked_jsonb_delete_path", "Internal: the same for `#-`.")
+        .supersedeFunction("#-")
+        .addRowFunction("anyjson, text[] -> jsonb", row -> editDocument(row, true));
     table
         .define("jsonb_pretty", "Indented text.")
         .addRowFunction(
@@ -396,7 +404,7 @@ public final class JsonFunctions {
           "cannot delete from a JSON %s by index".formatted(array.getTypeName()));
     }
     return replacePath(
-        array, List.of(ScalarValue.ofText(Long.toString(row.getLong(1)))), null, false);
+        array, List.of(ScalarValue.ofText(Long.toString(row.getLong(1)))), null, false, false);
   }
 
   private static String removeKeys(JsonValue value, List<String> keys) {
@@ -416,9 +424,18 @@ public final class JsonFunctions {
   }
 
   /** Applies {@link #replacePath} to the document and the path in the first two arguments. */
-  private static String editDocument(
-      Arguments row, @Nullable String replacement, boolean addsMissing) {
+  private static String editDocument(Arguments row, boolean checksPath) {
+    String replacement = row.getCount() == 2 ? null : row.getJson(2).normalize();
+    boolean addsMissing = row.getCount() == 3 || (row.getCount() == 4 && row.getBoolean(3));
     JsonValue document = readJson(row);
+    if (!checksPath) {
+      return replacePath(
+          document,
+          readKeys(row).<ScalarValue>map(ScalarValue::ofText).toList(),
+          replacement,
+          addsMissing,
+          false);
+    }
     if (!document.isArray() && !document.isObject()) {
       throw createInvalidArgument(
           "cannot %s path in scalar".formatted(replacement == null ? "delete" : "set"));
@@ -426,19 +443,23 @@ public final class JsonFunctions {
     return !addsMissing
             && (document.isArray() ? document.getElements() : document.getMembers()).isEmpty()
         ? document.normalize()
-        : replacePath(document, row.getElements(1), replacement, addsMissing);
+        : replacePath(document, row.getElements(1), replacement, addsMissing, true);
   }
 
   /** Replaces the value at {@code path}, or removes it if {@code replacement} is null. */
   private static String replacePath(
-      JsonValue value, List<ScalarValue> path, @Nullable String replacement, boolean addsMissing) {
+      JsonValue value,
+      List<ScalarValue> path,
+      @Nullable String replacement,
+      boolean addsMissing,
+      boolean checksPath) {
     if (path.isEmpty()) {
       return value.normalize();
     } else if (path.getFirst().isNull()) {
       throw new QueryException(SqlState.NULL_VALUE_NOT_ALLOWED, "path element is null");
     }
     String step = path.getFirst().toString();
-    if (value.isArray() && !isIndex(step)) {
+    if (value.isArray() && !isIndex(step) && (checksPath || (addsMissing && path.size() == 1))) {
       throw new QueryException(
           SqlState.INVALID_TEXT_REPRESENTATION,
           "path element \"%s\" is not an integer".formatted(step));
@@ -451,7 +472,8 @@ public final class JsonFunctions {
     String newChild =
         child == null || path.size() == 1
             ? replacement
-            : replacePath(child, path.subList(1, path.size()), replacement, addsMissing);
+            : replacePath(
+                child, path.subList(1, path.size()), replacement, addsMissing, checksPath);
     if (value.isObject()) {
       Map<String, String> members = value.normalizeMembers();
       members.compute(step, (_, _) -> newChild);
