@@ -47,7 +47,7 @@ final class S3BlobStore implements BlobStore {
   private final Semaphore deletionPermits = new Semaphore(MAX_CONCURRENT_DELETIONS, true);
 
   S3BlobStore(S3Config config) {
-    requests = new S3Requests(config);
+    requests = new S3Requests(config, S3Requests.THROTTLING_TIMEOUT);
   }
 
   @Override

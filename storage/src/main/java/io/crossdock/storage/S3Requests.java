@@ -15,8 +15,8 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
- * Admits idempotent S3 requests by priority, and repeats them after transient failures. A throttled
- * request is repeated until its operation is cancelled. Thread-safe; every method blocks.
+ * Admits idempotent S3 requests by priority, and repeats them after transient failures.
+ * Thread-safe; every method blocks.
  */
 final class S3Requests implements AutoCloseable {
   /** One request, including the reading of its response body. */
@@ -34,6 +34,9 @@ final class S3Requests implements AutoCloseable {
   /** The limit for a request that keeps failing while the store answers others. */
   private static final Duration FAILURE_TIMEOUT = Duration.ofMinutes(2);
 
+  /** The limit for a request that the store keeps throttling. */
+  static final Duration THROTTLING_TIMEOUT = Duration.ofMinutes(10);
+
   private static final long MIN_BACKOFF_MILLIS = 50;
   private static final int MAX_BACKOFF_DOUBLINGS = 6;
 
@@ -46,9 +49,11 @@ final class S3Requests implements AutoCloseable {
   private final RequestAdmission reads = new RequestAdmission("read", Duration.ofMillis(100));
   private final RequestAdmission writes = new RequestAdmission("write", Duration.ofMillis(400));
   private final S3Endpoints endpoints;
+  private final Duration throttlingTimeout;
   private volatile long lastReplyNanos = System.nanoTime();
 
-  S3Requests(S3Config config) {
+  S3Requests(S3Config config, Duration throttlingTimeout) {
+    this.throttlingTimeout = throttlingTimeout;
     endpoints = new S3Endpoints(config);
   }
 
@@ -97,6 +102,7 @@ final class S3Requests implements AutoCloseable {
       throws IOException {
     try (permit) {
       long startNanos = System.nanoTime();
+      long deadlineNanos = startNanos + throttlingTimeout.toNanos();
       for (int attempt = 1; ; attempt++) {
         try {
           T reply = sendOnce(request);
@@ -116,7 +122,8 @@ final class S3Requests implements AutoCloseable {
           }
           if (!(isThrottling(failure) || isTransient(failure))
               || permit.isCancelled()
-              || hasTimedOut(startNanos)) {
+              || hasTimedOut(startNanos)
+              || System.nanoTime() - deadlineNanos > 0) {
             throw new IOException(
                 "S3 request for %s failed after %d attempts: %s"
                     .formatted(location, attempt, failure.getMessage()),

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 @Timeout(60)
 class S3BlobStoreTest {
@@ -233,6 +235,22 @@ class S3BlobStoreTest {
       upload.join();
     }
     assertThat(server.objects.get("large")).hasSize(12 << 20);
+  }
+
+  @Test
+  void throttledRequestFailsAfterItsTimeout() {
+    server.throttledKeys.add("a");
+    S3Config config = new S3Config(List.of(server.getEndpoint()), "us-east-1", "key", "secret");
+    try (S3Requests requests = new S3Requests(config, Duration.ofMillis(200))) {
+      assertThatThrownBy(() ->
+              requests.sendRead(
+                  "s3://bucket/a",
+                  client -> client.getObjectAsBytes(request -> request.bucket("bucket").key("a"))))
+          .isInstanceOf(IOException.class)
+          .cause()
+          .isInstanceOfSatisfying(
+              S3Exception.class, reply -> assertThat(reply.isThrottlingException()).isTrue());
+    }
   }
 
   @Test
