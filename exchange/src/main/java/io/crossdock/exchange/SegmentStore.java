@@ -141,6 +141,7 @@ public final class SegmentStore implements AutoCloseable {
             .filter(
                 segment -> segment.isReplicaFrom(lostWorker) && isSelected.test(segment.getId()))
             .toList();
+    orphans.forEach(StoredSegment::markSenderLost);
     Runnable copy =
         () ->
             orphans.stream()
@@ -181,6 +182,7 @@ public final class SegmentStore implements AutoCloseable {
    */
   public CompletableFuture<Void> flushReplicas() {
     replicator.disablePacing();
+    adoptOrphans();
     List<CompletableFuture<?>> copies = new ArrayList<>();
     for (StoredSegment segment : listReplicatedSegments()) {
       segment.startWriting();
@@ -191,6 +193,14 @@ public final class SegmentStore implements AutoCloseable {
               .exceptionally(_ -> null));
     }
     return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Ends the delay of {@link #replicateOrphans}, because this worker may have the last copy. */
+  private synchronized void adoptOrphans() {
+    segments.values().stream()
+        .flatMap(job -> job.values().stream())
+        .filter(StoredSegment::isSenderLost)
+        .forEach(StoredSegment::markOrphaned);
   }
 
   private synchronized List<StoredSegment> listReplicatedSegments() {

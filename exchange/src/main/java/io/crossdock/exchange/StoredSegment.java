@@ -66,6 +66,7 @@ final class StoredSegment extends SegmentContents {
   private volatile @Nullable NodeAddress replicaHolder;
 
   private volatile boolean isReplicaComplete;
+  private volatile boolean isSenderLost;
   private volatile boolean isOrphaned;
   private volatile long lastWriteNanos;
 
@@ -92,6 +93,14 @@ final class StoredSegment extends SegmentContents {
 
   boolean isReplicaFrom(NodeAddress worker) {
     return worker.equals(sender);
+  }
+
+  void markSenderLost() {
+    isSenderLost = true;
+  }
+
+  boolean isSenderLost() {
+    return isSenderLost;
   }
 
   /** Makes this worker responsible for a second copy of a replica whose sender is lost. */

@@ -320,6 +320,23 @@ class SegmentStoreTest {
   }
 
   @Test
+  void flushCopiesReplicaOfLostWriterBeforeItsDelay() throws Exception {
+    TestNode writer = startNode();
+    TestNode drainingPeer = startNode();
+    TestNode remainingPeer = startNode();
+    writer.store.setPeers(List.of(drainingPeer.getAddress()));
+    drainingPeer.store.setPeers(List.of(remainingPeer.getAddress()));
+    SegmentRef segment = writeSegment(writer, "a", 100, AWAITED);
+    writer.close();
+
+    drainingPeer.store.replicateOrphans(writer.getAddress(), _ -> true, Duration.ofHours(1));
+    drainingPeer.store.flushReplicas().join();
+    drainingPeer.close();
+    assertThat(readAll(remainingPeer, segment.withHolders(List.of(remainingPeer.getAddress()))))
+        .isEqualTo(getExpectedValues(100, 0, PARTITION_COUNT));
+  }
+
+  @Test
   void flushDoesNotResendCompleteReplica() throws IOException {
     TestNode writer = startNode();
     TestNode peer = startNode();
