@@ -31,6 +31,9 @@ public final class BatchSorter {
   /** A longer range is partitioned before it is sorted, so that no step takes long. */
   private static final int MAX_STEP_ROW_COUNT = 1 << 19;
 
+  /** The rows that one step sorts or merges by comparison, which is slower than by words. */
+  private static final int MAX_COMPARED_ROW_COUNT = 1 << 14;
+
   /** A stack, so that a step's own steps precede those that were pending before it. */
   private final Deque<Runnable> pendingSteps = new ArrayDeque<>();
 
@@ -272,7 +275,40 @@ public final class BatchSorter {
     return split;
   }
 
+  /**
+   * Merges the sorted rows in {@code words[leftStart, middle)} and {@code rows[rightStart, to)}
+   * into the range of {@link #rows} that ends at {@code to}.
+   */
+  private void mergeRanges(int leftStart, int middle, int rightStart, int to, int termIndex) {
+    int left = leftStart;
+    int right = rightStart;
+    for (int count = 0; left < middle && count < MAX_COMPARED_ROW_COUNT; count++) {
+      int target = left + (right - middle);
+      boolean isLeftFirst =
+          right == to
+              || order.compareRows(batch, (int) words[left], batch, rows[right], termIndex) <= 0;
+      rows[target] = isLeftFirst ? (int) words[left++] : rows[right++];
+    }
+    if (left < middle) {
+      int nextLeft = left;
+      int nextRight = right;
+      pendingSteps.push(() -> mergeRanges(nextLeft, middle, nextRight, to, termIndex));
+    }
+  }
+
   private void sortByComparison(int from, int to, int termIndex) {
+    if (to - from > MAX_COMPARED_ROW_COUNT) {
+      int middle = (from + to) >>> 1;
+      pendingSteps.push(() -> {
+        for (int i = from; i < middle; i++) {
+          words[i] = rows[i];
+        }
+        mergeRanges(from, middle, middle, to, termIndex);
+      });
+      pendingSteps.push(() -> sortByComparison(middle, to, termIndex));
+      pendingSteps.push(() -> sortByComparison(from, middle, termIndex));
+      return;
+    }
     if (to - from > INSERTION_SORT_LIMIT) {
       Integer[] boxedRows = Arrays.stream(rows, from, to).boxed().toArray(Integer[]::new);
       Arrays.sort(

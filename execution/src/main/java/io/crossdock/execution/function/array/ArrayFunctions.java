@@ -20,6 +20,7 @@ import io.crossdock.execution.function.kernel.KernelFactory;
 import io.crossdock.execution.function.kernel.NullPropagation;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.vector.ArrayVector;
+import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Intervals;
@@ -35,6 +36,7 @@ import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.StringJoiner;
@@ -44,6 +46,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Functions of arrays, maps and rows. Arrays start at index 1. */
 public final class ArrayFunctions {
+  private static final int MAX_LINEAR_SEARCH_LENGTH = 32;
+
   private static final int MAX_GENERATED_LENGTH = 4 << 20;
 
   private ArrayFunctions() {}
@@ -349,14 +353,28 @@ public final class ArrayFunctions {
 
   /** Counts the non-NULL elements of one array argument that occur in another. */
   private static long countContained(Arguments row, int needles, int haystack) {
-    return IntStream.range(row.getStart(needles), row.getEnd(needles))
-        .filter(i ->
-            !row.getElementVector(needles).isNull(i)
-                && IntStream.range(row.getStart(haystack), row.getEnd(haystack))
-                    .anyMatch(j ->
-                        ValueOrder.compareRows(
-                                row.getElementVector(needles), i, row.getElementVector(haystack), j)
-                            == 0))
+    ColumnVector values = row.getElementVector(needles);
+    ColumnVector candidates = row.getElementVector(haystack);
+    IntStream indexes =
+        IntStream.range(row.getStart(needles), row.getEnd(needles)).filter(i -> !values.isNull(i));
+    if (Math.min(row.getLength(needles), row.getLength(haystack)) <= MAX_LINEAR_SEARCH_LENGTH) {
+      return indexes
+          .filter(i ->
+              IntStream.range(row.getStart(haystack), row.getEnd(haystack))
+                  .anyMatch(j -> ValueOrder.compareRows(values, i, candidates, j) == 0))
+          .count();
+    }
+    Integer[] sorted =
+        IntStream.range(row.getStart(haystack), row.getEnd(haystack))
+            .boxed()
+            .toArray(Integer[]::new);
+    Arrays.sort(sorted, (i, j) -> ValueOrder.compareRows(candidates, i, candidates, j));
+    // The comparator's first argument is an element of the array, and its second is the key.
+    return indexes
+        .filter(index ->
+            Arrays.binarySearch(
+                    sorted, index, (j, i) -> ValueOrder.compareRows(candidates, j, values, i))
+                >= 0)
         .count();
   }
 

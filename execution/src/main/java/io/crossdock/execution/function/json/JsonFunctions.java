@@ -17,8 +17,10 @@ import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.JsonValue;
 import io.crossdock.vector.text.NumberText;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -371,17 +373,30 @@ public final class JsonFunctions {
             });
       }
       case "array" -> {
-        List<JsonValue> candidates = outer.getElements();
+        List<JsonValue> containers = new ArrayList<>();
+        Set<Object> scalarKeys = new HashSet<>();
+        for (JsonValue element : outer.getElements()) {
+          if (element.isArray() || element.isObject()) {
+            containers.add(element);
+          } else {
+            scalarKeys.add(createScalarKey(element));
+          }
+        }
         yield inner.getElements().stream()
             .allMatch(element ->
-                candidates.stream().anyMatch(candidate -> containsValue(candidate, element)));
+                (element.isArray() || element.isObject())
+                    ? containers.stream().anyMatch(container -> containsValue(container, element))
+                    : scalarKeys.contains(createScalarKey(element)));
       }
-      case "number" ->
-          NumberText.parseNumeric(outer.toString())
-                  .compareTo(NumberText.parseNumeric(inner.toString()))
-              == 0;
-      default -> outer.normalize().equals(inner.normalize());
+      default -> createScalarKey(outer).equals(createScalarKey(inner));
     };
+  }
+
+  /** Equal scalars, such as 1 and 1.0, have equal keys. */
+  private static Object createScalarKey(JsonValue scalar) {
+    return scalar.getTypeName().equals("number")
+        ? NumberText.parseNumeric(scalar.toString()).stripTrailingZeros()
+        : scalar.normalize();
   }
 
   private static String concatenate(JsonValue left, JsonValue right) {
