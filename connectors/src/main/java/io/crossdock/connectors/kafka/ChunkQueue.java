@@ -41,7 +41,7 @@ final class ChunkQueue {
 
   /** Returns the next chunk or null, and takes back the previous one. */
   synchronized @Nullable RecordChunk pollChunk() {
-    if (lentChunk != null) {
+    if (lentChunk != null && !lentChunk.isOversized()) {
       freeChunks.add(lentChunk);
     }
     lentChunk = filledChunks.poll();

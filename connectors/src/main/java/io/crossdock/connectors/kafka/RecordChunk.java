@@ -60,6 +60,11 @@ public final class RecordChunk {
     return lastTimestampMillis;
   }
 
+  /** Returns true if a large record has grown the buffer, which a reused chunk would retain. */
+  boolean isOversized() {
+    return payloads.getDataSize() > MAX_BYTES;
+  }
+
   void reset(int newPartitionId, long newEndOffset) {
     partitionId = newPartitionId;
     endOffset = newEndOffset;

@@ -27,11 +27,16 @@ import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The blocking side of a {@link TopicReader}: moves records from a consumer to the queue. */
 final class TopicFetcher implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicFetcher.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
   private static final long PROGRESS_REPORT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final int MIN_FETCH_BYTES = 128 << 10;
+  private static final int FETCH_SIZE_DIVISOR = 4;
 
   /** The consumer reports its metadata updates only to plug-ins, such as a deserializer. */
   private static final class MetadataObserver extends BoundedDeserializer
@@ -47,12 +52,15 @@ final class TopicFetcher implements AutoCloseable {
   private final String topic;
   private final TopicReader.Assignment assignment;
   private final ChunkQueue queue;
-  private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
+  private final SourceDefinition source;
   // The position after the last published chunk of each partition.
   private final Map<TopicPartition, LogPosition> positions = new HashMap<>();
   private final MetadataObserver metadataObserver = new MetadataObserver();
   private final BoundedDeserializer valueDeserializer = new BoundedDeserializer();
   private final TopicWatcher watcher;
+  private KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
+  private SlowFetchDetector slowFetchDetector = new SlowFetchDetector();
+  private int maxFetchBytes = KafkaSettings.MAX_FETCH_BYTES;
   private int knownPartitionCount;
   private long nextReportNanos = System.nanoTime();
 
@@ -65,13 +73,33 @@ final class TopicFetcher implements AutoCloseable {
     topic = KafkaSettings.getTopic(source);
     this.assignment = assignment;
     this.queue = queue;
-    consumer =
-        new KafkaConsumer<>(
-            KafkaSettings.createConsumerProperties(source), metadataObserver, valueDeserializer);
+    this.source = source;
+    consumer = createConsumer();
+  }
+
+  private KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
+    Map<String, Object> properties = KafkaSettings.createConsumerProperties(source);
+    properties.put("fetch.max.bytes", maxFetchBytes);
+    properties.put("metrics.sample.window.ms", SlowFetchDetector.CHECK_INTERVAL.toMillis());
+    return new KafkaConsumer<>(properties, metadataObserver, valueDeserializer);
+  }
+
+  /** A consumer's fetch size is fixed, so a new one continues after the published records. */
+  private void reduceFetchSize() {
+    maxFetchBytes /= FETCH_SIZE_DIVISOR;
+    LOG.warn(
+        "Fetches of topic {} time out, so their size is reduced to {} bytes", topic, maxFetchBytes);
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
+    consumer = createConsumer();
+    slowFetchDetector = new SlowFetchDetector();
+    knownPartitionCount = 0;
   }
 
   /** Assigns partitions that are new, and publishes what one poll returns. */
   void fetchRecords(int partitionCount) throws InterruptedException {
+    if (maxFetchBytes > MIN_FETCH_BYTES && slowFetchDetector.detectSlowFetch(consumer)) {
+      reduceFetchSize();
+    }
     assignPartitions(partitionCount);
     if (consumer.assignment().isEmpty()) {
       Thread.sleep(POLL_TIMEOUT);
@@ -127,8 +155,12 @@ final class TopicFetcher implements AutoCloseable {
       // A partition without a position was added later. Its log start may already be past unread
       // records.
       LogPosition start =
-          assignment.startPositions().getOrDefault(partition.partition(), new LogPosition(0, -1));
-      positions.put(partition, start);
+          positions.computeIfAbsent(
+              partition,
+              _ ->
+                  assignment
+                      .startPositions()
+                      .getOrDefault(partition.partition(), new LogPosition(0, -1)));
       Optional<Integer> epoch =
           start.leaderEpoch() < 0 ? Optional.empty() : Optional.of(start.leaderEpoch());
       consumer.seek(partition, new OffsetAndMetadata(start.nextOffset(), epoch, ""));

@@ -13,6 +13,7 @@ import java.util.TreeSet;
 /** Derives Kafka client settings from the options of a source. */
 public final class KafkaSettings {
   public static final String PROPERTY_PREFIX = "properties.";
+  public static final int MAX_FETCH_BYTES = 8 << 20;
 
   // Other client properties can load classes, read files or weaken the read guarantees.
   private static final Set<String> ALLOWED_PROPERTIES =
@@ -89,7 +90,7 @@ public final class KafkaSettings {
     // Large fetches keep the cost per record low; the wait bounds the added latency.
     properties.put("fetch.min.bytes", 1 << 20);
     properties.put("fetch.max.wait.ms", 100);
-    properties.put("fetch.max.bytes", 8 << 20);
+    properties.put("fetch.max.bytes", MAX_FETCH_BYTES);
     properties.put("receive.buffer.bytes", -1);
     return properties;
   }

@@ -34,7 +34,7 @@ final class SharedReader implements AutoCloseable {
 
   /**
    * The reader's queue, the consumer's records and its fetch buffers together, as a multiple of the
-   * largest chunk.
+   * largest of that many recent chunks.
    */
   private static final int BUFFERED_CHUNK_COUNT = 24;
 
@@ -65,6 +65,7 @@ final class SharedReader implements AutoCloseable {
   private final TopicReader reader;
   private final MemoryReservation memory;
   private final Map<Integer, Long> maxEventTimes = new HashMap<>();
+  private int smallerChunkCount;
 
   SharedReader(DeployedJob job, List<EventPipeline> pipelines) {
     StreamCommand.Deploy deploy = job.getDeploy();
@@ -159,7 +160,8 @@ final class SharedReader implements AutoCloseable {
       return List.of();
     }
     long bufferBytes = BUFFERED_CHUNK_COUNT * chunk.getPayloads().getRetainedBytes();
-    if (bufferBytes > memory.getSizeBytes()) {
+    smallerChunkCount = bufferBytes < memory.getSizeBytes() ? smallerChunkCount + 1 : 0;
+    if (bufferBytes > memory.getSizeBytes() || smallerChunkCount >= BUFFERED_CHUNK_COUNT) {
       memory.forceResize(bufferBytes);
     }
     return groups.stream().map(group -> decodeChunk(group, chunk)).toList();

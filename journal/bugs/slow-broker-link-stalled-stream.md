@@ -1,0 +1,14 @@
+# A source never read a backlog over a slow link
+
+**Who found it.** An independent model-run test of the dependencies at 39e6f95.
+
+**How it showed.** Behind a link of 1.25 MB/s, a view had no event of a 12 MB backlog after 60 s and 71 MB of replies.
+
+**Cause.** The consumer's request timeout of 5 s covers a whole reply of up to 8 MB, so it discarded and repeated the same fetch.
+
+**Fix.** If a broker keeps sending data while none of its fetches completes (`SlowFetchDetector`), the reader continues with a
+quarter of the fetch size, down to 128 KB. Each step takes 10 to 25 s, and the size returns when the job restarts. A longer
+timeout was rejected, because it delays the recovery from a frozen broker. A broker sends at least one record batch, which must
+still arrive within 5 s.
+
+**Test.** `SourceFaultTest.readsBacklogOverSlowLink`.
