@@ -45,9 +45,17 @@ public final class StreamManager implements StreamService {
   private static final Duration GROUP_OFFSET_INTERVAL = Duration.ofSeconds(2);
   private static final long SPLIT_OFFSET_COUNT = 1_000_000;
 
+  /** Together, the attempts of a statement outlast the replacement of a silent broker. */
+  private static final int KAFKA_ATTEMPT_COUNT = 3;
+
+  private static final Duration CLIENT_EVICTION_INTERVAL = Duration.ofSeconds(2);
+
   private final MasterContext context;
   private final StreamTables tables;
+  private final AdminClients adminClients;
   private final TopicInspector topics;
+  private final StreamSystemTables systemTables;
+  private final GroupOffsetPublisher publisher;
 
   private final Map<JobEpoch, BlockingQueue<Event>> eventQueues = new ConcurrentHashMap<>();
   private final Map<String, JobHistory> histories = new ConcurrentHashMap<>();
@@ -57,11 +65,16 @@ public final class StreamManager implements StreamService {
       command -> Thread.ofVirtual().name("stream-table-commit").start(command);
   private final long originNanos = System.nanoTime();
   private final PeriodicTask groupOffsetTask = new PeriodicTask();
+  private final PeriodicTask clientEvictionTask = new PeriodicTask();
   private volatile boolean closed;
 
   private StreamManager(MasterContext context) {
     this.context = context;
-    topics = new TopicInspector(new SecretCipher(context.config().nodeSecret()));
+    adminClients = new AdminClients(new SecretCipher(context.config().nodeSecret()));
+    topics = new TopicInspector(adminClients, KAFKA_ATTEMPT_COUNT);
+    TopicInspector periodicInspector = new TopicInspector(adminClients, 1);
+    systemTables = new StreamSystemTables(context.log(), periodicInspector, this::getOwnedJobs);
+    publisher = new GroupOffsetPublisher(periodicInspector);
     tables = new IcebergStreamTables(context.tableStore(), context.pins());
   }
 
@@ -75,12 +88,17 @@ public final class StreamManager implements StreamService {
                 manager.postEvent(report.job(), new CheckpointCoordinator.ReportReceived(report)));
     context.membership().addListener(manager.new WorkerListener());
     context.ownership().addListener(JobKind.STREAM, manager.new LeaseListener());
-    GroupOffsetPublisher publisher = new GroupOffsetPublisher(manager.topics);
+    manager.clientEvictionTask.start(
+        "kafka-client-eviction",
+        CLIENT_EVICTION_INTERVAL,
+        () ->
+            manager.adminClients.retainClients(
+                context.log().getLocalSnapshot().list(StreamCatalog.SOURCES).values()));
     manager.groupOffsetTask.start(
         "group-offsets",
         GROUP_OFFSET_INTERVAL,
         () ->
-            publisher.publishOffsets(
+            manager.publisher.publishOffsets(
                 context.log().getLocalSnapshot(), manager.getOwnedJobs().keySet()));
     return manager;
   }
@@ -117,12 +135,12 @@ public final class StreamManager implements StreamService {
 
   @Override
   public List<SourceProgress> listSourceProgress() {
-    return new StreamSystemTables(context.log(), topics, this::getOwnedJobs).listSourceProgress();
+    return systemTables.listSourceProgress();
   }
 
   @Override
   public List<SystemTable<?>> getSystemTables() {
-    return new StreamSystemTables(context.log(), topics, this::getOwnedJobs).getTables();
+    return systemTables.getTables();
   }
 
   @Override
@@ -130,7 +148,8 @@ public final class StreamManager implements StreamService {
     closed = true;
     eventQueues.values().forEach(queue -> queue.add(new CheckpointCoordinator.LeaseLost()));
     groupOffsetTask.close();
-    topics.close();
+    clientEvictionTask.close();
+    adminClients.close();
   }
 
   private Map<String, JobHistory> getOwnedJobs() {

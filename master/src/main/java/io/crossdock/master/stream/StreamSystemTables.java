@@ -12,7 +12,6 @@ import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.sql.QualifiedName;
-import io.crossdock.vector.QueryException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,14 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The rows that stream jobs contribute to system tables. */
 final class StreamSystemTables {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StreamSystemTables.class);
   private static final Duration END_OFFSET_TIMEOUT = Duration.ofSeconds(1);
 
   /** One row of {@code system.checkpoints}. */
@@ -70,6 +67,7 @@ final class StreamSystemTables {
 
   private final MetadataLog log;
   private final TopicInspector topics;
+  private final BacklogAges backlogAges = new BacklogAges();
   private final Supplier<Map<String, JobHistory>> ownedJobs;
 
   StreamSystemTables(
@@ -181,12 +179,13 @@ final class StreamSystemTables {
 
   private List<SourceOffsetRow> listOffsets() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
+    Map<String, Map<Integer, Long>> endOffsetsByJob = readAllEndOffsets(snapshot, _ -> true);
     List<SourceOffsetRow> rows = new ArrayList<>();
     snapshot
         .list(StreamCatalog.SOURCES)
         .forEach((jobId, source) -> {
           List<StreamOutput> outputs = StreamCatalog.listOutputs(snapshot, jobId);
-          Map<Integer, Long> endOffsets = outputs.isEmpty() ? Map.of() : readEndOffsets(source);
+          Map<Integer, Long> endOffsets = endOffsetsByJob.getOrDefault(jobId, Map.of());
           outputs.forEach(output ->
               addOffsetRows(snapshot, output, KafkaSettings.getTopic(source), endOffsets, rows));
         });
@@ -196,6 +195,8 @@ final class StreamSystemTables {
   /** See {@link StreamService#listSourceProgress}. */
   List<SourceProgress> listSourceProgress() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
+    Map<String, Map<Integer, Long>> endOffsetsByJob =
+        readAllEndOffsets(snapshot, StreamOutput::isRunning);
     List<SourceProgress> progress = new ArrayList<>();
     snapshot
         .list(StreamCatalog.SOURCES)
@@ -204,7 +205,7 @@ final class StreamSystemTables {
               StreamCatalog.listOutputs(snapshot, jobId).stream()
                   .filter(StreamOutput::isRunning)
                   .toList();
-          Map<Integer, Long> endOffsets = outputs.isEmpty() ? Map.of() : readEndOffsets(source);
+          Map<Integer, Long> endOffsets = endOffsetsByJob.getOrDefault(jobId, Map.of());
           if (endOffsets.isEmpty()) {
             return;
           }
@@ -214,6 +215,12 @@ final class StreamSystemTables {
                 .positions()
                 .forEach((partitionId, position) ->
                     committedOffsets.put(partitionId, position.nextOffset()));
+            endOffsets.forEach((partitionId, endOffset) -> {
+              long committedOffset = committedOffsets.getOrDefault(partitionId, 0L);
+              if (committedOffset < endOffset) {
+                backlogAges.recordBacklog(output.getId(), partitionId, committedOffset);
+              }
+            });
             progress.add(
                 new SourceProgress(
                     output.getId(),
@@ -225,7 +232,7 @@ final class StreamSystemTables {
     return progress;
   }
 
-  private static void addOffsetRows(
+  private void addOffsetRows(
       MetadataSnapshot snapshot,
       StreamOutput output,
       String topic,
@@ -252,7 +259,12 @@ final class StreamSystemTables {
         lagSeconds =
             position.nextOffset() >= endOffset
                 ? 0
-                : Math.max(0, System.currentTimeMillis() - position.timeMillis()) / 1000.0;
+                : Math.max(
+                        backlogAges
+                            .recordBacklog(output.getId(), partitionId, position.nextOffset())
+                            .toMillis(),
+                        System.currentTimeMillis() - position.timeMillis())
+                    / 1000.0;
       }
       rows.add(
           new SourceOffsetRow(
@@ -268,12 +280,14 @@ final class StreamSystemTables {
     });
   }
 
-  private Map<Integer, Long> readEndOffsets(SourceDefinition source) {
-    try {
-      return topics.readEndOffsets(source, END_OFFSET_TIMEOUT);
-    } catch (QueryException e) {
-      LOGGER.debug("The end offsets of source {} are unknown", source.name(), e);
-      return Map.of();
-    }
+  /** Returns the end offsets of each job with a selected output. */
+  private Map<String, Map<Integer, Long>> readAllEndOffsets(
+      MetadataSnapshot snapshot, Predicate<StreamOutput> isSelected) {
+    Map<String, SourceDefinition> sources = new HashMap<>(snapshot.list(StreamCatalog.SOURCES));
+    sources
+        .keySet()
+        .removeIf(
+            jobId -> StreamCatalog.listOutputs(snapshot, jobId).stream().noneMatch(isSelected));
+    return topics.readEndOffsets(sources, END_OFFSET_TIMEOUT);
   }
 }

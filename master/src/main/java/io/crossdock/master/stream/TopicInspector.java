@@ -3,7 +3,6 @@ package io.crossdock.master.stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.stream.KafkaSettings;
@@ -20,6 +19,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConsumerGroupOffsetsOptions;
@@ -35,15 +36,17 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Reads the offsets of topics and accesses those of consumer groups, with one cached admin client
- * per Kafka cluster and login. Thread-safe. Every method blocks, and its timeout applies to each
- * request.
+ * Reads the offsets of topics and accesses those of consumer groups. Thread-safe. Every method
+ * blocks, and its timeout applies to each attempt of a request.
  */
-final class TopicInspector implements AutoCloseable {
+final class TopicInspector {
   /** The committed records of each partition. */
   record TopicState(String topicId, List<Split.Kafka> partitions) {}
 
@@ -51,12 +54,15 @@ final class TopicInspector implements AutoCloseable {
     T call(Admin admin, String topic) throws ExecutionException, InterruptedException;
   }
 
-  private final Map<Map<String, Object>, Admin> clients = new ConcurrentHashMap<>();
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopicInspector.class);
 
-  private final SecretCipher cipher;
+  private final AdminClients clients;
+  private final int maxAttemptCount;
 
-  TopicInspector(SecretCipher cipher) {
-    this.cipher = cipher;
+  /** A request that times out is repeated with a new client, up to {@code maxAttemptCount}. */
+  TopicInspector(AdminClients clients, int maxAttemptCount) {
+    this.clients = clients;
+    this.maxAttemptCount = maxAttemptCount;
   }
 
   TopicState inspectTopic(SourceDefinition source, Duration timeout) {
@@ -76,10 +82,28 @@ final class TopicInspector implements AutoCloseable {
             .toList());
   }
 
-  /** Returns the end of the committed records by partition id. */
-  Map<Integer, Long> readEndOffsets(SourceDefinition source, Duration timeout) {
-    return listOffsets(
-        source, listPartitionIds(describeTopic(source, timeout)), OffsetSpec.latest(), timeout);
+  /**
+   * Returns, for each key of {@code sources}, the end of the committed records by partition id, or
+   * an empty map after an error. All requests are concurrent, so their timeouts do not add up.
+   */
+  Map<String, Map<Integer, Long>> readEndOffsets(
+      Map<String, SourceDefinition> sources, Duration timeout) {
+    Map<String, Map<Integer, Long>> endOffsets = new ConcurrentHashMap<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      sources.forEach((key, source) ->
+          executor.execute(() -> endOffsets.put(key, tryReadEndOffsets(source, timeout))));
+    }
+    return endOffsets;
+  }
+
+  private Map<Integer, Long> tryReadEndOffsets(SourceDefinition source, Duration timeout) {
+    try {
+      return listOffsets(
+          source, listPartitionIds(describeTopic(source, timeout)), OffsetSpec.latest(), timeout);
+    } catch (QueryException e) {
+      LOGGER.debug("The end offsets of source {} are unknown", source.name(), e);
+      return Map.of();
+    }
   }
 
   /** Returns the end of each partition, after any open transaction, with its leader's epoch. */
@@ -154,7 +178,8 @@ final class TopicInspector implements AutoCloseable {
         (_, topic) -> {
           try (KafkaConsumer<byte[], byte[]> consumer =
               new KafkaConsumer<>(
-                  KafkaSettings.createConsumerProperties(cipher.decryptOptions(source)),
+                  KafkaSettings.createConsumerProperties(
+                      clients.getCipher().decryptOptions(source)),
                   new ByteArrayDeserializer(),
                   new ByteArrayDeserializer())) {
             consumer.assign(
@@ -211,11 +236,6 @@ final class TopicInspector implements AutoCloseable {
               .get();
           return request;
         });
-  }
-
-  @Override
-  public void close() {
-    clients.values().forEach(admin -> admin.close(Duration.ZERO));
   }
 
   private TopicDescription describeTopic(SourceDefinition source, Duration timeout) {
@@ -278,10 +298,7 @@ final class TopicInspector implements AutoCloseable {
     String topic = KafkaSettings.getTopic(source);
     String servers = StreamOptions.getBootstrapServers(source);
     try {
-      return call.call(
-          clients.computeIfAbsent(
-              KafkaSettings.createClientProperties(cipher.decryptOptions(source)), Admin::create),
-          topic);
+      return callWithRetries(source, call);
     } catch (ExecutionException | KafkaException e) {
       Throwable cause = Failures.unwrap(e);
       if (cause instanceof UnknownTopicOrPartitionException) {
@@ -301,6 +318,24 @@ final class TopicInspector implements AutoCloseable {
           SqlState.QUERY_CANCELED,
           "interrupted while reading the offsets of topic \"%s\"".formatted(topic),
           e);
+    }
+  }
+
+  private <T> T callWithRetries(SourceDefinition source, AdminCall<T> call)
+      throws ExecutionException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      Admin admin = clients.acquireClient(source);
+      try {
+        return call.call(admin, KafkaSettings.getTopic(source));
+      } catch (ExecutionException | KafkaException e) {
+        if (attempt == maxAttemptCount || !(Failures.unwrap(e) instanceof TimeoutException)) {
+          throw e;
+        }
+        // The client may keep choosing an unreachable broker.
+        clients.evictClient(admin);
+      } finally {
+        clients.releaseClient(admin);
+      }
     }
   }
 }
