@@ -168,9 +168,9 @@ public sealed interface Statement {
 
   record CancelJob(String name) implements Statement {}
 
-  record PauseJob(String name) implements Statement {}
+  record PauseJob(QualifiedName name) implements Statement {}
 
-  record ResumeJob(String name, boolean skipsMissingOffsets) implements Statement {}
+  record ResumeJob(QualifiedName name, boolean skipsMissingOffsets) implements Statement {}
 
   /** A procedure call, whose arguments are literals. */
   record Call(QualifiedName name, List<String> arguments) implements Statement {}

@@ -60,6 +60,11 @@ final class SecretStatements {
       if (scope.transaction().get(KEYSPACE, name.name()).isEmpty()) {
         CatalogStatements.reportProblem(
             drop.ifExists(), SqlState.UNDEFINED_OBJECT, describeMissingSecret(name.name()), scope);
+      } else {
+        SourceCredentials.checkSecretUnused(
+            scope.transaction(),
+            name.name(),
+            getSecret(scope.transaction(), name.name()).ciphertext());
       }
       scope.transaction().remove(KEYSPACE, name.name());
     }

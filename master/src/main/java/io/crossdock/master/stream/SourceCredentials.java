@@ -2,10 +2,14 @@ package io.crossdock.master.stream;
 
 import io.crossdock.master.job.JobLease;
 import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.metadata.MetadataView;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Passes the new value of a secret to the sources that use it. */
+/** Keeps the credentials of sources equal to the secrets that they name. */
 public final class SourceCredentials {
   private SourceCredentials() {}
 
@@ -25,5 +29,17 @@ public final class SourceCredentials {
             transaction.get(JobLease.KEYSPACE, jobId).orElseThrow().advanceEpoch(transaction);
           }
         });
+  }
+
+  /** Throws 2BP01 if a source uses the secret, whose value could otherwise never be changed. */
+  public static void checkSecretUnused(MetadataView view, String secretName, String ciphertext) {
+    for (SourceDefinition source : view.list(StreamCatalog.SOURCES).values()) {
+      if (source.options().containsValue(ciphertext)) {
+        throw new QueryException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop secret \"%s\" because source \"%s\" uses it; drop the source first, or use ALTER SECRET"
+                .formatted(secretName, source.name()));
+      }
+    }
   }
 }

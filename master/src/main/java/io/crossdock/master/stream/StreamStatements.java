@@ -256,7 +256,13 @@ final class StreamStatements {
     } else if (drop.kind() == ObjectKind.SOURCE) {
       dropSource(getRelation(name, ObjectKind.SOURCE), drop.isCascade());
     } else {
-      dropOutput(getOutput(name, drop.kind()));
+      // A sink prevents dropping or replacing its table, so the table's owner can drop it too.
+      dropOutput(
+          findSink(name)
+              .filter(sink ->
+                  drop.kind() == ObjectKind.SINK
+                      && createAccessControl().canActAs(getTable(sink.tableId()).ownerName()))
+              .orElseGet(() -> getOutput(name, drop.kind())));
     }
   }
 
@@ -401,8 +407,9 @@ final class StreamStatements {
     return false;
   }
 
-  private StreamOutput getJob(String name) {
-    QualifiedName resolved = resolveName(new QualifiedName(null, name));
+  private StreamOutput getJob(QualifiedName jobName) {
+    String name = jobName.name();
+    QualifiedName resolved = resolveName(jobName);
     return findSink(resolved)
         .or(() -> findRelation(resolved).flatMap(this::findView))
         .map(this::requireOwnership)
@@ -422,9 +429,13 @@ final class StreamStatements {
             .orElseThrow(StreamStatements::createSnapshotConflict));
   }
 
+  private AccessControl createAccessControl() {
+    return new AccessControl(transaction, context.getEvaluationContext().userName());
+  }
+
   /** Returns {@code output}, or throws 42501. */
   private StreamOutput requireOwnership(StreamOutput output) {
-    new AccessControl(transaction, context.getEvaluationContext().userName())
+    createAccessControl()
         .checkOwner(
             output.ownerName(),
             "stream",

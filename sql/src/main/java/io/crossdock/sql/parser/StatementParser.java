@@ -236,10 +236,10 @@ final class StatementParser {
     } else if (cursor.acceptTokens("cancel", "job")) {
       return new Statement.CancelJob(cursor.parseIdentifier());
     } else if (cursor.acceptTokens("pause", "job")) {
-      return new Statement.PauseJob(cursor.parseIdentifier());
+      return new Statement.PauseJob(cursor.parseQualifiedName());
     } else if (cursor.acceptTokens("resume", "job")) {
       return new Statement.ResumeJob(
-          cursor.parseIdentifier(), cursor.acceptTokens("skip", "missing", "offsets"));
+          cursor.parseQualifiedName(), cursor.acceptTokens("skip", "missing", "offsets"));
     }
     return null;
   }
