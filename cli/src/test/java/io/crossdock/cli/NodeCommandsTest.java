@@ -34,6 +34,35 @@ class NodeCommandsTest {
         .contains("missing-secret");
   }
 
+  @Test
+  void keepsASettingThatAFlagRepeats() throws IOException {
+    assertThat(runMaster("name=m1\nlisten-host=0.0.0.0\nallow-plaintext=true", "--allow-plaintext"))
+        .contains("missing-secret");
+    assertThat(
+            runMaster(
+                "name=m1\ns3-default-credentials=true\ns3-access-key-id-file=key",
+                "--s3-default-credentials"))
+        .contains("--s3-default-credentials excludes");
+  }
+
+  /** The secret file is read after the measurement, and before the worker starts. */
+  @Test
+  void deletesOldSegmentsBeforeMeasuringFreeSpace() throws IOException {
+    Path segment =
+        Files.createFile(Files.createDirectory(directory.resolve("segments")).resolve("old"));
+    StringWriter errorOutput = new StringWriter();
+    Main.createCommandLine()
+        .setErr(new PrintWriter(errorOutput))
+        .execute(
+            "worker",
+            "--name=w1",
+            "--masters=m1=127.0.0.1:1",
+            "--data-directory=" + directory,
+            "--node-secret-file=" + directory.resolve("missing-secret"));
+    assertThat(errorOutput.toString()).contains("missing-secret");
+    assertThat(segment).doesNotExist();
+  }
+
   /** Returns the error output. The secret file is missing, so the master never starts. */
   private String runMaster(String settings, String... flags) throws IOException {
     Path configFile =

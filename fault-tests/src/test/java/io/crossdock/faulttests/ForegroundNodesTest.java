@@ -107,6 +107,25 @@ class ForegroundNodesTest {
     worker.destroy();
     worker.waitFor();
     assertThat(directory.resolve("worker.log")).content().contains("draining");
+
+    Files.delete(directory.resolve("keys.p12"));
+    runKeytool(
+        "-genkeypair", "-keyalg", "EC", "-dname", "CN=untrusted", "-ext", "san=ip:127.0.0.1");
+    startNode(
+        masters,
+        "worker",
+        "--name=w2",
+        "--data-directory=w2",
+        "--cores=1",
+        "--port=" + (basePort + 4));
+    Path masterLog = directory.resolve("master.log");
+    TestCluster.waitUntil(
+        "the untrusted worker has connected",
+        () -> Files.readString(masterLog).contains("Worker w2"));
+    assertThat(masterLog)
+        .content()
+        .contains("Worker w2 is refused")
+        .doesNotContain("Worker w2 joined");
   }
 
   private static CommandResult runShell(int port, Path rootCertificateFile) {
@@ -132,7 +151,7 @@ class ForegroundNodesTest {
             Stream.concat(Stream.of(LocalCluster.getLauncher(), role), Stream.of(options))
                 .toList());
     builder.directory(
-        (role.equals("master") ? directory : Files.createDirectory(directory.resolve(role)))
+        (role.equals("master") ? directory : Files.createDirectories(directory.resolve(role)))
             .toFile());
     builder
         .environment()

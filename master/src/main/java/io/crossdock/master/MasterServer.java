@@ -15,6 +15,7 @@ import io.crossdock.master.cluster.MasterGroup;
 import io.crossdock.master.cluster.Membership;
 import io.crossdock.master.cluster.PeriodicTask;
 import io.crossdock.master.cluster.WorkerRegistry;
+import io.crossdock.master.cluster.WorkerVerifier;
 import io.crossdock.master.job.AdmissionController;
 import io.crossdock.master.job.DurableJobManager;
 import io.crossdock.master.job.JobLease;
@@ -42,6 +43,7 @@ import io.crossdock.master.system.SystemTable;
 import io.crossdock.protocol.EvictFiles;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FindLiveJobs;
+import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NettyTransport;
@@ -73,6 +75,7 @@ public final class MasterServer implements AutoCloseable {
   private static final int SNAPSHOT_INTERVAL = 1_000;
 
   private final MasterConfig config;
+  private final NettyTransport transport;
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final RaftMetadataLog log;
   private final WorkerRegistry workers = new WorkerRegistry();
@@ -102,6 +105,7 @@ public final class MasterServer implements AutoCloseable {
 
   private MasterServer(MasterConfig config, NettyTransport transport) throws IOException {
     this.config = config;
+    this.transport = transport;
     Thread.ofPlatform()
         .daemon()
         .name("planner-warm-up")
@@ -289,14 +293,17 @@ public final class MasterServer implements AutoCloseable {
 
   private void handleWorkerMessage(WorkerMessage message, MessageContext context) {
     switch (message) {
-      case WorkerMessage.Register register ->
-          workers.handleRegister(register, context.getConnection());
+      case WorkerMessage.Register register -> registerWorker(register, context.getConnection());
       case WorkerMessage.Heartbeat heartbeat -> {
         workers.handleHeartbeat(heartbeat, context.getConnection());
         forwardToScheduler(heartbeat, context);
       }
       case WorkerMessage.HeapExhausted report -> {
         forwardToScheduler(report, context);
+        context.reply(report);
+      }
+      case WorkerMessage.DrainEnded report -> {
+        workers.handleDrainEnded(context.getConnection());
         context.reply(report);
       }
       case FindLiveJobs request ->
@@ -309,6 +316,15 @@ public final class MasterServer implements AutoCloseable {
     EvictFiles message = new EvictFiles(locations.stream().filter(BlobStores::isRemote).toList());
     if (!message.locations().isEmpty()) {
       workers.getLiveWorkers().forEach(worker -> worker.connection().send(Lane.CONTROL, message));
+    }
+  }
+
+  private void registerWorker(WorkerMessage.Register register, Connection connection) {
+    Runnable registration = () -> workers.handleRegister(register, connection);
+    if (config.tlsContext() == null) {
+      registration.run();
+    } else {
+      WorkerVerifier.verifyWorker(transport, register.worker(), connection, registration);
     }
   }
 

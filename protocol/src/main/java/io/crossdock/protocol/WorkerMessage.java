@@ -37,6 +37,9 @@ public sealed interface WorkerMessage {
       List<CachedPartitions> cachedPartitions)
       implements WorkerMessage {}
 
+  /** The drain has ended, and the worker exits. A request, whose reply is the same message. */
+  record DrainEnded() implements WorkerMessage {}
+
   /** An attempt that has waited for {@code stalledMillis}, during which nothing advanced it. */
   record StalledAttempt(AttemptId attempt, long stalledMillis) {}
 

@@ -39,6 +39,7 @@ import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.Defence;
 import io.crossdock.storage.IoScheduler;
+import io.crossdock.storage.LocalFiles;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.HeapGuard;
 import io.crossdock.vector.memory.MemoryClass;
@@ -48,6 +49,8 @@ import io.crossdock.worker.context.WorkerConfig;
 import io.crossdock.worker.context.WorkerContext;
 import io.crossdock.worker.stream.StreamWorker;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -152,6 +155,17 @@ public final class WorkerServer implements AutoCloseable {
     transport.registerHandler(
         EvictFiles.class, (message, _) -> diskCache.evictFiles(message.locations()));
     HeapGuard.addPool(memoryPool);
+  }
+
+  /**
+   * Deletes the segments that an earlier process has left in the data directory, and returns the
+   * usable bytes of its file system. Fails if a worker uses the directory.
+   */
+  public static long reclaimDiskSpace(Path dataDirectory) throws IOException {
+    try (DataDirectory directory = DataDirectory.lock(dataDirectory)) {
+      LocalFiles.deleteRecursively(directory.getSegmentDirectory());
+      return Files.getFileStore(dataDirectory).getUsableSpace();
+    }
   }
 
   /** Starts a worker, which keeps trying to register with each master in the background. */
@@ -349,6 +363,17 @@ public final class WorkerServer implements AutoCloseable {
     } catch (ExecutionException | TimeoutException e) {
       LOG.warn("The drain did not replicate every segment", e);
     }
+    CompletableFuture.allOf(
+            listMasters().stream()
+                .map(master ->
+                    master.request(
+                        Lane.CONTROL,
+                        new WorkerMessage.DrainEnded(),
+                        WorkerMessage.DrainEnded.class,
+                        DRAIN_NOTICE_PERIOD))
+                .toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null)
+        .join();
   }
 
   /** Stops at once. The masters see a lost worker. */

@@ -81,14 +81,17 @@ final class NodeOptions {
       description = "The secret of that access key.")
   private @Nullable Path s3SecretAccessKeyFile;
 
+  // Without a fallback value, a flag negates the value from the file or the environment.
   @Option(
       names = "--s3-default-credentials",
+      fallbackValue = "true",
       description =
           "Enables s3:// locations with the AWS SDK's credential providers, such as an IAM role.")
   private boolean usesDefaultS3Credentials;
 
   @Option(
       names = "--allow-plaintext",
+      fallbackValue = "true",
       description = "Permit an address beyond loopback, although traffic is not encrypted.")
   private boolean allowsPlaintext;
 

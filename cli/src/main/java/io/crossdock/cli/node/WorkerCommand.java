@@ -7,7 +7,6 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.worker.WorkerServer;
 import io.crossdock.worker.context.WorkerConfig;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -95,8 +94,7 @@ public final class WorkerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    long freeBytes =
-        Files.getFileStore(Files.createDirectories(node.dataDirectory)).getUsableSpace();
+    long freeBytes = WorkerServer.reclaimDiskSpace(node.dataDirectory);
     WorkerServer worker =
         WorkerServer.start(
             new WorkerConfig(

@@ -43,6 +43,7 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
     final AtomicInteger silentChecks = new AtomicInteger();
     volatile @Nullable Heartbeat heartbeat;
     boolean isDraining;
+    boolean hasDrained;
 
     Registration(WorkerInfo info, Connection connection) {
       this.info = info;
@@ -94,7 +95,7 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
         .toList();
   }
 
-  /** Returns the workers that were lost without draining. Takes no lock. */
+  /** Returns the workers that were lost before the end of any drain. Takes no lock. */
   public List<WorkerInfo> getLostWorkers() {
     return lostWorkers;
   }
@@ -154,6 +155,13 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
     }
   }
 
+  public synchronized void handleDrainEnded(Connection connection) {
+    Registration registration = byConnection.get(connection);
+    if (registration != null) {
+      registration.hasDrained = true;
+    }
+  }
+
   private synchronized void markDraining(Registration registration) {
     if (!registration.isDraining && isLive(registration)) {
       registration.isDraining = true;
@@ -200,7 +208,7 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
     liveWorkers = streamLiveRegistrations().map(registration -> registration.worker).toList();
     lostWorkers =
         latestByName.values().stream()
-            .filter(registration -> !isLive(registration) && !registration.isDraining)
+            .filter(registration -> !isLive(registration) && !registration.hasDrained)
             .map(registration -> registration.info)
             .toList();
   }

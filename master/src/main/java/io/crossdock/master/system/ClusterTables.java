@@ -195,7 +195,7 @@ public record ClusterTables(
               worker.memoryBytes(),
               WorkerUsage.fromHeartbeat(heartbeat),
               0,
-              heartbeat.isDraining()));
+              heartbeat.isDraining() && !workers.getLostWorkers().contains(worker)));
     }
     return rows;
   }
