@@ -150,7 +150,13 @@ public final class TestCluster implements AutoCloseable {
 
   /** Polls {@code condition}, and fails the test if it is still false after two minutes. */
   public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
-    Instant deadline = Instant.now().plus(DEFAULT_TIMEOUT);
+    waitUntil(description, DEFAULT_TIMEOUT, condition);
+  }
+
+  /** A short {@code timeout} is reliable only in a test that is an {@link ExpectedFailure}. */
+  public static void waitUntil(String description, Duration timeout, Callable<Boolean> condition)
+      throws Exception {
+    Instant deadline = Instant.now().plus(timeout);
     while (!condition.call()) {
       assertThat(Instant.now()).as("timeout waiting until %s", description).isBefore(deadline);
       Thread.sleep(POLL_INTERVAL);

@@ -1,0 +1,188 @@
+package io.crossdock.faulttests.overload;
+
+import static io.crossdock.faulttests.SqlAssertions.assertSqlError;
+import static io.crossdock.faulttests.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.bench.cluster.CommandResult;
+import io.crossdock.bench.query.SqlClient;
+import io.crossdock.faulttests.ExpectedFailure;
+import io.crossdock.faulttests.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The CPU time, memory and storage that statements take on one small worker, and their reports. */
+@Timeout(400)
+class WorkerLimitsTest {
+  private static final String WORKER = "worker-1";
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster =
+        TestCluster.start("worker-limits", "--masters=1", "--workers=1", "--worker-memory=256MB");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  /** A comparison of all pairs of elements would take longer than the statement's timeout. */
+  @Test
+  void comparesLargeArrays() throws SQLException {
+    cluster.executeSql(
+        "SET statement_timeout = '120s'",
+        """
+        CREATE TABLE comparisons AS SELECT a && c AS overlap, a @> b AS superset, a <@ c AS subset,
+          to_jsonb(a[1:100000]) @> to_jsonb(b[300001:400000]) AS json_superset
+        FROM (SELECT array_agg(i ORDER BY i) AS a, array_agg(i ORDER BY -i) AS b, array_agg(-i) AS c
+          FROM generate_series(1, 400000) g(i)) arrays
+        """);
+    assertThat(cluster.queryRows("SELECT * FROM comparisons")).containsExactly("f|t|f|t");
+  }
+
+  /** The comparison has 5 * 10^9 pairs, so it does not end during the test. */
+  @Test
+  @ExpectedFailure("timeout waiting until the comparison has ended")
+  void cancellationEndsComparisonOfJsonObjects() throws Exception {
+    try {
+      cancelQuery(
+          "SELECT a @> a AS contained FROM (SELECT jsonb_agg(jsonb_build_object('k', i)) AS a FROM generate_series(1, 100000) g(i)) t",
+          WorkerLimitsTest::isWorkerComparingJson);
+      waitUntil("the comparison has ended", Duration.ofSeconds(5), () -> !isWorkerComparingJson());
+    } finally {
+      restartWorker();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("out of memory")
+  void percentileOfUnderestimatedInputSpills() throws SQLException {
+    cluster.executeSql(
+        "CREATE TABLE sizes AS SELECT 20000 AS n, i FROM generate_series(1, 1000) g(i)");
+    assertThat(
+            cluster.queryRows(
+                "SELECT round(percentile_cont(0.5) WITHIN GROUP (ORDER BY x + i / 1000::float8)) FROM sizes, generate_series(1, n) x"))
+        .containsExactly("10001");
+  }
+
+  /** Temporary tables have no quota, so only this privilege could protect the warehouse. */
+  @Test
+  @ExpectedFailure("not supported.*REVOKE TEMPORARY")
+  void adminCanDenyTemporaryTables() throws SQLException {
+    cluster.executeSql(
+        "CREATE USER guest PASSWORD 'guest'", "REVOKE TEMPORARY ON DATABASE crossdock FROM PUBLIC");
+    try (SqlClient guest =
+        new SqlClient(() ->
+            DriverManager.getConnection(cluster.getJdbcUrl() + "&user=guest&password=guest"))) {
+      assertSqlError(() -> guest.executeSql("CREATE TEMP TABLE t AS SELECT 1"), "42501", "guest");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("CPU time of the cancelled job")
+  void cancelledJobKeepsCpuTimeOfItsTasks() throws Exception {
+    String sql = "SELECT max(md5(i::text)) FROM generate_series(1, 1000000000000) g(i)";
+    Callable<Long> cpuMillis =
+        () -> Long.valueOf(readWorkerColumn("interactive_cpu_ms + batch_cpu_ms"));
+    waitUntil(
+        "the worker has sent a heartbeat", () -> !readWorkerColumn("disk_limit_bytes").equals("0"));
+    long startCpuMillis = cpuMillis.call();
+    cancelQuery(sql, () -> cpuMillis.call() > startCpuMillis + 3_000);
+    assertThat(
+            cluster.queryRows("SELECT cpu_ms > 1000 FROM system.jobs WHERE sql = $$" + sql + "$$"))
+        .as("CPU time of the cancelled job")
+        .containsExactly("t");
+  }
+
+  @Test
+  @ExpectedFailure("jobs of one failed run")
+  void failedRunCountsAsOneJob() throws SQLException {
+    cluster.executeSql(
+        "CREATE JOB failing AS SELECT sum(1 / (i - 500)) AS failing_sum FROM generate_series(1, 1000) g(i)");
+    assertSqlError(() -> cluster.executeSql("WAIT FOR JOB failing"), "22012", "the run");
+    assertThat(
+            cluster.queryRows(
+                "SELECT job_id FROM system.jobs WHERE state = 'failed' AND sql LIKE '%failing_sum%'"))
+        .as("jobs of one failed run")
+        .hasSize(1);
+  }
+
+  @Test
+  void workerThatIsKilledWhileItDrainsIsNotDrained() throws Exception {
+    try {
+      cancelQuery(
+          "SELECT min(md5(i::text)) FROM generate_series(1, 1000000000000) g(i)",
+          () -> {
+            waitUntil("a task runs", () -> !readWorkerColumn("task_count").equals("0"));
+            cluster.signalNode(WORKER, "TERM");
+            waitUntil("the worker drains", () -> readWorkerColumn("is_draining").equals("t"));
+            cluster.killNode(WORKER);
+            return true;
+          });
+      waitUntil("the worker is lost", () -> readWorkerColumn("state").equals("lost"));
+      assertThat(readWorkerColumn("is_draining"))
+          .as("is_draining of the killed worker")
+          .isEqualTo("f");
+    } finally {
+      cluster.startNodes(WORKER);
+    }
+  }
+
+  @Test
+  void workerThatEndsItsDrainIsDrained() throws Exception {
+    try {
+      waitUntil("the worker runs", () -> readWorkerColumn("state").equals("running"));
+      cluster.signalNode(WORKER, "TERM");
+      waitUntil("the worker is stopped", () -> cluster.getCommands().getNode(WORKER).pid() == null);
+      waitUntil("the worker has left", () -> readWorkerColumn("state").equals("lost"));
+      assertThat(readWorkerColumn("is_draining")).isEqualTo("t");
+    } finally {
+      cluster.startNodes(WORKER);
+    }
+  }
+
+  /** Starts a query, cancels it once {@code condition} holds, and waits for its error. */
+  private static void cancelQuery(String sql, Callable<Boolean> condition) throws Exception {
+    FutureTask<?> query =
+        new FutureTask<>(() -> assertSqlError(() -> cluster.executeSql(sql), "57014", sql));
+    Thread.startVirtualThread(query);
+    waitUntil("the query can be cancelled", condition);
+    String jobId =
+        cluster.queryRows("SELECT job_id FROM system.jobs WHERE sql = $$" + sql + "$$").getFirst();
+    cluster.executeSql("CANCEL JOB \"%s\"".formatted(jobId));
+    query.get();
+  }
+
+  private static boolean isWorkerComparingJson() {
+    return CommandResult.readOutput(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
+                String.valueOf(cluster.getCommands().getNode(WORKER).pid()),
+                "Thread.print"))
+        .contains("JsonFunctions.containsValue");
+  }
+
+  private static String readWorkerColumn(String columnName) throws SQLException {
+    return cluster
+        .queryRows("SELECT %s FROM system.nodes WHERE name = '%s'".formatted(columnName, WORKER))
+        .getFirst();
+  }
+
+  private static void restartWorker() throws InterruptedException {
+    cluster.killNode(WORKER);
+    cluster.startNodes(WORKER);
+  }
+}
