@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
@@ -134,11 +135,25 @@ public final class NettyTransport implements Transport {
     if (current != null && !current.isClosed()) {
       return current;
     }
+    return createConnection(address, this::addIfAbsent);
+  }
+
+  /**
+   * Initiates a connection that only the caller uses, and must close. Unlike {@link
+   * #getConnection}, which can return an accepted one, it always verifies the peer's certificate.
+   */
+  public Connection openConnection(NodeAddress address) {
+    return createConnection(address, UnaryOperator.identity());
+  }
+
+  /** Connects a new connection, unless {@code selector} returns another one for it. */
+  private Connection createConnection(
+      NodeAddress address, UnaryOperator<NettyConnection> selector) {
     EventLoop eventLoop = eventLoops.next();
     NettyConnection created =
         new NettyConnection(
             eventLoop, localAddress, windows, createHandshake(true), handlers, address, _ -> {});
-    NettyConnection selected = addIfAbsent(created);
+    NettyConnection selected = selector.apply(created);
     if (selected == created) {
       try {
         // Name resolution may block, and Bootstrap does it on the event loop, not on the caller.

@@ -5,7 +5,7 @@ import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.Lane;
-import io.crossdock.rpc.Transport;
+import io.crossdock.rpc.NettyTransport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,12 +27,13 @@ public final class WorkerVerifier {
 
   /** Runs {@code registration} after the verification, or closes {@code origin}. Does not block. */
   public static void verifyWorker(
-      Transport transport, WorkerInfo worker, Connection origin, Runnable registration) {
-    transport
-        .getConnection(worker.address())
+      NettyTransport transport, WorkerInfo worker, Connection origin, Runnable registration) {
+    Connection connection = transport.openConnection(worker.address());
+    connection
         .request(
             Lane.CONTROL, new MasterMessage.ListTasks(), MasterMessage.RunningTasks.class, TIMEOUT)
         .whenComplete((_, failure) -> {
+          connection.close();
           if (failure != null) {
             LOGGER.warn(
                 "Worker {} is refused: cannot verify its certificate at {}: {}",
