@@ -4,7 +4,9 @@ import static io.crossdock.faulttests.SqlAssertions.assertSqlError;
 import static io.crossdock.faulttests.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.bench.cluster.ClusterNode;
 import io.crossdock.bench.cluster.CommandResult;
+import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
@@ -122,14 +124,14 @@ class WorkerLimitsTest {
 
   @Test
   void workerThatIsKilledWhileItDrainsIsNotDrained() throws Exception {
+    ClusterNode worker = cluster.getCommands().getNode(WORKER);
     try {
       cancelQuery(
           "SELECT min(md5(i::text)) FROM generate_series(1, 1000000000000) g(i)",
           () -> {
-            waitUntil("a task runs", () -> !readWorkerColumn("task_count").equals("0"));
-            cluster.signalNode(WORKER, "TERM");
+            LocalCluster.signalNode(worker, "TERM");
             waitUntil("the worker drains", () -> readWorkerColumn("is_draining").equals("t"));
-            cluster.killNode(WORKER);
+            LocalCluster.killNode(worker);
             return true;
           });
       waitUntil("the worker is lost", () -> readWorkerColumn("state").equals("lost"));
@@ -159,9 +161,13 @@ class WorkerLimitsTest {
     FutureTask<?> query =
         new FutureTask<>(() -> assertSqlError(() -> cluster.executeSql(sql), "57014", sql));
     Thread.startVirtualThread(query);
+    String jobQuery = "SELECT job_id FROM system.jobs WHERE sql = $$" + sql + "$$";
+    waitUntil("the job is listed", () -> !cluster.queryRows(jobQuery).isEmpty());
+    String jobId = cluster.queryRows(jobQuery).getFirst();
+    waitUntil(
+        "the job has a task",
+        () -> cluster.queryRows("SELECT job_id FROM system.tasks").contains(jobId));
     waitUntil("the query can be cancelled", condition);
-    String jobId =
-        cluster.queryRows("SELECT job_id FROM system.jobs WHERE sql = $$" + sql + "$$").getFirst();
     cluster.executeSql("CANCEL JOB \"%s\"".formatted(jobId));
     query.get();
   }
