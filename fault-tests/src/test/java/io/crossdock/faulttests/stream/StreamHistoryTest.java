@@ -2,6 +2,7 @@ package io.crossdock.faulttests.stream;
 
 import static io.crossdock.faulttests.SqlAssertions.assertSqlError;
 
+import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import java.nio.file.Files;
 import java.sql.Connection;
@@ -66,6 +67,18 @@ class StreamHistoryTest {
       fixture.waitForCheckpoints(topic + "_sink", 1);
       session.execute("COMMIT");
     }
+  }
+
+  @Test
+  @ExpectedFailure("Expecting code to raise a throwable")
+  void refusesOutdatedCopyOfARecursiveQuery() throws Exception {
+    refusesCopyThatLacksEventsOfTheStoppedSink(
+        "iterated",
+        """
+        BEGIN;
+        CREATE TABLE @_copy AS WITH RECURSIVE r (v) AS (SELECT v FROM @_rows UNION SELECT v FROM r) SELECT v FROM r;
+        CREATE OR REPLACE SINK @_sink INTO @_copy AS SELECT v FROM @\
+        """);
   }
 
   @Test
@@ -135,6 +148,31 @@ class StreamHistoryTest {
         sink.formatted("last_evens", RESUME, 0), sink.formatted("last_odds", RESUME, 1));
     fixture.waitUntilCommitted("last_evens", "last_odds");
     fixture.assertRows("SELECT v FROM divided_rows", "0", "1", "2", "3", "4", "5");
+  }
+
+  @Test
+  void resumesAfterTheLatestOfSeveralVersionsOfASink() throws Exception {
+    fixture.createSource("versioned", 1, "v INTEGER");
+    String sink =
+        "CREATE SINK version_%d INTO versioned_rows %s AS SELECT v FROM versioned WHERE v >= %d";
+    fixture.executeSql("CREATE TABLE versioned_rows (v INTEGER)");
+    for (int version = 1; version <= 3; version++) {
+      fixture.executeSql(sink.formatted(version, version == 1 ? "" : RESUME, version));
+      fixture.sendValues("versioned", version);
+      fixture.waitUntilCommitted("version_" + version);
+      fixture.executeSql("DROP SINK version_" + version);
+    }
+    fixture.assertRefused(sink.formatted(1, RESUME, 1), "55000");
+    fixture.assertRefused(sink.formatted(4, RESUME, 2), "55000");
+    fixture.executeSql(sink.formatted(3, RESUME, 1));
+    fixture.sendValues("versioned", 4);
+    fixture.waitUntilCommitted("version_3");
+    fixture.assertRows("SELECT v FROM versioned_rows", "1", "2", "3", "4");
+
+    fixture.executeSql(
+        sink.formatted(2, "WITH (startup_mode = 'resume', allow_duplicates = true)", 2));
+    fixture.waitUntilCommitted("version_2");
+    fixture.assertRows("SELECT v FROM versioned_rows", "1", "2", "3", "3", "4", "4");
   }
 
   @Test
@@ -256,6 +294,24 @@ class StreamHistoryTest {
     fixture.executeSql(sink.formatted(3, RESUME, ""));
     fixture.waitUntilCommitted("restored_3");
     fixture.assertRows("SELECT v FROM restored_rows", "1");
+  }
+
+  @Test
+  void ignoresSinkOfTruncatedRowsAfterARewrite() throws Exception {
+    createSink("reloaded");
+    String sink = "CREATE SINK reloaded_%d INTO reloaded_rows %s AS SELECT v FROM reloaded";
+    fixture.sendValues("reloaded", 2);
+    fixture.executeSql("DROP SINK reloaded_sink", "TRUNCATE reloaded_rows", sink.formatted(1, ""));
+    fixture.sendValues("reloaded", 3);
+    fixture.waitUntilCommitted("reloaded_1");
+    fixture.executeSql(
+        "DROP SINK reloaded_1",
+        "DELETE FROM reloaded_rows WHERE v = 1",
+        "INSERT OVERWRITE reloaded_rows SELECT v FROM reloaded_rows",
+        sink.formatted(2, RESUME));
+    fixture.sendValues("reloaded", 4);
+    fixture.waitUntilCommitted("reloaded_2");
+    fixture.assertRows("SELECT v FROM reloaded_rows", "2", "3", "4");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.cluster.LocalCluster;
+import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -196,6 +197,44 @@ class StreamIsolationTest {
     fixture.assertRefused(
         "CREATE MATERIALIZED VIEW fractions AS SELECT approx_percentile(v, ratio) FROM extreme",
         "0A000");
+  }
+
+  @Test
+  @ExpectedFailure("(?s)state of the view.*failed")
+  void survivesInvalidJoinedRowThatNoEventMatches() throws Exception {
+    fixture.createSource("routed", 1, "v INTEGER");
+    fixture.executeSql(
+        "CREATE TABLE hubs AS SELECT 1 AS v, '1' AS code",
+        "CREATE MATERIALIZED VIEW unjoined AS SELECT v FROM routed",
+        "CREATE MATERIALIZED VIEW joined AS SELECT v FROM routed JOIN hubs USING (v) WHERE code::int > 0");
+    for (String change :
+        List.of("INSERT INTO hubs VALUES (2, 'x')", "DELETE FROM hubs WHERE v = 2")) {
+      fixture.executeSql(change);
+      // The interval of the third checkpoint has begun after the change.
+      for (int i = 0; i < 3; i++) {
+        fixture.sendValues("routed", 1);
+        fixture.waitUntilCommitted("unjoined");
+      }
+    }
+    assertThat(fixture.queryRows("SELECT state FROM system.streams WHERE name = 'joined'"))
+        .as("state of the view")
+        .containsExactly("running");
+    fixture.waitUntilCommitted("joined");
+    fixture.assertRows("SELECT count(*) FROM joined", "6");
+  }
+
+  @Test
+  @ExpectedFailure("rows with the creation time")
+  void rejectsEventWhoseTextIsCastToARelativeTime() throws Exception {
+    fixture.createSource("spelled", 1, "spelling TEXT");
+    fixture.sendEvents("spelled", 0, "{'ts': '2026-03-15 10:00:00', 'spelling': 'now'}");
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW spelled_times AS SELECT spelling::timestamptz AS t FROM spelled");
+    fixture.waitUntilCommitted("spelled_times");
+    assertThat(fixture.queryRows("SELECT t FROM spelled_times"))
+        .as("rows with the creation time")
+        .isEmpty();
+    fixture.assertRows("SELECT count(*) FROM spelled_times_errors", "1");
   }
 
   /** Waits for a checkpoint of the epoch that has just begun, without a request to Kafka. */

@@ -35,6 +35,10 @@ public final class Relations {
   public static final Keyspace<Rewrite> LAST_REWRITES =
       new Keyspace<>("last_rewrites", Rewrite.class);
 
+  /** The last committed rollback to a snapshot, by relation id. */
+  public static final Keyspace<Rewrite> LAST_ROLLBACKS =
+      new Keyspace<>("last_rollbacks", Rewrite.class);
+
   /** The rewrite that started last, committed or not, by relation id. */
   static final Keyspace<Rewrite> STARTED_REWRITES =
       new Keyspace<>("started_rewrites", Rewrite.class);
@@ -107,6 +111,7 @@ public final class Relations {
     transaction.remove(Grants.KEYSPACE, relation.id());
     transaction.remove(ViewBinding.KEYSPACE, relation.id());
     transaction.remove(LAST_REWRITES, relation.id());
+    transaction.remove(LAST_ROLLBACKS, relation.id());
     transaction.remove(STARTED_REWRITES, relation.id());
   }
 

@@ -70,6 +70,9 @@ final class TableCommit {
         || (edit instanceof TableEdit.WriteFiles write && write.change().replacesAllFiles())) {
       transaction.put(Relations.LAST_REWRITES, table.id(), rewrite);
     }
+    if (edit instanceof TableEdit.RollBack) {
+      transaction.put(Relations.LAST_ROLLBACKS, table.id(), rewrite);
+    }
     if (version.replacementTime() != null) {
       ReplacedTables.setReplacementTime(transaction, table, version.replacementTime());
     }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param offsets the end of the range
  * @param filter see {@link SinkFilters#computeFingerprint}
  * @param isReplaced true if the sink continued in the same table with another filter
+ * @param isSuperseded true if a sink with another name and filter started at {@code offsets},
+ *     advanced and was dropped
  * @param emptyGeneration the generation of the table that was seen empty after the drop, if any
  */
 public record DroppedSink(
@@ -32,10 +34,11 @@ public record DroppedSink(
     String filter,
     boolean allowsDuplicates,
     boolean isReplaced,
+    boolean isSuperseded,
     @Nullable String emptyGeneration) {
   public DroppedSink {
     // A stored record can lack these components. It then overlaps every filter.
-    startOffsets = requireNonNullElse(startOffsets, new SourceOffsets(offsets.topicId(), Map.of()));
+    startOffsets = requireNonNullElse(startOffsets, SourceOffsets.UNRESOLVED);
     filter = requireNonNullElse(filter, "");
   }
 
@@ -44,6 +47,14 @@ public record DroppedSink(
   }
 
   DroppedSink withEmptyGeneration(String generation) {
+    return withState(isSuperseded, generation);
+  }
+
+  DroppedSink markSuperseded() {
+    return withState(true, emptyGeneration);
+  }
+
+  private DroppedSink withState(boolean hasSuccessor, @Nullable String generation) {
     return new DroppedSink(
         sinkName,
         tableId,
@@ -53,13 +64,24 @@ public record DroppedSink(
         filter,
         allowsDuplicates,
         isReplaced,
+        hasSuccessor,
         generation);
+  }
+
+  private boolean hasSameTopicAndTable(DroppedSink other) {
+    return (tableId.equals(other.tableId) || tableName.equals(other.tableName))
+        && Objects.equals(offsets.topicId(), other.offsets.topicId());
+  }
+
+  boolean startsAtEndOf(DroppedSink earlier) {
+    return hasSameTopicAndTable(earlier)
+        && !earlier.offsets.isPast(startOffsets)
+        && !startOffsets.isPast(earlier.offsets);
   }
 
   /** Returns whether this sink has continued the work of {@code earlier}, or has replayed it. */
   boolean isSuccessorOf(DroppedSink earlier) {
-    if (!(tableId.equals(earlier.tableId) || tableName.equals(earlier.tableName))
-        || !Objects.equals(offsets.topicId(), earlier.offsets.topicId())) {
+    if (!hasSameTopicAndTable(earlier)) {
       return false;
     }
     boolean hasSameName = sinkName.equals(earlier.sinkName);
@@ -67,8 +89,7 @@ public record DroppedSink(
     if (isReplaced) {
       return isReplay && earlier.offsets.isPast(offsets);
     }
-    boolean startsAtEnd =
-        !earlier.offsets.isPast(startOffsets) && !startOffsets.isPast(earlier.offsets);
+    boolean startsAtEnd = startsAtEndOf(earlier);
     return hasSameName
         ? (isReplay || startsAtEnd || earlier.isReplaced)
         : (startsAtEnd
@@ -79,11 +100,16 @@ public record DroppedSink(
 
   /**
    * Returns the offsets of the one of {@code droppedSinks} that a new sink continues: that with its
-   * name and filter, else those with either, else any. Throws 55000 if there is none, or if the
-   * candidates have different offsets.
+   * name and filter, else those with either, else any. A superseded one counts only if all
+   * candidates are, and only with {@code allowsDuplicates}. Throws 55000 if there is none, or if
+   * the candidates have different offsets.
    */
   static SourceOffsets findResumeOffsets(
-      List<DroppedSink> droppedSinks, String sinkName, String filter, Relation table) {
+      List<DroppedSink> droppedSinks,
+      String sinkName,
+      String filter,
+      boolean allowsDuplicates,
+      Relation table) {
     // Earlier releases kept the record of each drop.
     Map<List<String>, DroppedSink> latest = new LinkedHashMap<>();
     droppedSinks.forEach(dropped ->
@@ -108,6 +134,14 @@ public record DroppedSink(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "startup_mode 'resume' requires a dropped sink of the same topic into table \"%s\""
               .formatted(table.name()));
+    }
+    if (!candidates.stream().allMatch(DroppedSink::isSuperseded)) {
+      candidates = candidates.stream().filter(dropped -> !dropped.isSuperseded).toList();
+    } else if (!allowsDuplicates) {
+      throw new QueryException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "startup_mode 'resume' is ambiguous, because another dropped sink has continued sink \"%s\"; use that sink's name to start at its offsets, or WITH (%s = true) to start at the earlier ones"
+              .formatted(candidates.getFirst().sinkName, StreamOptions.ALLOW_DUPLICATES));
     }
     SourceOffsets offsets = candidates.getFirst().offsets;
     if (candidates.stream()

@@ -76,7 +76,9 @@ final class HistoryGuard {
           droppedSinks.stream()
               .filter(dropped -> topicId.equals(dropped.offsets().topicId()))
               .toList();
-      start = DroppedSink.findResumeOffsets(droppedSinks, name, filter, table);
+      start =
+          DroppedSink.findResumeOffsets(
+              droppedSinks, name, filter, StreamOptions.allowsDuplicates(options), table);
       droppedSinks.stream()
           .map(DroppedSink::tableId)
           .filter(tableId -> !tableId.equals(table.id()))
@@ -193,7 +195,9 @@ final class HistoryGuard {
             computeFilter(sink),
             allowsDuplicates(sink),
             isReplaced,
+            false,
             null);
+    markPredecessor(range);
     transaction
         .list(StreamCatalog.DROPPED_SINKS)
         .forEach((id, earlier) -> {
@@ -205,6 +209,24 @@ final class HistoryGuard {
         StreamCatalog.DROPPED_SINKS,
         sink.getId() + "/" + sink.tableId() + (isReplaced ? "/" + range.filter() : ""),
         range);
+  }
+
+  /** If several sinks ended where {@code range} starts, the one that it continued is unknown. */
+  private void markPredecessor(DroppedSink range) {
+    if (range.isReplaced() || !range.offsets().isPast(range.startOffsets())) {
+      return;
+    }
+    List<Map.Entry<String, DroppedSink>> predecessors =
+        transaction.list(StreamCatalog.DROPPED_SINKS).entrySet().stream()
+            .filter(
+                entry -> !entry.getValue().isReplaced() && range.startsAtEndOf(entry.getValue()))
+            .toList();
+    if (predecessors.size() == 1) {
+      transaction.put(
+          StreamCatalog.DROPPED_SINKS,
+          predecessors.getFirst().getKey(),
+          predecessors.getFirst().getValue().markSuperseded());
+    }
   }
 
   /** Checks the sinks that were accepted because they start where {@code sink} has stopped. */
@@ -256,10 +278,10 @@ final class HistoryGuard {
         });
   }
 
-  /** Returns a value that changes with each rollback, overwrite or replacement of the table. */
+  /** Returns a value that changes with each rollback or replacement of the table. */
   private String getGeneration(Relation table) {
     return transaction
-        .get(Relations.LAST_REWRITES, table.id())
+        .get(Relations.LAST_ROLLBACKS, table.id())
         .map(Relations.Rewrite::writeId)
         .orElse(table.id());
   }
