@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.FileLocations;
 import io.crossdock.master.MasterConfig;
 import io.crossdock.master.cluster.PeriodicTask;
+import io.crossdock.master.metadata.ClusterId;
 import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataSnapshot;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class WarehouseOwnership implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarehouseOwnership.class);
-  static final Keyspace<ClusterId> KEYSPACE = new Keyspace<>("cluster", ClusterId.class);
   static final Keyspace<Generation> GENERATIONS =
       new Keyspace<>("claim_generation", Generation.class);
   private static final String ID_KEY = "id";
@@ -55,8 +54,6 @@ public final class WarehouseOwnership implements AutoCloseable {
       super(message);
     }
   }
-
-  record ClusterId(String value) {}
 
   /**
    * Counts the claims and renewals of all masters. Unlike the log index, it does not advance with
@@ -125,7 +122,7 @@ public final class WarehouseOwnership implements AutoCloseable {
     }
     for (Map.Entry<String, Claim> entry : claims.entrySet()) {
       Claim claim = entry.getValue();
-      if (!snapshot.get(KEYSPACE, ID_KEY).equals(Optional.of(claim.clusterId()))) {
+      if (!ClusterId.findId(snapshot).equals(Optional.of(claim.clusterId()))) {
         throw createRefusal("it belongs to another cluster", claimDirectory);
       } else if (claim.logIndex() > snapshot.getIndex()) {
         throw createRefusal(
@@ -146,15 +143,10 @@ public final class WarehouseOwnership implements AutoCloseable {
     // The write advances the log index beyond that of every earlier backup.
     long generation =
         log.updateAndGet(transaction -> {
-          transaction.put(
-              KEYSPACE,
-              ID_KEY,
-              transaction
-                  .get(KEYSPACE, ID_KEY)
-                  .orElseGet(() -> new ClusterId(UUID.randomUUID().toString())));
+          ClusterId.writeId(transaction);
           return advanceGeneration(transaction, claimedGeneration, false);
         });
-    ClusterId clusterId = log.getLocalSnapshot().get(KEYSPACE, ID_KEY).orElseThrow();
+    ClusterId clusterId = ClusterId.findId(log.getLocalSnapshot()).orElseThrow();
     Claim claim =
         new Claim(
             clusterId,

@@ -4,14 +4,18 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies the history that a replica has applied. Raft compares only terms and indexes, which
  * repeat in another cluster and after a restore. So each master logs a random marker when it joins.
  *
+ * @param clusterId null until the first start is applied. Unlike markers, the logs of earlier
+ *     releases have it
  * @param markerIndexes the log index of each of the latest markers
  */
-public record LogLineage(long appliedIndex, Map<String, Long> markerIndexes) {
+public record LogLineage(
+    long appliedIndex, @Nullable ClusterId clusterId, Map<String, Long> markerIndexes) {
   private static final Keyspace<Marker> MARKERS = new Keyspace<>("log_markers", Marker.class);
   static final int MAX_MARKER_COUNT = 1_000;
 
@@ -22,7 +26,7 @@ public record LogLineage(long appliedIndex, Map<String, Long> markerIndexes) {
     for (String key : snapshot.list(MARKERS).keySet()) {
       indexes.put(key, snapshot.getVersion(MARKERS.name(), key));
     }
-    return new LogLineage(snapshot.getIndex(), indexes);
+    return new LogLineage(snapshot.getIndex(), ClusterId.findId(snapshot).orElse(null), indexes);
   }
 
   public static void addMarker(MetadataTransaction transaction, String masterName) {
@@ -36,7 +40,9 @@ public record LogLineage(long appliedIndex, Map<String, Long> markerIndexes) {
 
   /** Returns true if neither history can be a prefix of the other. */
   public boolean divergesFrom(LogLineage other) {
-    return lacksMarkerOf(other) || other.lacksMarkerOf(this);
+    return (clusterId != null && other.clusterId != null && !clusterId.equals(other.clusterId))
+        || lacksMarkerOf(other)
+        || other.lacksMarkerOf(this);
   }
 
   private boolean lacksMarkerOf(LogLineage other) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.master.MasterConfig;
+import io.crossdock.master.metadata.ClusterId;
 import io.crossdock.master.metadata.InMemoryMetadataLog;
 import io.crossdock.master.metadata.Keyspace;
+import io.crossdock.master.metadata.LogLineage;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.rpc.NodeAddress;
@@ -36,6 +38,20 @@ class WarehouseOwnershipTest {
         .hasMessageContaining("another cluster");
   }
 
+  /** Earlier releases logged a cluster id, but no marker. */
+  @Test
+  void distinguishesTheLogsOfTwoClustersWithoutMarkers() throws IOException {
+    LogLineage original = LogLineage.readFrom(log.readSnapshot());
+    claimWarehouse(log, HOST, "original");
+    MetadataLog otherLog = new InMemoryMetadataLog();
+    assertThat(LogLineage.readFrom(log.readSnapshot()).divergesFrom(original)).isFalse();
+    assertThat(LogLineage.readFrom(otherLog.readSnapshot()).divergesFrom(original)).isFalse();
+
+    LocalFiles.deleteRecursively(directory.resolve("warehouse"));
+    claimWarehouse(otherLog, HOST, "original");
+    assertThat(LogLineage.readFrom(otherLog.readSnapshot()).divergesFrom(original)).isTrue();
+  }
+
   @Test
   void refusesACopyOnAnotherHostOrPathUntilTheClaimIsDeleted() throws IOException {
     assertThatThrownBy(() -> claimWarehouse(log, "127.0.0.2", "original"))
@@ -55,8 +71,8 @@ class WarehouseOwnershipTest {
     MetadataLog backup = new InMemoryMetadataLog();
     backup.update(transaction ->
         log.readSnapshot()
-            .list(WarehouseOwnership.KEYSPACE)
-            .forEach((key, id) -> transaction.put(WarehouseOwnership.KEYSPACE, key, id)));
+            .list(ClusterId.KEYSPACE)
+            .forEach((key, id) -> transaction.put(ClusterId.KEYSPACE, key, id)));
     assertThat(backup.readSnapshot().getIndex()).isEqualTo(log.readSnapshot().getIndex());
     claimWarehouse(log, HOST, "original");
     assertThatThrownBy(() -> claimWarehouse(backup, HOST, "original"))
@@ -68,7 +84,7 @@ class WarehouseOwnershipTest {
     MetadataLog copy = new InMemoryMetadataLog();
     while (copy.readSnapshot().getIndex() < log.readSnapshot().getIndex()) {
       copy.update(transaction -> {
-        copyEntries(WarehouseOwnership.KEYSPACE, transaction);
+        copyEntries(ClusterId.KEYSPACE, transaction);
         copyEntries(WarehouseOwnership.GENERATIONS, transaction);
       });
     }
