@@ -206,9 +206,16 @@ public final class TableStore implements ScanPlanner {
    * which the warehouse is not mounted writes them to its own disk.
    */
   public void checkFilesVisible(TableChange change) {
-    Stream.concat(
-            change.addedFiles().stream().map(WrittenFile::path),
-            change.deletionVectors().stream().map(vector -> vector.location().path()))
+    checkFilesVisible(
+        Stream.concat(
+                change.addedFiles().stream().map(WrittenFile::path),
+                change.deletionVectors().stream().map(vector -> vector.location().path()))
+            .toList());
+  }
+
+  /** Like {@link #checkFilesVisible(TableChange)}, for any files in the warehouse. */
+  public void checkFilesVisible(List<String> locations) {
+    locations.stream()
         .filter(location -> !BlobStores.isRemote(location))
         .forEach(location -> {
           try {

@@ -144,6 +144,12 @@ final class CheckpointLog {
       PendingCheckpoint checkpoint,
       Supplier<CheckpointSummary> summary,
       @Nullable Compaction compaction) {
+    // A view can write state without a row, so the check of its table's files does not cover this.
+    tables.checkFilesVisible(
+        checkpoint.getKeyGroups().stream()
+            .flatMap(keyed -> keyed.changes().updatedFiles().stream())
+            .map(file -> file.segment().blobLocation())
+            .toList());
     Map<String, TableUpdate> updates = collectTableUpdates(outputs, checkpoint);
     updates
         .entrySet()

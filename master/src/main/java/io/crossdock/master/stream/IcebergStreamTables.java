@@ -139,6 +139,11 @@ final class IcebergStreamTables implements StreamTables {
   }
 
   @Override
+  public void checkFilesVisible(List<String> locations) {
+    store.checkFilesVisible(locations);
+  }
+
+  @Override
   public boolean containsWholeFiles(String metadataLocation, List<String> paths) {
     return store.loadTable(metadataLocation).describeFiles(Set.copyOf(paths)).stream()
         .filter(file -> file.deletionVector() == null)

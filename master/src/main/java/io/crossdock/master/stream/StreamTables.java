@@ -32,6 +32,9 @@ interface StreamTables {
    */
   List<List<FileSplit>> findSmallFiles(String metadataLocation, String outputId);
 
+  /** Throws 58030 unless the master sees the local files at {@code locations}. */
+  void checkFilesVisible(List<String> locations);
+
   /** Returns true if the table has each of {@code paths}, with no deleted rows. */
   boolean containsWholeFiles(String metadataLocation, List<String> paths);
 

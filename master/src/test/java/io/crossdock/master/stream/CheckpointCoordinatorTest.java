@@ -38,6 +38,7 @@ class CheckpointCoordinatorTest {
   private boolean hasBrokenSinkTable;
   private boolean refusesStateFiles;
   private boolean overflowsNextCommand;
+  private boolean hidesStateFiles;
 
   /** The time after the start of each epoch at which the view runs out of memory. */
   private long failurePeriodMillis = Long.MAX_VALUE;
@@ -68,6 +69,17 @@ class CheckpointCoordinatorTest {
     runFor(Duration.ofMinutes(1));
     assertThat(getOutput("view").error()).contains("the entry is too large");
     assertThat(StreamCatalog.getOffsets(log.readSnapshot(), "sink").getNextOffset(0)).isEqualTo(1);
+  }
+
+  @Test
+  void commitsNoCheckpointWithAStateFileThatTheMasterDoesNotSee() {
+    hidesStateFiles = true;
+    runFor(Duration.ofMinutes(1));
+    assertThat(log.readSnapshot().list(StreamCatalog.STATE_FILES)).isEmpty();
+
+    hidesStateFiles = false;
+    runFor(Duration.ofMinutes(5));
+    assertThat(StreamCatalog.getOffsets(log.readSnapshot(), "view").getNextOffset(0)).isEqualTo(1);
   }
 
   @Test
@@ -158,6 +170,10 @@ class CheckpointCoordinatorTest {
         coordinator.handleEvent(new CheckpointCoordinator.TimerFired());
         if (nowMillis - epochStartMillis >= failurePeriodMillis) {
           workers.failTask(WORKER, SqlState.OUT_OF_MEMORY);
+        }
+        if (hidesStateFiles) {
+          String stateDirectory = getOutput("view").spec().stateDirectory();
+          tables.listStoredFiles().removeIf(path -> path.startsWith(stateDirectory));
         }
         while (!reports.isEmpty()) {
           coordinator.handleEvent(new CheckpointCoordinator.ReportReceived(reports.remove()));

@@ -13,6 +13,8 @@ import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -98,6 +100,13 @@ final class SimulatedTables implements StreamTables {
             .filter(path -> OutputSpec.isAppendedFile(outputId, path))
             .map(path -> FileSplit.ofFile(path, 1, 1, null))
             .toList());
+  }
+
+  @Override
+  public void checkFilesVisible(List<String> locations) {
+    if (!files.keySet().containsAll(locations)) {
+      throw new QueryException(SqlState.IO_ERROR, "one of %s is missing".formatted(locations));
+    }
   }
 
   @Override
