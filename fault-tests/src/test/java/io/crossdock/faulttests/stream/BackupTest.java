@@ -99,6 +99,28 @@ class BackupTest {
     }
   }
 
+  @Test
+  @ExpectedFailure("the newer log has started")
+  void refusesAWarehouseThatWasRestoredWithoutTheLog(@TempDir Path backupDirectory)
+      throws Exception {
+    try (TestCluster cluster = TestCluster.start("partial", "--masters=1", "--workers=1")) {
+      Path clusterDirectory = cluster.getCommands().getDirectory();
+      Path archive = backupDirectory.resolve("warehouse.tar");
+      cluster.killNode("master-1");
+      runTar("--create", archive, clusterDirectory, List.of("blobs"));
+      cluster.startNodes("master-1");
+      cluster.executeSql("CREATE TABLE routes (id int)");
+      cluster.killNode("master-1");
+      LocalCluster.deleteDirectory(clusterDirectory.resolve("blobs"));
+      runTar("--extract", archive, clusterDirectory, List.of("blobs"));
+
+      assertThat(catchThrowable(() -> cluster.startNodes("master-1")))
+          .withFailMessage(
+              "the newer log has started, and refers to files that the warehouse lacks")
+          .isNotNull();
+    }
+  }
+
   private static void killNodes(TestCluster cluster) throws InterruptedException {
     for (String role : List.of("master", "worker")) {
       for (ClusterNode node : cluster.getCommands().listNodes(role)) {
