@@ -101,6 +101,10 @@ final class AdoptedFileVersions {
     return versions;
   }
 
+  void invalidateVersions() {
+    verifiedVersions.invalidateAll();
+  }
+
   private @Nullable Long findKnownVersion(IcebergTable table, DataFile file) {
     // Iceberg's writers never reuse the name of a file.
     if (file.location().startsWith(table.getRootDirectory())

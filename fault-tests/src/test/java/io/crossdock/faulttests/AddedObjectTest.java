@@ -1,0 +1,52 @@
+package io.crossdock.faulttests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.bench.data.DatasetUploader;
+import io.crossdock.bench.data.Shard;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An S3 object that is written again after add_files. */
+@Timeout(600)
+class AddedObjectTest {
+  private static final String LOCATION = "s3://crossdock/lake";
+
+  @TempDir Path directory;
+
+  /** The columns span many cache pages, so a scan of one does not cache the other. */
+  private void uploadFile(TestCluster cluster, int rowCount) throws Exception {
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement()) {
+      statement.execute(
+          "COPY (SELECT x AS id, md5(x::text) AS code FROM generate_series(1, %d) g(x)) TO '%s/a.parquet'"
+              .formatted(rowCount, directory));
+    }
+    DatasetUploader.uploadFiles(directory, LOCATION, cluster.getEnvironment(), Shard.ALL);
+  }
+
+  @Test
+  void verifiesTheObjectAgainAfterAFailedScan() throws Exception {
+    Prerequisites.requireGarage();
+    try (TestCluster cluster =
+        TestCluster.start("added-object", "--blob-store=garage", "--masters=1", "--workers=1")) {
+      uploadFile(cluster, 200_000);
+      cluster.executeSql(
+          "CREATE TABLE parcels (id bigint, code text)",
+          "CALL system.add_files('parcels', '%s')".formatted(LOCATION));
+      assertThat(cluster.queryRows("SELECT sum(id) FROM parcels")).containsExactly("20000100000");
+
+      uploadFile(cluster, 300_000);
+      String query = "SELECT sum(length(code)) FROM parcels";
+      assertThatThrownBy(() -> cluster.queryRows(query)).hasMessageContaining(LOCATION);
+      assertThatThrownBy(() -> cluster.queryRows(query))
+          .hasMessageContaining("has changed since it was added");
+    }
+  }
+}
