@@ -6,7 +6,7 @@
 
 **Cause.** Decorrelation moved the correlation above projections, and joined a subquery to all outer rows. A common conjunct of a disjunction was moved before its guards.
 
-**Fix.** A subquery with a partial function, such as a division or a cast of text, is joined to a domain of only the outer rows that reach it. That reads the outer input twice. A common conjunct that can fail stays behind its guards, so it is then no hash key.
+**Fix.** A subquery with a partial function, such as a division or a cast of text, is joined to a domain of only the outer rows that reach it. That reads the outer input twice. A common conjunct that can fail stays behind its guards, unless it is a join key.
 
 **Still open.** The optimizer moves a condition on the subquery's table alone into its scan, and an uncorrelated subquery runs even if no row reaches it. The domain is not used against numeric overflow, in streams, or above an outer plan of 200 nodes, where the copies could exceed the plan's size limit.
 

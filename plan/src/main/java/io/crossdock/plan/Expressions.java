@@ -87,18 +87,24 @@ public final class Expressions {
 
   /**
    * Returns the conjuncts of all {@code terms} of a disjunction that can be evaluated before it.
-   * One that can fail qualifies only if it passes no other conjunct, which could be its guard.
+   * One that can fail qualifies only if it passes no other conjunct, which could be its guard. As
+   * in PostgreSQL, that does not apply to an equality that passes {@code isJoinCondition}, because
+   * a join without keys compares all pairs of rows.
    */
   public static Set<Expression> findCommonConjuncts(
       List<Expression> terms,
       Predicate<Expression> isDeterministic,
-      Predicate<Expression> canFail) {
+      Predicate<Expression> canFail,
+      Predicate<Expression> isJoinCondition) {
     List<List<Expression>> conjunctLists = terms.stream().map(Expressions::splitConjuncts).toList();
     Set<Expression> common = new LinkedHashSet<>();
     for (Expression conjunct : conjunctLists.getFirst()) {
       if (conjunctLists.stream().allMatch(list -> list.contains(conjunct))
           && isDeterministic.test(conjunct)
           && (!canFail.test(conjunct)
+              || (conjunct instanceof Expression.Comparison comparison
+                  && comparison.operator() == ComparisonOperator.EQUAL
+                  && isJoinCondition.test(conjunct))
               || conjunctLists.stream()
                   .allMatch(list -> common.containsAll(list.subList(0, list.indexOf(conjunct)))))) {
         common.add(conjunct);

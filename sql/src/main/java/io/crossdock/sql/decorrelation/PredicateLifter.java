@@ -158,14 +158,17 @@ final class PredicateLifter {
   }
 
   /** Rewrites {@code (a AND b) OR (a AND c)} to {@code a, b OR c}, which can expose an equality. */
-  private static List<Expression> extractCommonConjuncts(Expression conjunct) {
+  private List<Expression> extractCommonConjuncts(Expression conjunct) {
     if (!(conjunct instanceof Expression.Or(List<Expression> terms))
         || !FunctionRegistry.isDeterministic(conjunct)) {
       return List.of(conjunct);
     }
     Set<Expression> common =
         Expressions.findCommonConjuncts(
-            terms, FunctionRegistry::isDeterministic, FunctionRegistry::canFail);
+            terms,
+            FunctionRegistry::isDeterministic,
+            FunctionRegistry::canFail,
+            equality -> OuterColumns.readsAny(equality, outerColumns));
     List<Expression> remainders = new ArrayList<>();
     for (Expression term : terms) {
       List<Expression> remainder = Expressions.splitConjuncts(term);

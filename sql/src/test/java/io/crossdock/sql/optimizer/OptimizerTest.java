@@ -54,6 +54,23 @@ final class OptimizerTest {
   }
 
   @Test
+  void findsAComputedJoinKeyAfterOtherConjunctsOfEveryDisjunct() {
+    String condition =
+        "(h.region = 'north' AND e.hub_id = h.hub_id + 1) OR (e.carrier_id = 2 AND e.hub_id = h.hub_id + 1)";
+    for (String clause :
+        new String[] {
+          ", hubs h WHERE %s",
+          "LEFT JOIN hubs h ON %s",
+          "WHERE EXISTS (SELECT 1 FROM hubs h WHERE %s)"
+        }) {
+      assertThat(
+              explainQuery("SELECT count(*) FROM shipment_events e " + clause.formatted(condition)))
+          .contains("HashJoin")
+          .doesNotContain("NestedLoopJoin");
+    }
+  }
+
+  @Test
   void broadcastsSmallInputsAndPartitionsLargeOnes() {
     assertThat(
             explainQuery(

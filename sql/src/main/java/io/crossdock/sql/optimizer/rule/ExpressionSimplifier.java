@@ -23,9 +23,11 @@ import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Folds constants and normalizes predicates: a constant operand of a comparison is on the right,
@@ -42,7 +44,8 @@ public final class ExpressionSimplifier {
 
   public PlanNode simplifyPlan(PlanNode plan) {
     return switch (plan.mapInputs(this::simplifyPlan)) {
-      case Filter filter -> new Filter(filter.input(), simplifyExpression(filter.predicate()));
+      case Filter filter ->
+          new Filter(filter.input(), simplifyCondition(filter.predicate(), filter));
       case Project project ->
           new Project(
               project.input(),
@@ -57,12 +60,30 @@ public final class ExpressionSimplifier {
               join.left(),
               join.right(),
               join.keys(),
-              join.filter() == null ? null : simplifyExpression(join.filter()),
+              join.filter() == null ? null : simplifyCondition(join.filter(), join),
               join.markColumn(),
               join.outputs(),
               false);
       case PlanNode other -> other;
     };
+  }
+
+  /** Also extracts the keys of the joins in {@code node} that are behind a possible guard. */
+  private Expression simplifyCondition(Expression condition, PlanNode node) {
+    return simplifyConnective(
+        Expressions.splitConjuncts(simplifyExpression(condition)).stream()
+            .map(term ->
+                extractCommonConjuncts(term, equality -> readsBothJoinInputs(equality, node)))
+            .toList(),
+        true);
+  }
+
+  private static boolean readsBothJoinInputs(Expression expression, PlanNode node) {
+    Set<Column> columns = Expressions.findColumns(expression);
+    return node.findNodes(Join.class).stream()
+        .anyMatch(join ->
+            join.getInputs().stream()
+                .noneMatch(input -> Collections.disjoint(columns, input.getOutputColumns())));
   }
 
   Expression simplifyExpression(Expression original) {
@@ -82,7 +103,7 @@ public final class ExpressionSimplifier {
     }
     return switch (expression) {
       case And and -> simplifyConnective(and.terms(), true);
-      case Or or -> extractCommonConjuncts(simplifyConnective(or.terms(), false));
+      case Or or -> extractCommonConjuncts(simplifyConnective(or.terms(), false), _ -> false);
       case Not(Not(Expression operand)) -> operand;
       case Cast(Expression operand, DataType type) when operand.type().equals(type) -> operand;
       case Comparison(ComparisonOperator operator, Literal left, Expression right)
@@ -120,13 +141,14 @@ public final class ExpressionSimplifier {
   }
 
   /** Rewrites {@code (a AND b) OR (a AND c)} to {@code a AND (b OR c)}, which exposes join keys. */
-  private static Expression extractCommonConjuncts(Expression expression) {
+  private static Expression extractCommonConjuncts(
+      Expression expression, Predicate<Expression> isJoinCondition) {
     if (!(expression instanceof Or(List<Expression> terms))) {
       return expression;
     }
     Set<Expression> common =
         Expressions.findCommonConjuncts(
-            terms, FunctionRegistry::isDeterministic, FunctionRegistry::canFail);
+            terms, FunctionRegistry::isDeterministic, FunctionRegistry::canFail, isJoinCondition);
     if (common.isEmpty()) {
       return expression;
     }
