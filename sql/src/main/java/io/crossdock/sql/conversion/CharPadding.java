@@ -35,6 +35,12 @@ final class CharPadding {
     }
   }
 
+  void copyLengths(List<Column> originals, List<Column> copies) {
+    for (int i = 0; i < originals.size(); i++) {
+      copyLength(originals.get(i), copies.get(i));
+    }
+  }
+
   /** Returns the arguments of a call, with the first padded if {@code name} matches a pattern. */
   List<Expression> padArguments(String name, List<Expression> arguments) {
     boolean isLike = LIKE_OPERATORS.contains(name);

@@ -53,6 +53,7 @@ final class RowChangeConverter {
     rewriter = new FileRewriter(context, (ScanSource.IcebergTable) table.source(), columns);
     assignments = new AssignmentConverter(context, columns);
     target = rewriter.createSearchScan();
+    context.coercions.charPadding.copyLengths(table.getOutputColumns(), target.values());
     clauses =
         Stream.of(MatchKind.values()).flatMap(match -> change.listClauses(match).stream()).toList();
   }
@@ -163,7 +164,9 @@ final class RowChangeConverter {
                           ComparisonOperator.EQUAL,
                           clauseIndex,
                           Literal.ofLong(DataType.INTEGER, index)))));
-      List<Expression> values = convertValues(clause, rows, copier.getCopies(fields));
+      List<Column> copiedFields = copier.getCopies(fields);
+      context.coercions.charPadding.copyLengths(fields, copiedFields);
+      List<Expression> values = convertValues(clause, rows, copiedFields);
       RowAction action = clause.syntax().action();
       if (action == RowAction.INSERT) {
         branches.add(rewriter.createInsertedRows(rows.getNode(), values, FileRewriter.ONE_ROW));
