@@ -221,9 +221,7 @@ final class ExpressionConverter {
               ComparisonOperator.NOT_DISTINCT.getSymbol(),
               convertTuple(operands.getFirst()),
               convertTuple(operands.getLast()));
-      case BETWEEN, BETWEEN_SYMMETRIC ->
-          convertBetween(
-              operands.stream().map(this::convertTuple).toList(), form == Form.BETWEEN_SYMMETRIC);
+      case BETWEEN, BETWEEN_SYMMETRIC -> convertBetween(operands, form == Form.BETWEEN_SYMMETRIC);
       case IN -> convertInList(convertTuple(operands.getFirst()), (RexCall) operands.getLast());
       case CASE -> createBranchConverter().convertCase(null, operands);
       case SIMPLE_CASE ->
@@ -418,19 +416,25 @@ final class ExpressionConverter {
     return new Expression.FieldAccess(row, index);
   }
 
-  private Expression convertBetween(List<List<Expression>> operands, boolean isSymmetric) {
-    List<Expression> value = operands.getFirst();
+  private Expression convertBetween(List<RexNode> operands, boolean isSymmetric) {
+    List<Expression> value = convertTuple(operands.getFirst());
     value.forEach(Predicates::validateRepeatedOperand);
+    List<Expression> lowerBound = convertTuple(operands.get(1));
+    // As in PostgreSQL, this comparison types a parameter before a cast in upperBound can.
+    Expression lowerComparison = predicates.applyOperator(">=", value, lowerBound);
+    List<Expression> upperBound = convertTuple(operands.get(2));
     Expression ascending =
         new Expression.And(
+            List.of(lowerComparison, predicates.applyOperator("<=", value, upperBound)));
+    if (!isSymmetric) {
+      return ascending;
+    }
+    Expression descending =
+        new Expression.And(
             List.of(
-                predicates.applyOperator(">=", value, operands.get(1)),
-                predicates.applyOperator("<=", value, operands.get(2))));
-    return isSymmetric
-        ? new Expression.Or(
-            List.of(
-                ascending, convertBetween(List.of(value, operands.get(2), operands.get(1)), false)))
-        : ascending;
+                predicates.applyOperator(">=", value, upperBound),
+                predicates.applyOperator("<=", value, lowerBound)));
+    return new Expression.Or(List.of(ascending, descending));
   }
 
   private Expression convertInList(List<Expression> value, RexCall list) {

@@ -131,6 +131,17 @@ class SqlPlannerTest implements RelationResolver {
         .containsExactly(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"BETWEEN", "NOT BETWEEN", "BETWEEN SYMMETRIC"})
+  void lowerBoundDeterminesParameterTypeBeforeUpperBound(String operator) {
+    String sql = "SELECT id FROM t WHERE time %s $1 AND $1::date + 1".formatted(operator);
+    assertThat(
+            planner
+                .planQuery(new ParsedQuery(sql), List.of(Literal.ofNull(DataType.UNKNOWN)))
+                .parameterTypes())
+        .containsExactly(DataType.TIMESTAMP);
+  }
+
   @Test
   void castsInsertedValuesToTableColumns() {
     LogicalPlan plan =
