@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rewrites numeric dates whose year is last in the order that SQL literals have. The option
  * date_order or an unambiguous date of the file's sample decides an ambiguous one; otherwise it is
- * an error. So is a date of a file that has another order than the sample of the whole input.
+ * an error. So is a date of a file that has another order than the sample of the whole input. If
+ * that sample shows no order, the month is first, as in PostgreSQL.
  */
 public final class DateSpelling {
   static final Pattern YEAR_LAST_DATE =
@@ -40,7 +41,7 @@ public final class DateSpelling {
     isCopy = format.isCopy();
     dateOrder = hasOption ? format.dateOrder() : findOrder(sampleDates, isCopy);
     DateOrder inputOrder = format.sample() == null ? dateOrder : format.sample().dateOrder();
-    permittedOrders = inputOrder == null ? List.of() : List.of(inputOrder);
+    permittedOrders = List.of(inputOrder == null ? DateOrder.MDY : inputOrder);
   }
 
   /** Returns the order of the first of {@code dates} that shows one. */
@@ -82,7 +83,7 @@ public final class DateSpelling {
     } else if (needsOrder && !permittedOrders.contains(order)) {
       throw new QueryException(
           SqlState.DATETIME_FIELD_OVERFLOW,
-          "\"%s\" has the order %s, unlike the first rows of the input; correct the value, or set the option date_order"
+          "\"%s\" has the order %s, which the first rows of the input do not show; correct the value, or set the option date_order"
               .formatted(value, order));
     }
     String month = date.group(order == DateOrder.DMY ? 3 : 1);

@@ -69,7 +69,7 @@ public final class DelimitedReader implements BatchReader {
     input.beginRecord(line);
     try {
       TextRecord record = parser.readRecord();
-      if (record != null && record.hasInnerQuote() && format.isCopy()) {
+      if (record != null && hasAmbiguousQuote(record)) {
         throw new RecordParser.InvalidRecordException(
             "a quote inside a field can be a literal character or enclose a part of it; quote the whole field");
       } else if (record == null || !record.isEndMarker()) {
@@ -86,9 +86,21 @@ public final class DelimitedReader implements BatchReader {
     throw input.createError(SqlState.BAD_COPY_FILE_FORMAT, line, "data follows the end marker");
   }
 
+  /** In a title or the header, an inner quote affects the rows only if it encloses a line break. */
+  private boolean hasAmbiguousQuote(TextRecord record) {
+    return format.isCopy()
+        && record.hasInnerQuote()
+        && (record.lineCount() > 1 || !isTitleOrHeader(record));
+  }
+
+  private boolean isTitleOrHeader(TextRecord record) {
+    TextRecord header = layout.header();
+    return header != null && record.line() <= header.line();
+  }
+
   private boolean isDataRecord(TextRecord record) {
     TextRecord header = layout.header();
-    if (header != null && record.line() <= header.line()) {
+    if (isTitleOrHeader(record)) {
       return false;
     } else if (record.getTrimmedSize() == 0) {
       return isKeptEmptyRecord(record);

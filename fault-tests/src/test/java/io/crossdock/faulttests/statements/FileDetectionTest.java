@@ -134,6 +134,16 @@ class FileDetectionTest {
   }
 
   @Test
+  void quoteInsideHeaderIsAcceptedUnlessItJoinsLines() throws Exception {
+    String columns = "id int, note text";
+    for (String header : List.of("id,note \"A\"\n", "Report \"Q1\"\nid,note\n")) {
+      assertThat(copyFiles(columns, CSV_HEADER, header + "1,box\n")).containsExactly("1|box");
+    }
+    assertRefused(
+        () -> copyFiles(columns, CSV_HEADER, "id,size in \"\n1,48\"\n2,50\n"), "line 1", "quot");
+  }
+
+  @Test
   void inputHasOneDecimalSeparator() throws Exception {
     String columns = "id int, weight double precision";
     String sample = "1\t1.234\n" + "3\t750\n".repeat(20_000);
@@ -160,6 +170,16 @@ class FileDetectionTest {
         "date_order");
     assertThat(copyFiles("due date", CSV, "01/01/2026\n", "02/01/2026\n13/01/2026\n"))
         .containsExactly("2026-01-01", "2026-01-02", "2026-01-13");
+  }
+
+  @Test
+  void monthIsFirstIfTheSampleShowsNoDateOrder() throws Exception {
+    String columns = "due date, id int";
+    String content = ",1\n".repeat(20_000) + "12/25/2026,2\n";
+    assertThat(copyFiles(columns, CSV, content)).hasSize(20_001).startsWith("2026-12-25|2");
+    for (String row : List.of("25/12/2026,3\n", "01/02/2026,3\n")) {
+      assertRefused(() -> copyFiles(columns, CSV, content + row), "line 20002", "date_order");
+    }
   }
 
   @Test
