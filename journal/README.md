@@ -3,6 +3,8 @@
 Each entry records one design decision or series of runs: the problem, the options with their figures, and what failed. An entry
 describes the code of its time. [The manual](../README.md#documentation) describes the current product.
 
+[bugs/](bugs) has one entry per bug: who found it, how it showed, its cause, its fix and its test.
+
 ## Measurements
 
 - [The baseline commit](baseline.md)
