@@ -1,5 +1,6 @@
 package io.crossdock.execution.hash;
 
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DictionaryVector;
@@ -30,6 +31,9 @@ final class GroupKeys {
   /** For an interned column, an immutable copy of its values so far. */
   private final @Nullable FlatVector[] dictionaries;
 
+  /** For an interned string column, the bytes of the values that its flat column still lacks. */
+  private final long[] pendingValueBytes;
+
   private boolean storesKeys = true;
   private int groupCount;
 
@@ -37,6 +41,7 @@ final class GroupKeys {
     columns = types.stream().map(FlatVector::create).toList();
     valueTables = new GroupTable[types.size()];
     dictionaries = new FlatVector[types.size()];
+    pendingValueBytes = new long[types.size()];
     valueIds = new IntVector[types.size()];
     Arrays.setAll(valueIds, _ -> new IntVector(DataType.INTEGER));
   }
@@ -85,12 +90,19 @@ final class GroupKeys {
       int @Nullable [] rows,
       int count) {
     for (int i = 0; storesKeys && i < valueTables.length; i++) {
-      if (valueTables[i] != null) {
+      GroupTable values = valueTables[i];
+      if (values != null) {
         appendRows(valueIds[i], integerKeys.get(i), rows, count);
       }
       // Equal values of other types can differ in form, so each group keeps its own.
-      if (valueTables[i] == null || !columns.get(i).getType().hasByteOrder()) {
+      if (values == null || !columns.get(i).getType().hasByteOrder()) {
         appendRows(columns.get(i), keys.get(i), rows, count);
+      } else {
+        int[] lengths = ((BytesVector) values.getKeyColumn(0)).getLengths();
+        int[] ids = valueIds[i].getValues();
+        for (int groupId = groupCount; groupId < groupCount + count; groupId++) {
+          pendingValueBytes[i] += lengths[ids[groupId]];
+        }
       }
     }
     groupCount += count;
@@ -125,6 +137,7 @@ final class GroupKeys {
       flat.appendRows(
           values.getKeyColumn(0), valueIds[column].getValues(), offset, groupCount - offset);
     }
+    pendingValueBytes[column] = 0;
   }
 
   /** Returns a range of one column in one of the two scratch vectors. */
@@ -173,6 +186,11 @@ final class GroupKeys {
     groupCount = 0;
     columns.forEach(FlatVector::clear);
     stopInterning();
+  }
+
+  /** Returns the bytes by which {@link #getBatch} would increase {@link #getRetainedBytes}. */
+  long getPendingValueBytes() {
+    return Arrays.stream(pendingValueBytes).sum();
   }
 
   long getRetainedBytes() {

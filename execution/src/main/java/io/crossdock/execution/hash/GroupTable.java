@@ -242,9 +242,14 @@ public final class GroupTable {
     nextPagingGroupCount = 0;
   }
 
+  /**
+   * Includes the copies of interned strings that a read of the keys allocates, unless the table
+   * serves only ids.
+   */
   public long getRetainedBytes() {
     long byteCount =
         keys.getRetainedBytes()
+            + (expectedGroupCount > 0 ? 0 : keys.getPendingValueBytes())
             + index.getRetainedBytes()
             + array.getRetainedBytes()
             + lookup.getRetainedBytes()

@@ -55,6 +55,24 @@ class GroupTableTest {
   }
 
   @Test
+  void retainedBytesIncludeTheCopiesOfInternedStrings() {
+    String filePath = "x".repeat(200);
+    List<DataType> types = List.of(DataType.TEXT, DataType.BIGINT);
+    List<List<Object>> rows =
+        LongStream.range(0, 100_000)
+            .mapToObj(position -> TestRows.createRow(filePath, position))
+            .toList();
+    GroupTable table = new GroupTable(types);
+    for (RowBatch batch : TestRows.createBatches(types, rows, new Random(1))) {
+      table.addRows(batch.columns(), batch.rowCount(), new int[batch.rowCount()]);
+    }
+    long reportedBytes = table.getRetainedBytes();
+
+    assertThat(table.getKeyColumn(0).getRetainedBytes()).isLessThan(reportedBytes);
+    assertThat(table.getRetainedBytes()).isBetween(reportedBytes, reportedBytes * 11 / 10);
+  }
+
+  @Test
   void groupsRunsOfEqualKeys() {
     Random random = new Random(4);
     List<List<Object>> rows = new ArrayList<>();
