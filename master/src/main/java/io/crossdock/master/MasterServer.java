@@ -223,7 +223,7 @@ public final class MasterServer implements AutoCloseable {
           if (tryClaimWarehouse(warehouse)) {
             new CatalogUpgrade(services).upgradeCatalog();
             warehouseClaim.close();
-            warehouse.startRenewal();
+            warehouse.startRenewal(failure::complete);
             masters.start();
             leases.start();
             collector.start();

@@ -100,7 +100,6 @@ class BackupTest {
   }
 
   @Test
-  @ExpectedFailure("the newer log has started")
   void refusesAWarehouseThatWasRestoredWithoutTheLog(@TempDir Path backupDirectory)
       throws Exception {
     try (TestCluster cluster = TestCluster.start("partial", "--masters=1", "--workers=1")) {

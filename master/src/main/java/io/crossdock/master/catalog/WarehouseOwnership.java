@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,8 +46,11 @@ public final class WarehouseOwnership implements AutoCloseable {
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
-  /** How often a master gives another one with TRUST_LOCAL_LOG time to accept an older log. */
-  private static final int OLDER_LOG_RETRY_COUNT = 10;
+  /**
+   * How often a master gives another one time to store a claim, or to accept an older log with
+   * TRUST_LOCAL_LOG.
+   */
+  private static final int MAX_POSTPONEMENT_COUNT = 10;
 
   /** The warehouse is not this master's. Trying again does not help. */
   public static final class ForeignWarehouseException extends IOException {
@@ -95,7 +99,7 @@ public final class WarehouseOwnership implements AutoCloseable {
   private final Semaphore writePermit = new Semaphore(1);
 
   private volatile @Nullable Claim ownClaim;
-  private int olderLogAttemptCount;
+  private int postponementCount;
 
   public WarehouseOwnership(MasterConfig config, MetadataLog log, BlobStore blobStore) {
     this.config = config;
@@ -137,8 +141,14 @@ public final class WarehouseOwnership implements AutoCloseable {
             entry.getKey());
       }
     }
-    long claimedGeneration = claims.values().stream().mapToLong(Claim::generation).max().orElse(0);
-    checkGeneration(getGeneration(snapshot).value(), claimedGeneration);
+    long claimedGeneration = getHighestGeneration(claims);
+    long loggedGeneration = getGeneration(snapshot).value();
+    if (claimedGeneration > loggedGeneration
+        && config.startupMode() != MasterConfig.StartupMode.TRUST_LOCAL_LOG) {
+      throw postponeRefusal(createOlderLogRefusal(loggedGeneration, claimedGeneration));
+    } else if (claimedGeneration < loggedGeneration && !(claims.isEmpty() && hasMarker())) {
+      checkTablesExist(snapshot);
+    }
 
     // The write advances the log index beyond that of every earlier backup.
     long generation =
@@ -160,31 +170,63 @@ public final class WarehouseOwnership implements AutoCloseable {
     ownClaim = claim;
   }
 
-  /** Requires that {@link #claimWarehouse} has succeeded. */
-  public void startRenewal() {
-    renewal.start("warehouse-claim-renewal", RENEWAL_INTERVAL, this::renewClaim);
+  /**
+   * Requires that {@link #claimWarehouse} has succeeded. {@code lossListener} must stop the master,
+   * because a copy of its cluster has claimed the warehouse.
+   */
+  public void startRenewal(Consumer<ForeignWarehouseException> lossListener) {
+    renewal.start(
+        "warehouse-claim-renewal",
+        RENEWAL_INTERVAL,
+        () -> {
+          try {
+            renewClaim();
+          } catch (ForeignWarehouseException e) {
+            lossListener.accept(e);
+          } catch (IOException | QueryException e) {
+            LOGGER.warn(
+                "The renewal of {} failed and will be repeated: {}",
+                ownClaimLocation,
+                e.getMessage());
+          }
+        });
   }
 
-  void renewClaim() {
-    try {
-      // A claim below an empty mount point would make the next start accept that directory.
-      if (log.isLeader() && blobStore.findInfo(markerLocation).isPresent()) {
-        Claim claim =
-            requireNonNull(ownClaim)
-                .withGeneration(
-                    log.updateAndGet(transaction -> advanceGeneration(transaction, 0, true)));
-        if (writePermit.tryAcquire()) {
-          try {
-            blobStore.writeAll(ownClaimLocation, RecordCodec.encode(claim));
-          } finally {
-            writePermit.release();
-          }
-        }
-      }
-    } catch (IOException | QueryException e) {
-      LOGGER.warn(
-          "The renewal of {} failed and will be repeated: {}", ownClaimLocation, e.getMessage());
+  void renewClaim() throws IOException {
+    // A claim below an empty mount point would make the next start accept that directory.
+    if (!log.isLeader() || !hasMarker()) {
+      return;
     }
+    long claimedGeneration = getHighestGeneration(readClaims());
+    long generation =
+        log.updateAndGet(transaction -> {
+          Generation logged = getGeneration(transaction);
+          // Only a commit proves that the generation of a refused log was current.
+          transaction.put(GENERATIONS, ID_KEY, logged);
+          return logged.value() < claimedGeneration
+              ? logged.value()
+              : advanceGeneration(transaction, 0, true);
+        });
+    if (generation < claimedGeneration) {
+      throw createOlderLogRefusal(generation, claimedGeneration);
+    }
+    if (writePermit.tryAcquire()) {
+      try {
+        blobStore.writeAll(
+            ownClaimLocation,
+            RecordCodec.encode(requireNonNull(ownClaim).withGeneration(generation)));
+      } finally {
+        writePermit.release();
+      }
+    }
+  }
+
+  private boolean hasMarker() throws IOException {
+    return blobStore.findInfo(markerLocation).isPresent();
+  }
+
+  private static long getHighestGeneration(Map<String, Claim> claims) {
+    return claims.values().stream().mapToLong(Claim::generation).max().orElse(0);
   }
 
   private static Generation getGeneration(MetadataView view) {
@@ -202,25 +244,55 @@ public final class WarehouseOwnership implements AutoCloseable {
     return value;
   }
 
-  private void checkGeneration(long loggedGeneration, long claimedGeneration) throws IOException {
-    if (claimedGeneration > loggedGeneration
-        && config.startupMode() != MasterConfig.StartupMode.TRUST_LOCAL_LOG) {
-      String reason =
-          "it has been claimed %d times, but this log records %d and is an older copy"
-              .formatted(claimedGeneration, loggedGeneration);
-      throw config.masters().size() > 1 && olderLogAttemptCount++ < OLDER_LOG_RETRY_COUNT
-          ? new IOException(reason)
-          : createRefusal(reason, claimDirectory);
+  private ForeignWarehouseException createOlderLogRefusal(
+      long loggedGeneration, long claimedGeneration) {
+    return createRefusal(
+        "it has been claimed %d times, but this log records %d and is an older copy"
+            .formatted(claimedGeneration, loggedGeneration),
+        claimDirectory);
+  }
+
+  /**
+   * At first returns an exception after which the claim is tried again, if there are other masters.
+   */
+  private IOException postponeRefusal(ForeignWarehouseException refusal) {
+    return config.masters().size() > 1 && postponementCount++ < MAX_POSTPONEMENT_COUNT
+        ? new IOException(refusal.getMessage())
+        : refusal;
+  }
+
+  /**
+   * A log is ahead of the claims after a restore that omitted it, but also after a failed renewal
+   * or the deletion of a claim. Only the restore removes files that the log refers to.
+   */
+  private void checkTablesExist(MetadataSnapshot snapshot) throws IOException {
+    for (String location : listMetadataLocations(snapshot)) {
+      // Other masters can have replaced and deleted that version since the snapshot.
+      if (blobStore.findInfo(location).isEmpty()
+          && listMetadataLocations(log.readSnapshot()).contains(location)) {
+        throw postponeRefusal(
+            new ForeignWarehouseException(
+                "master %s cannot use the warehouse %s: it is older than the log, and lacks %s. Restore every master's directory from the same backup as the warehouse. If that file is lost, delete the claims in %s, keep or create the empty file %s, and start again"
+                    .formatted(
+                        config.name(),
+                        config.warehouseLocation(),
+                        location,
+                        claimDirectory,
+                        markerLocation)));
+      }
     }
+  }
+
+  private static List<String> listMetadataLocations(MetadataSnapshot snapshot) {
+    return snapshot.list(Relations.KEYSPACE).values().stream()
+        .map(Relation::metadataLocation)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** The mount point of a file system that is not mounted has the right path, but no files. */
   private void checkContents(MetadataSnapshot snapshot) throws IOException {
-    List<String> metadataLocations =
-        snapshot.list(Relations.KEYSPACE).values().stream()
-            .map(Relation::metadataLocation)
-            .filter(Objects::nonNull)
-            .toList();
+    List<String> metadataLocations = listMetadataLocations(snapshot);
     if (metadataLocations.isEmpty() && !getGeneration(snapshot).hasMarker()) {
       return;
     }

@@ -109,12 +109,12 @@ class WarehouseOwnershipTest {
         .hasMessageContaining("older copy");
   }
 
-  @Test
-  void refusesAWarehouseWithoutClaimsAndTables() throws IOException {
-    Path warehouse = directory.resolve("warehouse");
+  /** Returns the table's metadata file. */
+  private Path createTable() throws IOException {
+    Path tableDirectory = directory.resolve("warehouse/t");
     Path metadataFile =
         Files.createFile(
-            Files.createDirectories(warehouse.resolve("t/metadata")).resolve("0.json"));
+            Files.createDirectories(tableDirectory.resolve("metadata")).resolve("0.json"));
     log.update(transaction ->
         Relations.putRelation(
             transaction,
@@ -124,10 +124,56 @@ class WarehouseOwnershipTest {
                 "t",
                 Relation.Kind.TABLE,
                 "admin",
-                warehouse + "/t",
+                tableDirectory.toString(),
                 metadataFile.toString(),
                 null,
                 null)));
+    return metadataFile;
+  }
+
+  @Test
+  void refusesAWarehouseThatIsOlderThanTheLogUntilItsClaimsAreDeleted() throws IOException {
+    Path claimFile = directory.resolve("warehouse/_owner/a.claim");
+    byte[] backup = Files.readAllBytes(claimFile);
+    claimWarehouse(log, HOST, "original");
+    Files.delete(createTable());
+    Files.write(claimFile, backup);
+    assertThatThrownBy(() -> claimWarehouse(log, HOST, "original"))
+        .isInstanceOf(WarehouseOwnership.ForeignWarehouseException.class)
+        .hasMessageContainingAll("older than the log", "0.json");
+    assertThat(claimFile).hasBinaryContent(backup);
+
+    Files.delete(claimFile);
+    claimWarehouse(log, HOST, "original");
+  }
+
+  @Test
+  void acceptsALostRenewalOrADamagedTable() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    Path metadataFile = createTable();
+    Path claimFile = directory.resolve("warehouse/_owner/a.claim");
+    byte[] previousClaim = Files.readAllBytes(claimFile);
+    original.renewClaim();
+    Files.write(claimFile, previousClaim);
+    claimWarehouse(log, HOST, "original");
+
+    Files.delete(metadataFile);
+    claimWarehouse(log, HOST, "original");
+  }
+
+  @Test
+  void stopsAPausedOriginalWhoseCopyHasStarted() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    WarehouseOwnership copy = claimWarehouse(copyLog(), HOST, "original");
+    assertThatThrownBy(original::renewClaim)
+        .isInstanceOf(WarehouseOwnership.ForeignWarehouseException.class);
+    copy.renewClaim();
+  }
+
+  @Test
+  void refusesAWarehouseWithoutClaimsAndTables() throws IOException {
+    Path warehouse = directory.resolve("warehouse");
+    createTable();
 
     Path unmounted = Files.move(warehouse, directory.resolve("unmounted"));
     assertThatThrownBy(() -> claimWarehouse(log, HOST, "original"))
