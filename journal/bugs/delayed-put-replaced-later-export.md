@@ -8,7 +8,7 @@ object then had the first export.
 **Cause.** A `PutObject` is idempotent only for a key that is written once.
 
 **Fix.** `COPY TO` and a starting master's claim use a multipart upload at any size, which completes at most once. That costs two
-more requests. An export of 0 bytes is still a `PutObject`, because Garage refuses an empty part. Sending that only once would not
-help: a request whose statement has failed can arrive late too.
+more requests. Garage refuses an empty part, so an export of 0 bytes copies a hidden empty object and then deletes that, which
+makes a duplicate of the copy fail. Sending a `PutObject` only once would not help: a request whose statement has failed can arrive late too.
 
-**Test.** `S3BlobStoreTest.delayedRequestDoesNotUndoALaterReplacement`.
+**Test.** `S3BlobStoreTest.delayedRequestDoesNotUndoALaterReplacement` and `delayedRequestOfAnEmptyObjectDoesNotUndoALaterReplacement`.

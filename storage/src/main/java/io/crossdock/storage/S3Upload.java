@@ -3,6 +3,7 @@ package io.crossdock.storage;
 import static io.crossdock.storage.S3Requests.requireInReply;
 
 import io.crossdock.storage.RequestQueue.Permit;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
@@ -18,6 +19,7 @@ import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
@@ -53,8 +55,7 @@ final class S3Upload extends BlobWriter {
 
   /**
    * With {@code isReplacing}, a small object is a multipart upload too. That completes at most
-   * once, whereas each duplicate of a PutObject writes the object again. Garage refuses an empty
-   * part.
+   * once, whereas each duplicate of a PutObject writes the object again.
    */
   S3Upload(S3BlobStore store, S3Requests requests, String location, boolean isReplacing) {
     this.isReplacing = isReplacing;
@@ -158,7 +159,10 @@ final class S3Upload extends BlobWriter {
 
   @Override
   public void commit() throws IOException {
-    if (uploadId == null && (!isReplacing || position == 0)) {
+    if (isReplacing && position == 0) {
+      replaceWithEmptyObject();
+      return;
+    } else if (uploadId == null && !isReplacing) {
       PutObjectRequest request =
           PutObjectRequest.builder()
               .bucket(name.bucket())
@@ -198,6 +202,32 @@ final class S3Upload extends BlobWriter {
       }
     }
     uploadId = null;
+  }
+
+  /**
+   * Garage refuses an empty part, so this copies a temporary object. A duplicate of that request
+   * fails once its source is deleted.
+   */
+  private void replaceWithEmptyObject() throws IOException {
+    String prefix = name.key().substring(0, name.key().lastIndexOf('/') + 1);
+    S3ObjectName source = new S3ObjectName(name.bucket(), prefix + "." + writeToken + ".empty");
+    CopyObjectRequest request =
+        CopyObjectRequest.builder()
+            .sourceBucket(source.bucket())
+            .sourceKey(source.key())
+            .destinationBucket(name.bucket())
+            .destinationKey(name.key())
+            .build();
+    store.writeAll(source.toString(), new byte[0]);
+    try (Closeable _ = () -> store.delete(source.toString())) {
+      requests.sendWrite(
+          location,
+          0,
+          client ->
+              requireInReply(
+                  requireInReply(client.copyObject(request).copyObjectResult(), "result").eTag(),
+                  "ETag"));
+    }
   }
 
   @Override

@@ -53,7 +53,7 @@ final class FakeS3Server implements AutoCloseable {
    */
   final Set<String> emptyReplyPrefixes = ConcurrentHashMap.newKeySet();
 
-  /** Repeats each PutObject so far, as a delayed duplicate of the request does. */
+  /** Repeats each PutObject and CopyObject so far, as a delayed duplicate of the request does. */
   final Queue<Runnable> putReplays = new ConcurrentLinkedQueue<>();
 
   /** So many completions take effect, but receive status 500. */
@@ -103,6 +103,8 @@ final class FakeS3Server implements AutoCloseable {
     } else if (throttledKeys.contains(key) && exchange.getRequestMethod().matches("PUT|GET")) {
       sendXml(exchange, 503, "<Error><Code>SlowDown</Code></Error>");
       throttledReplies.release();
+    } else if (exchange.getRequestHeaders().containsKey("x-amz-copy-source")) {
+      copyObject(exchange, key);
     } else if (exchange.getRequestMethod().equals("PUT")
         && !Md5Utils.md5AsBase64(body)
             .equals(exchange.getRequestHeaders().getFirst("Content-MD5"))) {
@@ -138,6 +140,21 @@ final class FakeS3Server implements AutoCloseable {
       accessObject(exchange, key, body);
     }
     exchange.close();
+  }
+
+  private void copyObject(HttpExchange exchange, String key) throws IOException {
+    String sourceKey =
+        URLDecoder.decode(
+                exchange.getRequestHeaders().getFirst("x-amz-copy-source"), StandardCharsets.UTF_8)
+            .replaceFirst("^/?bucket/", "");
+    Runnable copy =
+        () -> objects.compute(key, (_, previous) -> objects.getOrDefault(sourceKey, previous));
+    putReplays.add(copy);
+    copy.run();
+    sendXml(
+        exchange,
+        objects.containsKey(sourceKey) ? 200 : 404,
+        "<CopyObjectResult><ETag>1</ETag></CopyObjectResult>");
   }
 
   private void listObjects(HttpExchange exchange, Map<String, String> query) throws IOException {

@@ -222,6 +222,16 @@ class S3BlobStoreTest {
   }
 
   @Test
+  void delayedRequestOfAnEmptyObjectDoesNotUndoALaterReplacement() throws IOException {
+    store.replaceAll("s3://bucket/d/export", new byte[0]);
+    assertThat(server.objects).containsOnlyKeys("d/export");
+    List<Runnable> delayedRequests = List.copyOf(server.putReplays);
+    store.replaceAll("s3://bucket/d/export", new byte[] {2});
+    delayedRequests.reversed().forEach(Runnable::run);
+    assertThat(store.readAll("s3://bucket/d/export")).containsExactly(2);
+  }
+
+  @Test
   void throttledUploadBlocksNoOtherWorkAndFinallySucceeds() throws Exception {
     server.throttledKeys.add("large");
     try (IoScheduler scheduler = new IoScheduler(1)) {
