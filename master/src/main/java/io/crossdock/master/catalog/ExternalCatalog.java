@@ -31,7 +31,7 @@ public final class ExternalCatalog implements AutoCloseable {
   /** The files of a loaded version are not deleted for {@code leaseDuration}. */
   public ExternalCatalog(MasterContext context, Duration leaseDuration) {
     this.context = context;
-    leases = new ReaderLeases(context.pins(), leaseDuration, Ticker.systemTicker());
+    leases = new ReaderLeases(context.log(), leaseDuration, Ticker.systemTicker());
     leaseTask.start("reader-leases", LEASE_CHECK_INTERVAL, leases::releaseExpiredLeases);
   }
 

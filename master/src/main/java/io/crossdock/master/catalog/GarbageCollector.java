@@ -143,7 +143,10 @@ public final class GarbageCollector implements AutoCloseable {
             .map(MasterRegistration::name)
             .map(pinsByMaster)
             .toList();
-    long oldestIndex = localPins.stream().mapToLong(PinnedFiles::oldestIndex).min().orElse(0);
+    long oldestIndex =
+        Math.min(
+            localPins.stream().mapToLong(PinnedFiles::oldestIndex).min().orElse(0),
+            ReaderLeases.getOldestIndex(snapshot));
     if (oldestIndex == PinnedFiles.ALL.oldestIndex()) {
       // The versions of a master whose status is unknown must not count as released.
       return;

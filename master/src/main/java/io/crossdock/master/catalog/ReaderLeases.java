@@ -1,46 +1,81 @@
 package io.crossdock.master.catalog;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Maps;
+import io.crossdock.master.metadata.Keyspace;
+import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataSnapshot;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Snapshot pins for external readers, which never report the end of a scan. Leases that start close
- * together share a pin, so the request rate does not affect memory use. Thread-safe.
+ * Delays the deletion of files for external readers, which never report the end of a scan. A lease
+ * is in the log, so it outlasts its master. Each master measures its age from when it first saw it,
+ * which needs no common clock. Readers that start close together share a lease. Thread-safe.
  */
 final class ReaderLeases {
-  private static final int PINS_PER_DURATION = 16;
+  private static final int LEASES_PER_DURATION = 16;
+  private static final Keyspace<Lease> KEYSPACE = new Keyspace<>("reader_leases", Lease.class);
 
-  private record Lease(SnapshotPins.Pin pin, long startNanos) {}
+  /** Protects the files that become garbage after its log entry. */
+  record Lease(long durationNanos) {}
 
-  private final SnapshotPins pins;
+  private final MetadataLog log;
   private final Ticker ticker;
   private final long durationNanos;
   private final long sharingNanos;
-  private final Deque<Lease> leases = new ArrayDeque<>();
+  private final Map<String, Long> firstSeenNanos = new ConcurrentHashMap<>();
+  private volatile long sharingEndNanos;
 
-  ReaderLeases(SnapshotPins pins, Duration duration, Ticker ticker) {
-    this.pins = pins;
+  ReaderLeases(MetadataLog log, Duration duration, Ticker ticker) {
+    this.log = log;
     this.ticker = ticker;
     durationNanos = duration.toNanos();
-    sharingNanos = durationNanos / PINS_PER_DURATION;
+    sharingNanos = durationNanos / LEASES_PER_DURATION;
+    sharingEndNanos = ticker.read();
+  }
+
+  /** Returns the log index of the oldest lease, or Long.MAX_VALUE. */
+  static long getOldestIndex(MetadataSnapshot snapshot) {
+    return snapshot.list(KEYSPACE).keySet().stream()
+        .mapToLong(key -> snapshot.getVersion(KEYSPACE.name(), key))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /**
    * Protects the files of every snapshot that is read after this call, for at least the duration.
    */
-  synchronized void acquireLease() {
-    long nowNanos = ticker.read();
-    if (leases.isEmpty() || nowNanos - leases.getLast().startNanos() >= sharingNanos) {
-      leases.add(new Lease(pins.acquirePin(), nowNanos));
+  void acquireLease() {
+    long startNanos = ticker.read();
+    if (startNanos - sharingEndNanos >= 0) {
+      String key = UUID.randomUUID().toString();
+      log.update(
+          transaction -> transaction.put(KEYSPACE, key, new Lease(durationNanos + sharingNanos)));
+      firstSeenNanos.put(key, ticker.read());
+      sharingEndNanos = startNanos + sharingNanos;
     }
   }
 
-  synchronized void releaseExpiredLeases() {
-    while (!leases.isEmpty()
-        && ticker.read() - leases.getFirst().startNanos() >= durationNanos + sharingNanos) {
-      leases.remove().pin().close();
+  void releaseExpiredLeases() {
+    Map<String, Lease> leases = log.getLocalSnapshot().list(KEYSPACE);
+    firstSeenNanos.keySet().retainAll(leases.keySet());
+    Set<String> expiredKeys =
+        Set.copyOf(
+            Maps.filterEntries(
+                    leases,
+                    lease -> getAgeNanos(lease.getKey()) >= lease.getValue().durationNanos())
+                .keySet());
+    if (!expiredKeys.isEmpty()) {
+      log.update(transaction -> expiredKeys.forEach(key -> transaction.remove(KEYSPACE, key)));
     }
+  }
+
+  private long getAgeNanos(String key) {
+    long nowNanos = ticker.read();
+    return nowNanos - firstSeenNanos.computeIfAbsent(key, _ -> nowNanos);
   }
 }

@@ -159,11 +159,21 @@ class GarbageCollectorTest {
   }
 
   @Test
+  void keepsTheFilesOfALeaseWhoseMasterHasFailed() throws IOException {
+    Path file = createFile("table/a");
+    new ReaderLeases(log, Duration.ofHours(1), Ticker.systemTicker()).acquireLease();
+    log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
+    new ReaderLeases(log, Duration.ZERO, Ticker.systemTicker()).releaseExpiredLeases();
+    collector.runRound();
+    assertThat(file).exists();
+  }
+
+  @Test
   void keepsFilesForTheWholeDurationOfEachReaderLease() throws IOException {
     AtomicLong nowNanos = new AtomicLong();
     ReaderLeases leases =
         new ReaderLeases(
-            pins,
+            log,
             Duration.ofNanos(1600),
             new Ticker() {
               @Override
