@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
 
 /** Reads and writes immutable metadata files through a cache of their bytes. Thread-safe. */
@@ -71,9 +72,13 @@ final class MetadataFiles {
     return bytes;
   }
 
+  /** Includes the temporary files of unfinished writes. */
   List<String> listFiles(String directory) {
     try {
-      return blobStore.list(directory).stream().map(BlobInfo::location).toList();
+      return Stream.concat(
+              blobStore.listTemporaryFiles(directory).stream(),
+              blobStore.list(directory).stream().map(BlobInfo::location))
+          .toList();
     } catch (IOException failure) {
       throw new QueryException(
           SqlState.IO_ERROR, "could not list %s: %s".formatted(directory, failure), failure);

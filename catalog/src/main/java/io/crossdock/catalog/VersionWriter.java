@@ -1,6 +1,8 @@
 package io.crossdock.catalog;
 
 import com.google.common.collect.Maps;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.vector.QueryException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
@@ -28,6 +31,14 @@ final class VersionWriter {
           ColumnTotals.PROPERTY_PREFIX,
           DistinctCounts.PROPERTY_PREFIX,
           ImportedFiles.REPLACED_PROPERTY);
+
+  /** The number of the version that the last search for orphaned metadata files examined. */
+  private static final String ORPHAN_SEARCH_PROPERTY = "crossdock.orphan-search-version.v1";
+
+  private static final int VERSIONS_PER_ORPHAN_SEARCH = 128;
+
+  /** The log entry of the checkpoint lists them. */
+  private static final int MAX_ORPHANS_PER_SEARCH = 1000;
 
   private final TableStore store;
   private final MetadataFiles metadataFiles;
@@ -70,8 +81,36 @@ final class VersionWriter {
   TableStore.PreparedVersion writeAndExpire(int retainedSnapshotCount) {
     ManifestClustering.clusterManifests(staged);
     // Each retained snapshot had a version of its own, and perhaps one more from an expiry.
+    CompletableFuture<List<String>> oldVersions =
+        listVersionsBefore(getBaseVersion() - 2L * retainedSnapshotCount);
+    List<String> orphanedFiles = searchOrphansIfDue();
     return writeVersion(
-        retainedSnapshotCount, listVersionsBefore(getBaseVersion() - 2L * retainedSnapshotCount));
+        retainedSnapshotCount,
+        oldVersions.thenApply(
+            files -> Stream.concat(files.stream(), orphanedFiles.stream()).toList()));
+  }
+
+  /**
+   * Returns the manifests of attempts that never committed. The search reads the manifest list of
+   * every snapshot, so it is rare.
+   */
+  private List<String> searchOrphansIfDue() {
+    // A registered table has the property of its original, but starts at version 0.
+    if (Math.abs(getBaseVersion() - base.getMetadata().propertyAsLong(ORPHAN_SEARCH_PROPERTY, 0))
+        < VERSIONS_PER_ORPHAN_SEARCH) {
+      return List.of();
+    }
+    staged.setProperties(Map.of(ORPHAN_SEARCH_PROPERTY, Long.toString(getBaseVersion())));
+    try {
+      return listMetadataOutsideSnapshots().stream()
+          .filter(file -> StagedTable.parseVersion(file) < 0)
+          .limit(MAX_ORPHANS_PER_SEARCH)
+          .toList();
+    } catch (QueryException e) {
+      // A damaged restore point must not stop a stream. A statement that reads it reports the
+      // error.
+      return List.of();
+    }
   }
 
   /** See {@link TableStore#prepareEdit}. */
@@ -241,8 +280,9 @@ final class VersionWriter {
   }
 
   /**
-   * Returns all existing versions, and the manifests that no snapshot has. An attempt that wrote
-   * one of those has another base than the staged version, and so cannot commit after it.
+   * Returns all existing versions and temporary files, and the manifests that no snapshot has. An
+   * attempt that wrote one of those has another base than the staged version, and so cannot commit
+   * after it.
    */
   private List<String> listMetadataOutsideSnapshots() {
     Set<String> referencedNames = new HashSet<>();
@@ -255,6 +295,7 @@ final class VersionWriter {
     return metadataFiles.listFiles(base.getRootDirectory() + "/metadata").stream()
         .filter(file ->
             StagedTable.parseVersion(file) >= 0
+                || file.endsWith(BlobStore.TEMPORARY_SUFFIX)
                 || (file.endsWith(".avro") && !referencedNames.contains(getFileName(file))))
         .toList();
   }

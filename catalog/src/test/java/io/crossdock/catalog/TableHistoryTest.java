@@ -159,6 +159,34 @@ class TableHistoryTest {
                 .toList());
   }
 
+  @Test
+  void expiryDeletesThePartialMetadataFileOfAKilledMaster() throws IOException {
+    commitEdit(new TableEdit.WriteFiles(createChange(List.of(), false)));
+    Path partialFile =
+        Files.writeString(Path.of(location).resolveSibling(".a.uncommitted"), "bound");
+    commitEdit(new TableEdit.ExpireSnapshots(Instant.MAX));
+    assertThat(partialFile).doesNotExist();
+  }
+
+  @Test
+  void streamDeletesTheManifestsOfAnAbortedCheckpoint() throws IOException {
+    List<String> abortedFiles =
+        store
+            .loadTable(store.prepareCommit(location, createChange(List.of(), false)))
+            .streamReadFiles()
+            .filter(file -> file.endsWith(".avro"))
+            .toList();
+    assertThat(abortedFiles).hasSize(2);
+    for (int i = 0; i < 130; i++) {
+      TableStore.PreparedVersion version =
+          store.prepareCommitAndExpire(location, createChange(List.of(), false), 2);
+      blobStore.deleteAll(version.unreferencedFiles());
+      location = version.metadataLocation();
+    }
+    assertThat(abortedFiles).noneMatch(file -> Files.exists(Path.of(file)));
+    assertThat(new TableStore(blobStore).loadTable(location).listDataFiles()).hasSize(130);
+  }
+
   /** Writes the current version again as a master whose clock is an hour ahead would have. */
   private void advanceTimestamps() throws IOException {
     Duration offset = Duration.ofHours(1);

@@ -10,6 +10,9 @@ import java.util.Optional;
  * IoScheduler}. A missing object is reported as {@link NoSuchFileException}.
  */
 public interface BlobStore extends AutoCloseable {
+  /** Ends the name of each result of {@link #listTemporaryFiles}. */
+  String TEMPORARY_SUFFIX = ".uncommitted";
+
   /** Opens an object that is never overwritten. */
   default BlobReader openReader(String location) throws IOException {
     return openReader(location, 0);
@@ -25,8 +28,8 @@ public interface BlobStore extends AutoCloseable {
   BlobWriter createWriter(String location) throws IOException;
 
   /**
-   * Like {@link #createWriter}, for a location that is written more than once. Unless the object is
-   * empty, a delayed duplicate of a request of this writer cannot replace a later object.
+   * Like {@link #createWriter}, for a location that is written more than once. A delayed duplicate
+   * of a request of this writer cannot replace a later object.
    */
   default BlobWriter createReplacingWriter(String location) throws IOException {
     return createWriter(location);
@@ -77,7 +80,17 @@ public interface BlobStore extends AutoCloseable {
    * Discards the multipart uploads and temporary files below {@code directory}, whose writers have
    * died.
    */
-  default void abortUploads(String directory) throws IOException {}
+  default void abortUploads(String directory) throws IOException {
+    deleteAll(listTemporaryFiles(directory));
+  }
+
+  /**
+   * Returns the local files of the unfinished writers below {@code directory}, which {@link #list}
+   * omits.
+   */
+  default List<String> listTemporaryFiles(String directory) throws IOException {
+    return List.of();
+  }
 
   @Override
   void close();

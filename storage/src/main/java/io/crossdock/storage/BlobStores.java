@@ -84,6 +84,11 @@ public final class BlobStores {
     }
 
     @Override
+    public List<String> listTemporaryFiles(String directory) throws IOException {
+      return selectStore(directory).listTemporaryFiles(directory);
+    }
+
+    @Override
     public byte[] readAll(String location) throws IOException {
       return selectStore(location).readAll(location);
     }

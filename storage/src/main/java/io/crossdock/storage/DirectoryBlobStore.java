@@ -25,7 +25,7 @@ import java.util.regex.Pattern;
 
 /** Objects as local files. A write goes to a temporary file, which is synced and then renamed. */
 final class DirectoryBlobStore implements BlobStore {
-  private static final String TEMPORARY_SUFFIX = ".uncommitted";
+
   private static final Pattern URL_SCHEME = Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]*):/");
 
   /** Bounds the dirty pages of one writer, which another thread's fsync may have to wait for. */
@@ -161,7 +161,8 @@ final class DirectoryBlobStore implements BlobStore {
   }
 
   @Override
-  public void abortUploads(String directory) throws IOException {
+  public List<String> listTemporaryFiles(String directory) throws IOException {
+    List<String> locations = new ArrayList<>();
     Files.walkFileTree(
         toPath(directory),
         new LocalFiles.MissingFileTolerantVisitor() {
@@ -169,11 +170,12 @@ final class DirectoryBlobStore implements BlobStore {
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
               throws IOException {
             if (file.toString().endsWith(TEMPORARY_SUFFIX)) {
-              Files.deleteIfExists(file);
+              locations.add(file.toString());
             }
             return FileVisitResult.CONTINUE;
           }
         });
+    return locations;
   }
 
   @Override
