@@ -271,14 +271,16 @@ public sealed interface Statement {
     DELETE,
     TRUNCATE,
     USAGE,
-    CREATE
+    CREATE,
+    TEMPORARY
   }
 
   /** What the names of a GRANT refer to. */
   enum GrantTarget {
     TABLE,
     SCHEMA,
-    ALL_TABLES_IN_SCHEMA
+    ALL_TABLES_IN_SCHEMA,
+    DATABASE
   }
 
   /** GRANT or REVOKE of privileges. The role name {@code public} means every role. */

@@ -96,12 +96,7 @@ public final class AccessControl {
    * than temporary ones.
    */
   public void checkAnyPrivilege(String action) {
-    if (!isSuperuser
-        && view.list(Relations.SCHEMAS).values().stream()
-            .filter(schema -> !TemporarySchema.isTemporaryName(schema.name()))
-            .noneMatch(schema ->
-                hasPrivilege(
-                    schema.ownerName(), Grants.buildSchemaKey(schema.name()), Privilege.CREATE))
+    if (!canCreatePermanentTables()
         && view.list(Relations.KEYSPACE).values().stream()
             .filter(relation -> !TemporarySchema.isTemporaryName(relation.schemaName()))
             .noneMatch(relation ->
@@ -114,7 +109,25 @@ public final class AccessControl {
     }
   }
 
-  private boolean hasPrivilege(String ownerName, String key, Privilege privilege) {
+  /** Temporary tables use the warehouse's space, so a role needs a grant that allows it to. */
+  public void checkTemporaryTables() {
+    if (!hasPrivilege(null, Grants.DATABASE_KEY, Privilege.TEMPORARY)
+        && !canCreatePermanentTables()) {
+      throw createDenied(
+          "permission denied to create temporary tables: TEMPORARY on the database, or CREATE on a schema, is required");
+    }
+  }
+
+  private boolean canCreatePermanentTables() {
+    return isSuperuser
+        || view.list(Relations.SCHEMAS).values().stream()
+            .filter(schema -> !TemporarySchema.isTemporaryName(schema.name()))
+            .anyMatch(schema ->
+                hasPrivilege(
+                    schema.ownerName(), Grants.buildSchemaKey(schema.name()), Privilege.CREATE));
+  }
+
+  private boolean hasPrivilege(@Nullable String ownerName, String key, Privilege privilege) {
     return canActAs(ownerName)
         || Grants.getGrants(view, key).entries().stream()
             .anyMatch(grant -> grant.privilege() == privilege && isMemberOf(grant.roleName()));

@@ -5,9 +5,15 @@ import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.sql.Statement.Privilege;
 import java.util.List;
 
-/** The privileges that roles have on one relation or schema, apart from its owner's. */
+/**
+ * The privileges that roles have on one relation, one schema or the database, apart from its
+ * owner's.
+ */
 public record Grants(List<Grant> entries) {
   public static final Keyspace<Grants> KEYSPACE = new Keyspace<>("grants", Grants.class);
+
+  /** The key of the database. */
+  public static final String DATABASE_KEY = "database";
 
   private static final Grants NONE = new Grants(List.of());
   private static final Grants OF_DEFAULT_SCHEMA =

@@ -175,13 +175,25 @@ final class RoleStatements {
       grant.privileges().forEach(privilege -> entries.add(new Grants.Grant(roleName, privilege)));
     }
     Stream<String> keys =
-        grant.target() == GrantTarget.SCHEMA
-            ? listSchemaNames(grant, scope).stream().map(Grants::buildSchemaKey)
-            : listRelations(grant, scope).stream().map(Relation::id);
+        switch (grant.target()) {
+          case DATABASE -> grant.names().stream().map(RoleStatements::getDatabaseKey);
+          case SCHEMA -> listSchemaNames(grant, scope).stream().map(Grants::buildSchemaKey);
+          case TABLE, ALL_TABLES_IN_SCHEMA ->
+              listRelations(grant, scope).stream().map(Relation::id);
+        };
     keys.forEach(key -> changeGrants(scope.transaction(), key, entries, grant.isRevoke()));
   }
 
-  /** Returns the relations of a grant whose target is not SCHEMA. */
+  private static String getDatabaseKey(QualifiedName database) {
+    if (!database.name().equals(QualifiedName.DATABASE_NAME)) {
+      throw new QueryException(
+          SqlState.INVALID_CATALOG_NAME,
+          "database \"%s\" does not exist".formatted(database.name()));
+    }
+    return Grants.DATABASE_KEY;
+  }
+
+  /** Returns the relations of a grant whose target is neither SCHEMA nor DATABASE. */
   static List<Relation> listRelations(Statement.GrantPrivileges grant, StatementScope scope) {
     if (grant.target() == GrantTarget.TABLE) {
       return grant.names().stream()

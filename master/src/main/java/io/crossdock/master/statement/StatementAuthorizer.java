@@ -3,6 +3,7 @@ package io.crossdock.master.statement;
 import io.crossdock.master.catalog.AccessControl;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.TemporarySchema;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ObjectKind;
@@ -105,7 +106,9 @@ final class StatementAuthorizer {
       }
       case Statement.SetOptions set -> checkOwner(set.kind(), set.name());
       case Statement.GrantPrivileges grant -> {
-        if (grant.target() == Statement.GrantTarget.SCHEMA) {
+        if (grant.target() == Statement.GrantTarget.DATABASE) {
+          access.checkSuperuser("change the privileges on the database");
+        } else if (grant.target() == Statement.GrantTarget.SCHEMA) {
           grant.names().forEach(name -> checkOwner(ObjectKind.SCHEMA, name));
         } else {
           RoleStatements.listRelations(grant, scope).forEach(access::checkOwner);
@@ -142,6 +145,10 @@ final class StatementAuthorizer {
   private void checkCreate(QualifiedName name, boolean orReplace) {
     String schemaName = scope.resolveCreationSchema(name);
     access.checkSchema(schemaName, Privilege.CREATE);
+    if (TemporarySchema.isTemporaryName(schemaName)) {
+      // Listing the transaction's schemas would conflict with the temporary tables of others.
+      new AccessControl(scope.transaction().getSnapshot(), scope.userName()).checkTemporaryTables();
+    }
     if (orReplace) {
       findRelation(new QualifiedName(schemaName, name.name())).ifPresent(access::checkOwner);
     }

@@ -2,6 +2,7 @@ package io.crossdock.master.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import io.crossdock.master.catalog.Grants;
@@ -88,9 +89,9 @@ public final class PostgresCatalog {
 
   /** {@code relationName} is null for a privilege on the schema. */
   private record GrantRow(
-      String schemaName,
+      @Nullable String schemaName,
       @Nullable String relationName,
-      String ownerName,
+      @Nullable String ownerName,
       String grantee,
       String privilegeType) {}
 
@@ -167,7 +168,8 @@ public final class PostgresCatalog {
   }
 
   private Stream<GrantRow> listGrants() {
-    return Stream.concat(
+    return Streams.concat(
+        listObjectGrants(Grants.DATABASE_KEY, null, null, null),
         metadata.list(Relations.SCHEMAS).values().stream()
             .flatMap(schema ->
                 listObjectGrants(
@@ -179,7 +181,10 @@ public final class PostgresCatalog {
   }
 
   private Stream<GrantRow> listObjectGrants(
-      String key, String schemaName, @Nullable String relationName, String ownerName) {
+      String key,
+      @Nullable String schemaName,
+      @Nullable String relationName,
+      @Nullable String ownerName) {
     return Grants.getGrants(metadata, key).entries().stream()
         .map(grant ->
             new GrantRow(

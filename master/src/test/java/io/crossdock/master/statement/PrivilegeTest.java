@@ -47,6 +47,11 @@ class PrivilegeTest {
       CREATE TABLE x (id int)
       CREATE TABLE x AS SELECT 1 AS id
       CREATE TEMP TABLE x AS TABLE t
+      CREATE TEMP TABLE x (id int)
+      CREATE TABLE pg_temp.x AS SELECT 1 AS id
+      SELECT 1 AS id INTO TEMP x
+      EXPLAIN ANALYZE CREATE TEMP TABLE x AS SELECT 1 AS id
+      GRANT TEMPORARY ON DATABASE crossdock TO PUBLIC
       CREATE OR REPLACE TABLE t AS SELECT 2 AS id
       INSERT INTO t VALUES (2)
       INSERT OVERWRITE t VALUES (2)
@@ -206,6 +211,7 @@ class PrivilegeTest {
   @ParameterizedTest
   @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ"})
   void temporaryTablesGiveNoAccessToShadowedObjects(String level) {
+    runSql(admin, "GRANT TEMPORARY ON DATABASE crossdock TO " + userName);
     List<String> expectedState = readPermanentState();
     for (String sql : DENIED_STATEMENTS) {
       for (String name : List.of("t", "v", "s", "m", "m2", "k", "m_errors", "k_errors", "target")) {
@@ -266,6 +272,7 @@ class PrivilegeTest {
         admin,
         "CREATE OR REPLACE VIEW planned AS %s; GRANT SELECT ON planned TO %s"
             .formatted(query, userName));
+    runSql(admin, "GRANT TEMPORARY ON DATABASE crossdock TO " + userName);
     String sql = "SELECT sum(id) FROM planned";
     for (String prefix :
         List.of("EXPLAIN ", "EXPLAIN ANALYZE ", "EXPLAIN ANALYZE CREATE TEMP TABLE x AS ")) {
@@ -346,6 +353,29 @@ class PrivilegeTest {
           runSql(successor, "SELECT job_id" + ownJobs + " AND state = 'running'").getFirst();
       assertSqlState(successor, "CANCEL JOB \"%s\"".formatted(jobId), "42704");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TEMP ON DATABASE crossdock",
+        "ALL ON DATABASE crossdock",
+        "CREATE ON SCHEMA public"
+      })
+  void temporaryTablesRequireGrant(String grant) {
+    runSql(admin, "GRANT %s TO %s".formatted(grant, userName));
+    runSql(user, "CREATE TEMP TABLE first AS SELECT 1 AS id");
+    assertSqlState(user, "CREATE TEMP TABLE copied AS TABLE t", "42501");
+    assertThat(
+            runSql(
+                user,
+                "SELECT privilege_type FROM pg_catalog.crossdock_grants WHERE grantee = current_user"))
+        .containsExactly(grant.startsWith("CREATE") ? "CREATE" : "TEMPORARY");
+    runSql(admin, "REVOKE %s FROM %s".formatted(grant, userName));
+    assertSqlState(user, "CREATE TEMP TABLE second (id int)", "42501");
+    assertSqlState(
+        user, "SET search_path = pg_temp; CREATE TABLE pg_temp.second (id int)", "42501");
+    assertSqlState(admin, "GRANT TEMP ON DATABASE other TO PUBLIC", "3D000");
   }
 
   @Test

@@ -11,7 +11,6 @@ import io.crossdock.vector.QueryException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses roles, grants and secrets. An error near a credential quotes no token. */
@@ -31,7 +30,6 @@ final class AccessParser {
           "admin",
           "role",
           "rename");
-  private static final Set<Privilege> SCHEMA_PRIVILEGES = Set.of(Privilege.USAGE, Privilege.CREATE);
 
   private final QueryGrammar cursor;
 
@@ -134,11 +132,13 @@ final class AccessParser {
       return GrantTarget.SCHEMA;
     } else if (cursor.acceptTokens("all", "tables", "in", "schema")) {
       return GrantTarget.ALL_TABLES_IN_SCHEMA;
+    } else if (cursor.acceptTokens("database")) {
+      return GrantTarget.DATABASE;
     }
-    for (String keyword : List.of("all", "database", "sequence", "function")) {
+    for (String keyword : List.of("all", "sequence", "function")) {
       if (cursor.isAt(keyword)) {
         throw QueryException.createUnsupported(
-            "privileges on objects other than relations and schemas");
+            "privileges on objects other than relations, schemas and the database");
       }
     }
     cursor.acceptTokens("table");
@@ -149,21 +149,34 @@ final class AccessParser {
     Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
     for (String word : words) {
       List<Privilege> matches =
-          Stream.of(Privilege.values())
+          listPrivileges(target).stream()
               .filter(privilege ->
-                  SCHEMA_PRIVILEGES.contains(privilege) == (target == GrantTarget.SCHEMA))
-              .filter(
-                  privilege -> word.equals("all") || Ascii.equalsIgnoreCase(privilege.name(), word))
+                  word.equals("all")
+                      || Ascii.equalsIgnoreCase(
+                          privilege.name(), word.equals("temp") ? "temporary" : word))
               .toList();
       if (matches.isEmpty()) {
         throw QueryException.createUnsupported(
             "the privilege %s on a %s"
                 .formatted(
-                    Ascii.toUpperCase(word), target == GrantTarget.SCHEMA ? "schema" : "relation"));
+                    Ascii.toUpperCase(word),
+                    switch (target) {
+                      case DATABASE -> "database";
+                      case SCHEMA -> "schema";
+                      case TABLE, ALL_TABLES_IN_SCHEMA -> "relation";
+                    }));
       }
       privileges.addAll(matches);
     }
     return privileges;
+  }
+
+  private static Set<Privilege> listPrivileges(GrantTarget target) {
+    return switch (target) {
+      case DATABASE -> EnumSet.of(Privilege.TEMPORARY);
+      case SCHEMA -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
+      case TABLE, ALL_TABLES_IN_SCHEMA -> EnumSet.range(Privilege.SELECT, Privilege.TRUNCATE);
+    };
   }
 
   private List<String> parseGrantees(boolean isRevoke) throws ParseException {
