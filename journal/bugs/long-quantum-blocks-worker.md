@@ -9,8 +9,13 @@ the execution threads for minutes after the cancellation. No checkpoint complete
 `BatchSorter` sorted nested keys in one step.
 
 **Fix.** Large arrays use a binary search, the scalars of a JSON array use a hash set, and nested keys are merge-sorted in steps
-of 16,384 rows. **Still open:** `@>` on JSON arrays of objects or arrays compares all pairs, and a kernel has no way to see a
-cancellation.
+of 16,384 rows.
 
-**Test.** `WorkerLimitsTest.comparesLargeArrays` and `BatchSorterTest.sortsArrayKeysInSteps`.
-`WorkerLimitsTest.cancellationEndsComparisonOfJsonObjects` is an expected failure.
+Some calls remain quadratic: `@>` on JSON arrays of containers, `LIKE`, substring search, trimming, splitting, regular expressions and JSON
+paths. Their loops call `CancellationCheck`, which the scheduler binds for each quantum. A call that nobody cancels would still hold its
+thread, so a monitor finds each quantum that has used 1 s of CPU time, and lets a further thread take its place. That needs no check in the
+slow code. The further threads stay idle afterwards, because their compression contexts hold native memory that only `close` frees. The costs
+are one scoped value for each quantum, and more runnable threads than cores during such a call. Neither was measured.
+
+**Test.** `WorkerLimitsTest.comparesLargeArrays` and `cancellationEndsComparisonOfJsonObjects`, `BatchSorterTest.sortsArrayKeysInSteps`,
+`CpuSchedulerTest.streamTaskRunsDuringLongQuantum` and `PlanningCancellationTest.statementTimeoutEndsConstantCall`.

@@ -8,6 +8,6 @@
 
 **Fix.** Sessions and runs pass their cancellation to `PlanningGuard`, which the planner's recursions call. The checks are in the `sql` module
 and not in the plan's traversal methods, because the scheduler calls those for other jobs on the same thread. A row has at most 100,000 nested fields.
-One function call on constants is still not interrupted.
+A function call on constants sees the same `CancellationCheck` as [a call on a worker](long-quantum-blocks-worker.md).
 
 **Test.** `PlanningCancellationTest`.

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PlanningCancellationTest {
@@ -45,6 +47,22 @@ class PlanningCancellationTest {
             () -> assertSqlState(session, SLOW_QUERY, "57014"),
             action -> MasterThreads.startThread("session", action))
         .join();
+  }
+
+  /** Each call takes many minutes. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "('[' || repeat('[1],', 200000) || '[2]]')::jsonb @> ('[' || repeat('[2],', 200000) || '[2]]')::jsonb",
+        "repeat('a', 4000000) LIKE '%' || repeat('a_', 200000) || 'b%'",
+        "strpos(repeat('a', 12000000), repeat('a', 4000000) || 'ba')",
+        "ltrim(repeat('a', 4000000), repeat('b', 4000000) || 'a')",
+        "string_to_array(repeat('a', 4000000), repeat('a', 1000000) || 'b')",
+        "regexp_replace(repeat('a', 1000000), 'a*b|a', 'c', 'g')"
+      })
+  void statementTimeoutEndsConstantCall(String call) {
+    runSql(session, "SET statement_timeout = '500ms'");
+    assertSqlState(session, "SELECT " + call, "57014");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.crossdock.sql;
 
 import com.sun.management.ThreadMXBean;
+import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.memory.HeapBudget;
@@ -9,7 +10,6 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory that the statements of this process use for parsing and planning, and makes
@@ -39,7 +39,7 @@ public final class PlanningGuard {
   private static final int STEPS_PER_CHECK = 32;
   private static final long ALLOCATED_BYTES_PER_HEAP_CHECK = 1 << 20;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private static final ScopedValue<Runnable> CANCELLATION_CHECK = ScopedValue.newInstance();
+
   private static final ScopedValue<PlanningGuard> CURRENT = ScopedValue.newInstance();
 
   private final long startAllocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
@@ -49,18 +49,12 @@ public final class PlanningGuard {
 
   private PlanningGuard() {}
 
-  /** Runs {@code action}, whose planning ends once {@code cancellationCheck} throws. */
-  public static <T extends @Nullable Object> T runCancellable(
-      Runnable cancellationCheck, Supplier<T> action) {
-    return ScopedValue.where(CANCELLATION_CHECK, cancellationCheck).call(action::get);
-  }
-
   /** Runs a phase that parses {@code textLength} characters, once there is memory for it. */
   public static <T> T runPhase(int textLength, Supplier<T> phase) {
     try (HeapBudget.Reservation _ =
         BUDGET.reserveBytes(
             Math.min(textLength * BYTES_PER_CHARACTER, MAX_ESTIMATED_BYTES),
-            PlanningGuard::checkCancellation)) {
+            CancellationCheck::throwIfCancelled)) {
       return ScopedValue.where(CURRENT, new PlanningGuard()).call(phase::get);
     }
   }
@@ -91,20 +85,12 @@ public final class PlanningGuard {
     if (++stepCount % STEPS_PER_CHECK != 0) {
       return;
     }
-    checkCancellation();
+    CancellationCheck.throwIfCancelled();
     long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes;
     if (allocatedBytes - checkedBytes >= ALLOCATED_BYTES_PER_HEAP_CHECK) {
       checkedBytes = allocatedBytes;
       // A phase that has allocated much fails before the small ones do.
       HeapGuard.checkHeadroom(Math.min(allocatedBytes, HEAP_BYTES / 10));
-    }
-  }
-
-  private static void checkCancellation() {
-    try {
-      CANCELLATION_CHECK.orElse(() -> {}).run();
-    } catch (QueryException reason) {
-      throw new CompletionException(reason);
     }
   }
 }

@@ -3,11 +3,13 @@ package io.crossdock.execution.scheduler;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.storage.Defence;
+import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs all tasks of a worker in quanta on one thread per core, in the order of {@link RunQueue}.
  * Thread-safe.
+ *
+ * <p>A quantum cannot be suspended, and one function call can take minutes. Such a quantum stops
+ * counting as the user of a core, and a further thread runs the other tasks.
  */
 public final class CpuScheduler implements AutoCloseable {
   /** Each stage of a new query waits for the rest of one quantum. */
@@ -41,6 +46,11 @@ public final class CpuScheduler implements AutoCloseable {
 
   /** A query that has used less CPU time than this on the worker pauses batch tasks. */
   private static final long SHORT_QUERY_NANOS = 100_000_000;
+
+  /** In CPU time, so that contention for the cores adds no threads. */
+  private static final long LONG_QUANTUM_NANOS = 1_000_000_000;
+
+  private static final Duration QUANTUM_CHECK_INTERVAL = Duration.ofMillis(250);
 
   private static final ThreadMXBean THREAD_CLOCK = ManagementFactory.getThreadMXBean();
 
@@ -56,14 +66,56 @@ public final class CpuScheduler implements AutoCloseable {
   private final Set<TaskHandle> liveTasks = new HashSet<>();
   private final List<Thread> threads = new ArrayList<>();
   private final LongAdder quantumNanos = new LongAdder();
+  private final int coreCount;
+  private final Thread quantumMonitor;
+  private int usedCoreCount;
+  private int longQuantumCount;
   private boolean isClosed;
 
   public CpuScheduler(int threadCount) {
+    coreCount = threadCount;
     runQueue = new RunQueue<>(threadCount);
-    for (int i = 0; i < threadCount; i++) {
-      threads.add(Thread.ofPlatform().name("cpu-" + i).daemon().unstarted(this::runTasks));
+    quantumMonitor =
+        Thread.ofPlatform().name("quantum-monitor").daemon().unstarted(this::monitorQuanta);
+    startMissingThreads();
+    quantumMonitor.start();
+  }
+
+  private void startMissingThreads() {
+    while (threads.size() < coreCount + longQuantumCount) {
+      threads.add(Thread.ofPlatform().name("cpu-" + threads.size()).daemon().start(this::runTasks));
     }
-    threads.forEach(Thread::start);
+  }
+
+  private void monitorQuanta() {
+    try {
+      while (true) {
+        Thread.sleep(QUANTUM_CHECK_INTERVAL);
+        releaseCoresOfLongQuanta();
+      }
+    } catch (InterruptedException _) {
+      // The scheduler is closed.
+    }
+  }
+
+  private void releaseCoresOfLongQuanta() {
+    lock.lock();
+    try {
+      for (TaskHandle handle : liveTasks) {
+        if (handle.state == TaskHandle.State.RUNNING
+            && !handle.hasLongQuantum
+            && THREAD_CLOCK.getThreadCpuTime(handle.threadId) - LONG_QUANTUM_NANOS
+                >= handle.quantumStartCpuNanos) {
+          handle.hasLongQuantum = true;
+          longQuantumCount++;
+          usedCoreCount--;
+          hasWork.signal();
+        }
+      }
+      startMissingThreads();
+    } finally {
+      lock.unlock();
+    }
   }
 
   /**
@@ -122,7 +174,9 @@ public final class CpuScheduler implements AutoCloseable {
           return List.copyOf(liveTasks);
         });
     handles.forEach(TaskHandle::cancel);
+    quantumMonitor.interrupt();
     try {
+      quantumMonitor.join();
       for (Thread thread : threads) {
         thread.join();
       }
@@ -173,7 +227,7 @@ public final class CpuScheduler implements AutoCloseable {
           hasWork.signalAll();
           return null;
         }
-        if (runQueue.isEmpty()) {
+        if (runQueue.isEmpty() || usedCoreCount == coreCount) {
           hasWork.awaitUninterruptibly();
         } else {
           // Only paused tasks are queued. Threads that found the queue empty wait without a
@@ -187,6 +241,9 @@ public final class CpuScheduler implements AutoCloseable {
         }
       }
       handle.state = TaskHandle.State.RUNNING;
+      handle.threadId = Thread.currentThread().threadId();
+      handle.quantumStartCpuNanos = Long.MAX_VALUE;
+      usedCoreCount++;
       return handle;
     } finally {
       lock.unlock();
@@ -194,6 +251,9 @@ public final class CpuScheduler implements AutoCloseable {
   }
 
   private @Nullable TaskHandle pollTask() {
+    if (usedCoreCount == coreCount) {
+      return null;
+    }
     return failedTasks.isEmpty()
         ? runQueue.pollTask(batchPause.getRemainingNanos(System.nanoTime()) > 0)
         : failedTasks.remove();
@@ -219,13 +279,18 @@ public final class CpuScheduler implements AutoCloseable {
   private void runQuantum(TaskHandle handle) {
     long startNanos = System.nanoTime();
     long startCpuNanos = THREAD_CLOCK.getCurrentThreadCpuTime();
+    handle.quantumStartCpuNanos = startCpuNanos;
     Throwable failure = handle.failure;
     CompletableFuture<?> blockingFuture = null;
     boolean isDone = true;
     if (failure == null) {
       try {
-        blockingFuture = handle.task.runQuantum(startNanos + QUANTUM_NANOS);
+        blockingFuture =
+            CancellationCheck.<@Nullable CompletableFuture<?>>runCancellable(
+                handle::throwIfFailed, () -> handle.task.runQuantum(startNanos + QUANTUM_NANOS));
         isDone = handle.task.isFinished();
+      } catch (CancellationCheck.CancelledException _) {
+        failure = handle.failure;
       } catch (Throwable e) {
         failure = e;
       }
@@ -257,6 +322,12 @@ public final class CpuScheduler implements AutoCloseable {
   private void endQuantum(TaskHandle handle, long cpuNanos, boolean isDone, boolean isBlocked) {
     lock.lock();
     try {
+      if (handle.hasLongQuantum) {
+        handle.hasLongQuantum = false;
+        longQuantumCount--;
+      } else {
+        usedCoreCount--;
+      }
       if (isDone) {
         handle.state = TaskHandle.State.DONE;
         liveTasks.remove(handle);

@@ -24,6 +24,11 @@ public final class TaskHandle {
   volatile State state = State.QUEUED;
   volatile @Nullable Throwable failure;
   long blockedSinceNanos;
+  long threadId;
+  boolean hasLongQuantum;
+
+  /** The CPU time of the thread at the start of the current quantum; the maximum before that. */
+  volatile long quantumStartCpuNanos;
 
   private final CpuScheduler scheduler;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
@@ -42,9 +47,16 @@ public final class TaskHandle {
     return completion;
   }
 
-  /** Closes the task after its current quantum, unless it has finished. */
+  /** Closes the task after its current quantum or cancellation check, unless it has finished. */
   public void cancel() {
     scheduler.failTask(this, new QueryException(SqlState.QUERY_CANCELED, "the task was cancelled"));
+  }
+
+  void throwIfFailed() {
+    Throwable reason = failure;
+    if (reason != null) {
+      throw QueryException.from(reason);
+    }
   }
 
   /** Returns whether the task waits for a future, as opposed to a CPU thread. */

@@ -8,6 +8,8 @@ import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,47 @@ class CpuSchedulerTest {
           .isEqualTo(scheduler.getClassCpuNanos(WorkloadClass.STREAM));
     }
     assertThat(tasks).allMatch(task -> task.closeCount.get() == 1);
+  }
+
+  @Test
+  void streamTaskRunsDuringLongQuantum() throws Exception {
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    AtomicBoolean isReleased = new AtomicBoolean();
+    CooperativeTask longTask =
+        new CooperativeTask() {
+          @Override
+          public CompletableFuture<?> runQuantum(long deadlineNanos) {
+            started.complete(null);
+            while (!isReleased.get()) {
+              Thread.onSpinWait();
+            }
+            return null;
+          }
+
+          @Override
+          public boolean isFinished() {
+            return true;
+          }
+
+          @Override
+          public void close() {}
+        };
+    BlockingTask streamTask = new BlockingTask();
+    streamTask.future.complete(null);
+    try (CpuScheduler scheduler = new CpuScheduler(1)) {
+      TaskHandle longHandle = scheduler.submit("query", WorkloadClass.INTERACTIVE, longTask);
+      try {
+        started.join();
+        scheduler
+            .submit("stream", WorkloadClass.STREAM, streamTask)
+            .getCompletion()
+            .get(50, TimeUnit.SECONDS);
+        assertThat(longHandle.getCompletion()).isNotDone();
+      } finally {
+        isReleased.set(true);
+      }
+      longHandle.getCompletion().join();
+    }
   }
 
   @Test

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
@@ -57,16 +56,11 @@ class WorkerLimitsTest {
 
   /** The comparison has 5 * 10^9 pairs, so it does not end during the test. */
   @Test
-  @ExpectedFailure("timeout waiting until the comparison has ended")
   void cancellationEndsComparisonOfJsonObjects() throws Exception {
-    try {
-      cancelQuery(
-          "SELECT a @> a AS contained FROM (SELECT jsonb_agg(jsonb_build_object('k', i)) AS a FROM generate_series(1, 100000) g(i)) t",
-          WorkerLimitsTest::isWorkerComparingJson);
-      waitUntil("the comparison has ended", Duration.ofSeconds(5), () -> !isWorkerComparingJson());
-    } finally {
-      restartWorker();
-    }
+    cancelQuery(
+        "SELECT a @> a AS contained FROM (SELECT jsonb_agg(jsonb_build_object('k', i)) AS a FROM generate_series(1, 100000) g(i)) t",
+        WorkerLimitsTest::isWorkerComparingJson);
+    waitUntil("the comparison has ended", () -> !isWorkerComparingJson());
   }
 
   @Test
@@ -80,9 +74,8 @@ class WorkerLimitsTest {
         .containsExactly("10001");
   }
 
-  /** Temporary tables have no quota, so only this privilege could protect the warehouse. */
+  /** Temporary tables have no quota, so only this privilege protects the warehouse. */
   @Test
-  @ExpectedFailure("not supported.*REVOKE TEMPORARY")
   void adminCanDenyTemporaryTables() throws SQLException {
     cluster.executeSql(
         "CREATE USER guest PASSWORD 'guest'", "REVOKE TEMPORARY ON DATABASE crossdock FROM PUBLIC");
@@ -185,10 +178,5 @@ class WorkerLimitsTest {
     return cluster
         .queryRows("SELECT %s FROM system.nodes WHERE name = '%s'".formatted(columnName, WORKER))
         .getFirst();
-  }
-
-  private static void restartWorker() throws InterruptedException {
-    cluster.killNode(WORKER);
-    cluster.startNodes(WORKER);
   }
 }

@@ -31,8 +31,8 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.Response;
 import io.crossdock.sql.ParsedStatement;
-import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.api.SqlParser;
+import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
@@ -158,7 +158,7 @@ final class RunExecution {
   private void executeOnce(boolean retriesIoError) {
     SqlTransaction transaction = new SqlTransaction(services.context(), Instant.now(), null);
     try {
-      PlanningGuard.runCancellable(
+      CancellationCheck.runCancellable(
           cancellation::throwIfCancelled,
           () -> {
             executeStatement(transaction);

@@ -12,9 +12,9 @@ import io.crossdock.master.statement.StatementServices;
 import io.crossdock.master.statement.WritePlan;
 import io.crossdock.plan.Expression;
 import io.crossdock.sql.ParsedStatement;
-import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
+import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
@@ -385,7 +385,7 @@ final class MasterSession implements Session {
           first != null && first.sql().equals(parsed.sql())
               ? createLocalScope(parsed.statement(), true)
               : createScope(parsed.statement(), true);
-      return PlanningGuard.runCancellable(
+      return CancellationCheck.runCancellable(
           result.cancellation::throwIfCancelled,
           () -> executor.tryBufferInsert(parsed, parameters, scope, result.cancellation));
     }
@@ -434,7 +434,7 @@ final class MasterSession implements Session {
       result.pin.close();
     }
     result.delegate =
-        PlanningGuard.runCancellable(
+        CancellationCheck.runCancellable(
             result.cancellation::throwIfCancelled,
             () ->
                 open.executor.execute(
@@ -605,7 +605,7 @@ final class MasterSession implements Session {
   private <T> T runCancellable(Supplier<T> action) {
     Cancellation cancellation = startCancellation();
     try {
-      return PlanningGuard.runCancellable(cancellation::throwIfCancelled, action);
+      return CancellationCheck.runCancellable(cancellation::throwIfCancelled, action);
     } finally {
       cancellation.close();
     }

@@ -14,6 +14,7 @@ import io.crossdock.execution.function.datetime.DateTimeArithmetic;
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.CallSite;
+import io.crossdock.execution.function.kernel.CancellableText;
 import io.crossdock.execution.function.kernel.Interval;
 import io.crossdock.execution.function.kernel.Kernel;
 import io.crossdock.execution.function.kernel.KernelFactory;
@@ -404,7 +405,7 @@ public final class ArrayFunctions {
             ? text.codePoints().mapToObj(Character::toString)
             : row.getLength(1) == 0
                 ? Stream.of(text)
-                : Splitter.on(row.getString(1)).splitToStream(text);
+                : Splitter.on(row.getString(1)).splitToStream(new CancellableText(text));
     String nullText = row.getCount() == 3 && !row.isNull(2) ? row.getString(2) : null;
     List<ScalarValue> elements = new ArrayList<>();
     fields.forEachOrdered(field -> {

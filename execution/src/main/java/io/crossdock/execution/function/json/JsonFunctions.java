@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.Trait;
+import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowVector;
@@ -360,6 +361,7 @@ public final class JsonFunctions {
   }
 
   private static boolean containsValue(JsonValue outer, JsonValue inner) {
+    CancellationCheck.throwIfCancelled();
     if (!outer.getTypeName().equals(inner.getTypeName())) {
       return false;
     }

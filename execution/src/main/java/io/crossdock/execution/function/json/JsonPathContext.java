@@ -1,5 +1,6 @@
 package io.crossdock.execution.function.json;
 
+import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.text.JsonValue;
@@ -47,6 +48,7 @@ final class JsonPathContext {
    * Repeated wildcards or subscripts can visit a number of items that is exponential in the path.
    */
   void countStep() {
+    CancellationCheck.throwIfCancelled();
     if (--remainingSteps < 0) {
       throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "JSON path visits too many items");
     }
@@ -54,6 +56,7 @@ final class JsonPathContext {
 
   /** In lax mode, an array stands for its elements. */
   List<JsonValue> unwrapArray(JsonValue item) {
+    CancellationCheck.throwIfCancelled();
     return isLax && item.isArray() ? item.getElements() : List.of(item);
   }
 

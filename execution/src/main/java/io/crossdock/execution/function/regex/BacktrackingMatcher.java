@@ -1,6 +1,7 @@
 package io.crossdock.execution.function.regex;
 
 import io.crossdock.execution.function.regex.RegexNode.Preference;
+import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.function.BooleanSupplier;
@@ -22,6 +23,7 @@ final class BacktrackingMatcher implements RegexMatcher {
 
   private static final long BASE_STEP_LIMIT = 2_000_000;
   private static final long STEP_LIMIT_PER_CHARACTER = 200;
+  private static final int STEPS_PER_CANCELLATION_CHECK = 1 << 12;
 
   /** Counts the engine's accesses, and records the end of those that it has read. */
   static final class MeteredText implements CharSequence {
@@ -60,6 +62,8 @@ final class BacktrackingMatcher implements RegexMatcher {
     void countStep() {
       if (--remainingSteps < 0) {
         throw createLimitError();
+      } else if (remainingSteps % STEPS_PER_CANCELLATION_CHECK == 0) {
+        CancellationCheck.throwIfCancelled();
       }
     }
   }

@@ -9,6 +9,7 @@ import com.google.common.base.CharMatcher;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import io.crossdock.execution.function.kernel.CancellableText;
 import io.crossdock.execution.function.regex.RegexNode.Preference;
 import io.crossdock.execution.function.string.LikePattern;
 import io.crossdock.vector.QueryException;
@@ -176,7 +177,7 @@ public final class RegexTranslator {
         hasWordBoundary ? compileForJdk(flags, preference) : null;
     return text ->
         unicodeMatcher == null || CharMatcher.ascii().matchesAllOf(text)
-            ? new RegexMatcher.Linear(compiled.matcher(text))
+            ? new RegexMatcher.Linear(compiled.matcher(new CancellableText(text)))
             : unicodeMatcher.apply(text);
   }
 

@@ -1,10 +1,14 @@
 package io.crossdock.execution.function.string;
 
+import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.text.Utf8;
 import java.util.Arrays;
 
 /** Substring search that tests the first and last byte of eight candidate positions at a time. */
 final class ByteSearch {
+  /** A search for a shorter needle takes nearly linear time, and needs no cancellation check. */
+  static final int LONG_NEEDLE_BYTES = 256;
+
   private ByteSearch() {}
 
   /** Returns the first position of the needle in {@code data} before {@code end}, or -1. */
@@ -32,6 +36,8 @@ final class ByteSearch {
             && Arrays.equals(
                 data, candidate, candidate + needleLength, needle, needleStart, needleEnd)) {
           return candidate;
+        } else if (needleLength >= LONG_NEEDLE_BYTES) {
+          CancellationCheck.throwIfCancelled();
         }
       }
     }

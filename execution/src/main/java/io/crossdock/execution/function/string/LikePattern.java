@@ -8,6 +8,7 @@ import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.CallSite;
 import io.crossdock.execution.function.kernel.Kernel;
 import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -154,6 +155,8 @@ public final class LikePattern {
               : matchSegment(segment, data, position, end);
       if (matchEnd >= 0) {
         return matchEnd;
+      } else if (segment.length >= ByteSearch.LONG_NEEDLE_BYTES) {
+        CancellationCheck.throwIfCancelled();
       }
     }
     return -1;

@@ -11,6 +11,7 @@ import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.KernelFactory;
 import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
@@ -293,6 +294,9 @@ public final class StringFunctions {
   }
 
   private static boolean isTrimmedCharacter(Arguments row, int start, int end) {
+    if (row.getCount() > 1 && row.getLength(1) >= ByteSearch.LONG_NEEDLE_BYTES) {
+      CancellationCheck.throwIfCancelled();
+    }
     return (row.getCount() == 1
             ? ByteSearch.findBytes(SPACE, 0, 1, row.getData(0), start, end - start)
             : ByteSearch.findBytes(
