@@ -12,6 +12,12 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Builds the configurations of masters that run inside a test's process. */
 public final class TestConfigs {
+  private static final int PORTS_PER_JVM = 800;
+
+  /** Each test JVM has its own range, because a master does not hold its port while it restarts. */
+  private static final int FIRST_PORT =
+      25_200 + (Integer.getInteger("crossdock.forkNumber", 1) - 1) * PORTS_PER_JVM;
+
   private TestConfigs() {}
 
   /** Returns a free loopback address for each name. */
@@ -20,7 +26,8 @@ public final class TestConfigs {
     while (addresses.size() < names.size()) {
       // Ports below the ephemeral range are not taken by outgoing connections during a restart.
       NodeAddress address =
-          new NodeAddress("127.0.0.1", ThreadLocalRandom.current().nextInt(25_200, 26_000));
+          new NodeAddress(
+              "127.0.0.1", FIRST_PORT + ThreadLocalRandom.current().nextInt(PORTS_PER_JVM));
       try (ServerSocket _ = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress())) {
         if (!addresses.containsValue(address)) {
           addresses.put(names.get(addresses.size()), address);
