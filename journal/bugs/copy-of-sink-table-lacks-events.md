@@ -11,7 +11,6 @@ the table version that the transaction had copied.
 **Fix.** `CopiedTables` records the tables that a transaction scans before it writes another one. If the transaction also drops,
 pauses, moves or resumes a sink of such a table, in any order, a change of that table is 40001. Starting the sink at the offsets
 of the copy was rejected: it repeats events if the user keeps both tables. A transaction that only reads or renames the table
-still commits. The cost is that a busy sink must be paused before its table is copied. A scan that only a recursive query makes
-during planning is not recorded.
+still commits. The cost is that a busy sink must be paused before its table is copied.
 
 **Test.** `StreamHistoryTest.refusesCopyThatLacksEventsOfTheStoppedSink` and `movesRunningSinkToAnEmptyTable`.

@@ -7,6 +7,6 @@ committed without 40001, and the events before `COMMIT` were only in the old tab
 
 **Cause.** `PlanEvaluator` runs the recursion during planning, and `CopiedTables` gets only the scans of the final plan.
 
-**Fix.** None; the bug is open. Run `PAUSE JOB` before the transaction.
+**Fix.** `PlanEvaluator` passes the plan of each of its jobs to `CopiedTables`, for queries, writes and `EXPLAIN`.
 
-**Test.** The expected failure `StreamHistoryTest.refusesOutdatedCopyOfARecursiveQuery`.
+**Test.** `StreamHistoryTest.refusesOutdatedCopyOfARecursiveQuery`.

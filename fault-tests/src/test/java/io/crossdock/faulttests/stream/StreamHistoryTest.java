@@ -2,7 +2,6 @@ package io.crossdock.faulttests.stream;
 
 import static io.crossdock.faulttests.SqlAssertions.assertSqlError;
 
-import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import java.nio.file.Files;
 import java.sql.Connection;
@@ -70,7 +69,6 @@ class StreamHistoryTest {
   }
 
   @Test
-  @ExpectedFailure("Expecting code to raise a throwable")
   void refusesOutdatedCopyOfARecursiveQuery() throws Exception {
     refusesCopyThatLacksEventsOfTheStoppedSink(
         "iterated",
@@ -79,6 +77,36 @@ class StreamHistoryTest {
         CREATE TABLE @_copy AS WITH RECURSIVE r (v) AS (SELECT v FROM @_rows UNION SELECT v FROM r) SELECT v FROM r;
         CREATE OR REPLACE SINK @_sink INTO @_copy AS SELECT v FROM @\
         """);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "archived, @_view, DROP MATERIALIZED VIEW @_view",
+    "cascaded, @_view, DROP SOURCE @ CASCADE",
+    "rejected, @_view_errors, DROP MATERIALIZED VIEW @_view",
+    "salvaged, @_sink_errors, DROP SINK @_sink"
+  })
+  void refusesDropOfAnOutputWhoseCopyLacksEvents(String topic, String table, String drop)
+      throws Exception {
+    createSink(topic);
+    fixture.executeSql("CREATE MATERIALIZED VIEW @_view AS SELECT v FROM @".replace("@", topic));
+    String statements =
+        "BEGIN; CREATE TABLE @_copy AS SELECT * FROM %s; %s"
+            .formatted(table, drop)
+            .replace("@", topic);
+    try (Connection connection = fixture.getCluster().openConnection();
+        Statement session = connection.createStatement()) {
+      fixture.waitUntilCommitted(topic + "_view");
+      session.execute(statements);
+      fixture.sendValues(topic, 2);
+      fixture.sendEvents(topic, 0, "not JSON");
+      fixture.waitUntilCommitted(topic + "_view", topic + "_sink");
+      assertSqlError(() -> session.execute("COMMIT"), "40001", statements);
+
+      session.execute(statements);
+      fixture.waitForCheckpoints(topic + "_sink", 1);
+      session.execute("COMMIT");
+    }
   }
 
   @Test

@@ -13,8 +13,8 @@ import java.util.Set;
 
 /**
  * The tables whose rows a transaction may have copied: it has scanned them, and then written
- * another table. A sink runs until the commit that stops it, so its final offsets can include
- * events that such a copy of its table lacks. Not thread-safe.
+ * another table. A view or sink runs until the commit that stops it, so its final offsets can
+ * include events that such a copy of its table lacks. Not thread-safe.
  */
 public final class CopiedTables {
   private final MasterContext context;
@@ -32,7 +32,7 @@ public final class CopiedTables {
   }
 
   /**
-   * Throws 40001, now or at a later write, if the transaction copies a version of a sink's table
+   * Throws 40001, now or at a later write, if the transaction copies a version of an output's table
    * that is not the latest.
    */
   public void requireCurrentCopy(String tableId) {
@@ -67,7 +67,7 @@ public final class CopiedTables {
                         .hasSameContent(copied.metadataLocation(), current.metadataLocation()))) {
       throw new QueryException(
           SqlState.SERIALIZATION_FAILURE,
-          "could not serialize access: table \"%s\" has changed since this transaction read it; run PAUSE JOB for its sinks before the transaction"
+          "could not serialize access: table \"%s\" has changed since this transaction read it; run PAUSE JOB for its view or sinks before the transaction"
               .formatted(copied.name()));
     }
   }

@@ -28,17 +28,25 @@ public final class PlanEvaluator {
   private final Set<String> scannedVersions = new HashSet<>();
 
   private final Consumer<PlanNode> planListener;
+  private final Consumer<DistributedPlan> jobListener;
   private boolean hasHiddenRows;
 
-  PlanEvaluator(String sql, WorkloadClass defaultClass, @Nullable Cancellation cancellation) {
-    this(sql, defaultClass, cancellation, _ -> {});
+  /** {@code jobListener} receives the plan of each query that starts a job. */
+  PlanEvaluator(
+      String sql,
+      WorkloadClass defaultClass,
+      Cancellation cancellation,
+      Consumer<DistributedPlan> jobListener) {
+    this(sql, defaultClass, cancellation, _ -> {}, jobListener);
   }
 
   private PlanEvaluator(
       String sql,
       WorkloadClass defaultClass,
       @Nullable Cancellation cancellation,
-      Consumer<PlanNode> planListener) {
+      Consumer<PlanNode> planListener,
+      Consumer<DistributedPlan> jobListener) {
+    this.jobListener = jobListener;
     this.planListener = planListener;
     this.sql = sql;
     this.defaultClass = defaultClass;
@@ -47,7 +55,7 @@ public final class PlanEvaluator {
 
   /** Like {@link #DESCRIBING}, and passes each plan to {@code planListener}. */
   static PlanEvaluator createDescribing(Consumer<PlanNode> planListener) {
-    return new PlanEvaluator("", WorkloadClass.INTERACTIVE, null, planListener);
+    return new PlanEvaluator("", WorkloadClass.INTERACTIVE, null, planListener, _ -> {});
   }
 
   /** Returns whether a query has read the table version at {@code metadataLocation}. */
@@ -86,6 +94,7 @@ public final class PlanEvaluator {
       return;
     }
     scannedVersions.addAll(plan.listScannedVersions());
+    jobListener.accept(plan);
     try (QueryResult result =
         QueryResult.startQuery(sql, List.of(), plan, defaultClass, scope, cancellation)) {
       for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {

@@ -178,7 +178,8 @@ public final class StatementExecutor {
       StatementScope scope,
       Cancellation cancellation) {
     StatementAuthorizer.authorizeStatement(parsed.statement(), scope);
-    PlanEvaluator evaluator = new PlanEvaluator(parsed.sql(), WorkloadClass.BATCH, cancellation);
+    PlanEvaluator evaluator =
+        new PlanEvaluator(parsed.sql(), WorkloadClass.BATCH, cancellation, copiedTables::addScans);
     PlannedQuery query =
         PlannedQuery.planStatement(
                 parsed.statement(), parameters, scope.withPlanEvaluator(evaluator))
@@ -246,7 +247,8 @@ public final class StatementExecutor {
                 statement,
                 parameters,
                 scope.withPlanEvaluator(
-                    new PlanEvaluator(sql, WorkloadClass.INTERACTIVE, cancellation)));
+                    new PlanEvaluator(
+                        sql, WorkloadClass.INTERACTIVE, cancellation, copiedTables::addScans)));
     DistributedPlan plan = query.distribute(query.logical().root(), scope);
     if (LocalEvaluator.canEvaluate(plan.getRootStage().root())) {
       List<List<ScalarValue>> rows =
@@ -296,7 +298,12 @@ public final class StatementExecutor {
       StatementScope scope,
       Cancellation cancellation) {
     return WritePlan.planWrite(
-        services.context().ownership().generateJobId(), parsed, parameters, scope, cancellation);
+        services.context().ownership().generateJobId(),
+        parsed,
+        parameters,
+        scope,
+        cancellation,
+        copiedTables::addScans);
   }
 
   /** Writes the files and stages their commit. */
@@ -378,7 +385,8 @@ public final class StatementExecutor {
                   explain.statement(),
                   parameters,
                   scope.withPlanEvaluator(
-                      new PlanEvaluator(sql, WorkloadClass.INTERACTIVE, cancellation)))
+                      new PlanEvaluator(
+                          sql, WorkloadClass.INTERACTIVE, cancellation, copiedTables::addScans)))
               .orElseThrow(
                   () -> QueryException.createUnsupported("EXPLAIN of this kind of statement"));
       plan = query.distribute(query.logical().root(), scope, explain.isAnalyze());

@@ -12,6 +12,7 @@ import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.job.Cancellation;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.query.JobPlan;
+import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
@@ -102,6 +103,17 @@ public record WritePlan(
       List<Expression.Literal> parameters,
       StatementScope scope,
       Cancellation cancellation) {
+    return planWrite(writeId, parsed, parameters, scope, cancellation, _ -> {});
+  }
+
+  /** {@code jobListener} receives the plan of each query that runs during the planning. */
+  public static Optional<WritePlan> planWrite(
+      String writeId,
+      ParsedStatement parsed,
+      List<Expression.Literal> parameters,
+      StatementScope scope,
+      Cancellation cancellation,
+      Consumer<DistributedPlan> jobListener) {
     Statement statement = parsed.statement();
     StatementAuthorizer.authorizeStatement(statement, scope);
 
@@ -117,7 +129,8 @@ public record WritePlan(
     }
 
     StatementScope queryScope =
-        scope.withPlanEvaluator(new PlanEvaluator(parsed.sql(), WorkloadClass.BATCH, cancellation));
+        scope.withPlanEvaluator(
+            new PlanEvaluator(parsed.sql(), WorkloadClass.BATCH, cancellation, jobListener));
     if (statement instanceof Statement.ChangeRows change) {
       return Optional.of(
           buildPlan(

@@ -302,7 +302,9 @@ final class StreamStatements {
           .keySet()
           .forEach(key -> transaction.remove(keyspace, key));
     }
+    staged.getCopiedTables().requireCurrentCopy(output.errorTableId());
     if (output.sinkName() == null) {
+      staged.getCopiedTables().requireCurrentCopy(output.tableId());
       Relations.dropRelation(transaction, getTable(output.tableId()));
     } else {
       history.recordDroppedSink(output);
