@@ -7,6 +7,8 @@
 **Cause.** `StreamPlanner` refuses relative times only as literals. `Casts` replaces them at run time with the time of the stored
 `EvaluationContext`.
 
-**Fix.** None; the bug is open. The event should be an error row, but the stored context does not say that it belongs to a stream.
+**Fix.** The tasks and the optimizer of a stream use an `EvaluationContext` with `isStream`, in which such a cast fails with
+22007. The event or group is then an error row, also with a stored plan. The time of processing was rejected, because a replay
+would give another row. Stored contexts gain the field, which is false in them.
 
-**Test.** The expected failure `StreamIsolationTest.rejectsEventWhoseTextIsCastToARelativeTime`.
+**Test.** `StreamIsolationTest.rejectsEventWhoseTextIsCastToARelativeTime`.

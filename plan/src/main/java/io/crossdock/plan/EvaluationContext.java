@@ -10,6 +10,8 @@ package io.crossdock.plan;
  * @param isProfiled whether tasks measure each operator, which costs two clock reads per batch
  * @param operatorMemoryBytes the size above which an operator spills even if the pool has free
  *     memory; 0 for none
+ * @param isStream whether the job outlives {@code nowMicros}, so that no text can be cast to a time
+ *     that is relative to it
  */
 public record EvaluationContext(
     long nowMicros,
@@ -17,10 +19,26 @@ public record EvaluationContext(
     String timeZone,
     String userName,
     boolean isProfiled,
-    long operatorMemoryBytes) {
+    long operatorMemoryBytes,
+    boolean isStream) {
+  public EvaluationContext(
+      long nowMicros,
+      long scheduledTimeMicros,
+      String timeZone,
+      String userName,
+      boolean isProfiled,
+      long operatorMemoryBytes) {
+    this(
+        nowMicros, scheduledTimeMicros, timeZone, userName, isProfiled, operatorMemoryBytes, false);
+  }
 
   public EvaluationContext(
       long nowMicros, long scheduledTimeMicros, String timeZone, String userName) {
     this(nowMicros, scheduledTimeMicros, timeZone, userName, false, 0);
+  }
+
+  public EvaluationContext toStreamContext() {
+    return new EvaluationContext(
+        nowMicros, scheduledTimeMicros, timeZone, userName, isProfiled, operatorMemoryBytes, true);
   }
 }

@@ -197,7 +197,7 @@ final class OutputCreator {
         new Optimizer(
             context.getScanPlanner(),
             ids,
-            context.getEvaluationContext(),
+            context.getEvaluationContext().toStreamContext(),
             new OptimizerSettings(1, 1, 1L << 30));
     return StreamPlanner.planStream(
         checkStoredNumbers(logical.root()),

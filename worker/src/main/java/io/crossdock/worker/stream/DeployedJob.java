@@ -96,7 +96,10 @@ final class DeployedJob {
         "task-%d-%d-%d"
             .formatted(getEpoch().epoch(), deploy.workerIndex(), contextCount.incrementAndGet());
     return new TaskContext(
-        worker, new SegmentId(getEpoch().jobId(), name), workloadClass, evaluationContext);
+        worker,
+        new SegmentId(getEpoch().jobId(), name),
+        workloadClass,
+        evaluationContext.toStreamContext());
   }
 
   void startTasks(StateBudget budget) {

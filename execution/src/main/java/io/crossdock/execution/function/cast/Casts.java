@@ -361,6 +361,11 @@ public final class Casts {
 
   /** Replaces now, today, tomorrow or yesterday with its value at the start of the job. */
   private static String replaceRelativeTime(String text, CallSite site) {
+    if (site.context().isStream() && isRelativeTime(text)) {
+      throw new QueryException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "the relative time \"%s\" has no value in a materialized view or sink".formatted(text));
+    }
     long now = site.context().nowMicros();
     int dayIndex = RELATIVE_DAYS.indexOf(text.toLowerCase(Locale.ROOT));
     if (dayIndex >= 0) {
