@@ -25,14 +25,19 @@ public final class DateSpelling {
   private final boolean hasOption;
   private final boolean isCopy;
   private final @Nullable DateOrder dateOrder;
-  private final List<DateOrder> permittedOrders;
 
-  /** Creates the spelling of events, which have no sample, so that each date stands alone. */
+  /** The order of all files of the input; null for events. */
+  private final @Nullable DateOrder inputOrder;
+
+  /**
+   * Creates the spelling of events, which have no sample, so that only the option or periods give
+   * an order.
+   */
   public DateSpelling(@Nullable DateOrder option) {
     hasOption = option != null;
     isCopy = false;
     dateOrder = option;
-    permittedOrders = List.of(DateOrder.values());
+    inputOrder = null;
   }
 
   /** {@code sampleDates} has the first values of one file's date and timestamp columns. */
@@ -40,8 +45,8 @@ public final class DateSpelling {
     hasOption = format.dateOrder() != null;
     isCopy = format.isCopy();
     dateOrder = hasOption ? format.dateOrder() : findOrder(sampleDates, isCopy);
-    DateOrder inputOrder = format.sample() == null ? dateOrder : format.sample().dateOrder();
-    permittedOrders = List.of(inputOrder == null ? DateOrder.MDY : inputOrder);
+    DateOrder sampleOrder = format.sample() == null ? dateOrder : format.sample().dateOrder();
+    inputOrder = sampleOrder == null ? DateOrder.MDY : sampleOrder;
   }
 
   /** Returns the order of the first of {@code dates} that shows one. */
@@ -67,20 +72,30 @@ public final class DateSpelling {
         : Optional.empty();
   }
 
+  private @Nullable DateOrder selectOrder(Matcher date) {
+    if (hasOption) {
+      return dateOrder;
+    }
+    if (inputOrder == null) {
+      return date.group(2).equals(".") ? DateOrder.DMY : null;
+    }
+    return findOrder(date, isCopy).orElse(dateOrder);
+  }
+
   /** Returns any other spelling unchanged. */
   public String normalizeDate(String value) {
     Matcher date = YEAR_LAST_DATE.matcher(value);
     if (!date.matches()) {
       return value;
     }
-    DateOrder order = hasOption ? dateOrder : findOrder(date, isCopy).orElse(dateOrder);
+    DateOrder order = selectOrder(date);
     boolean needsOrder = Integer.parseInt(date.group(1)) != Integer.parseInt(date.group(3));
     if ((order == null && needsOrder) || (date.group(4).length() == 2 && !hasOption)) {
       throw new QueryException(
           SqlState.INVALID_DATETIME_FORMAT,
           "the order of the fields of \"%s\" is ambiguous; set the option date_order to 'dmy' or 'mdy'"
               .formatted(value));
-    } else if (needsOrder && !permittedOrders.contains(order)) {
+    } else if (needsOrder && inputOrder != null && order != inputOrder) {
       throw new QueryException(
           SqlState.DATETIME_FIELD_OVERFLOW,
           "\"%s\" has the order %s, which the first rows of the input do not show; correct the value, or set the option date_order"
@@ -91,7 +106,8 @@ public final class DateSpelling {
     if (Integer.parseInt(month) > 12) {
       throw new QueryException(
           SqlState.DATETIME_FIELD_OVERFLOW,
-          "\"%s\" is no date in the file's order %s".formatted(value, order));
+          "\"%s\" is no date in the order %s; correct the value, or set the option date_order"
+              .formatted(value, order));
     }
     return month + "/" + day + "/" + date.group(4) + date.group(5);
   }
