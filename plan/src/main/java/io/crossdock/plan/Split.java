@@ -12,11 +12,18 @@ public sealed interface Split {
    * The offsets of one Kafka partition from {@code startOffset} to before {@code endOffset}.
    *
    * @param topicId detects a topic that was created again; a stored plan can lack it
+   * @param leaderEpoch that of the planning, if known. A record of a later epoch has replaced the
+   *     planned one
    */
-  record Kafka(@Nullable String topicId, int partitionId, long startOffset, long endOffset)
+  record Kafka(
+      @Nullable String topicId,
+      int partitionId,
+      long startOffset,
+      long endOffset,
+      @Nullable Integer leaderEpoch)
       implements Split {
     public Kafka withRange(long newStartOffset, long newEndOffset) {
-      return new Kafka(topicId, partitionId, newStartOffset, newEndOffset);
+      return new Kafka(topicId, partitionId, newStartOffset, newEndOffset, leaderEpoch);
     }
   }
 

@@ -10,6 +10,7 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.SqlState;
@@ -74,6 +75,7 @@ public final class KafkaScanOperator implements SourceOperator {
       return null;
     }
     stallStartNanos = null;
+    checkLeaderEpoch(chunk, range);
     // The end of a range is reached by position, because its last offsets may hold no record.
     long nextOffset = chunk.getNextPosition().nextOffset();
     if (nextOffset >= range.endOffset()) {
@@ -134,6 +136,24 @@ public final class KafkaScanOperator implements SourceOperator {
         source,
         openRanges.values().iterator().next().topicId(),
         new TopicReader.Assignment(starts::containsKey, starts, stops));
+  }
+
+  /** The consumer detects only a truncation of records that it has read itself. */
+  private void checkLeaderEpoch(RecordChunk chunk, Split.Kafka range) {
+    // A chunk has no record beyond the range, but its position can be there.
+    LogPosition next = chunk.getNextPosition();
+    int lastRecordEpoch =
+        chunk.getRecordCount() == 0 ? -1 : chunk.getLeaderEpoch(chunk.getRecordCount() - 1);
+    int epoch = next.nextOffset() <= range.endOffset() ? next.leaderEpoch() : lastRecordEpoch;
+    if (range.leaderEpoch() != null && epoch > range.leaderEpoch()) {
+      throw new MissingOffsetsException(
+          KafkaSettings.getTopic(source),
+          Map.of(
+              range.partitionId(),
+              "the log was truncated below offset %d during the query"
+                  .formatted(range.endOffset())),
+          null);
+    }
   }
 
   private void checkProgress() {

@@ -11,9 +11,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -58,13 +60,7 @@ class StreamIsolationTest {
     cluster.killNode("broker-1");
     fixture.executeSql("RESUME JOB at_start");
     waitUntilReadersMerged("at_end");
-    Path partitionDirectory;
-    try (Stream<Path> paths =
-        Files.walk(Path.of(cluster.getCommands().getNode("broker-1").dataDirectory()))) {
-      partitionDirectory = paths.filter(path -> path.endsWith("idle-0")).findFirst().orElseThrow();
-    }
-    LocalCluster.deleteDirectory(partitionDirectory);
-    cluster.startNodes("broker-1");
+    startBrokerWithoutPartition("idle-0");
     sendCopies(StreamFixture.createRecord("idle", 0, "{}"), 3);
     assertThat(fixture.waitForFailure("at_end")).contains("partition 0", "truncated");
     fixture.waitUntilCommitted("at_start");
@@ -72,6 +68,46 @@ class StreamIsolationTest {
       fixture.executeSql("RESUME JOB " + view);
       assertThat(fixture.waitForFailure(view)).contains("partition 0", "truncated to offset 0");
     }
+  }
+
+  @Test
+  void queryFailsIfTheLogIsRewrittenAfterItsPlanning() throws Exception {
+    fixture.createTopic("scanned", 1);
+    fixture.sendValues("scanned", 1, 2);
+    String brokerAddress = fixture.getCluster().getBootstrapServers();
+    try (KafkaProxy proxy = new KafkaProxy(brokerAddress)) {
+      fixture.executeSql(
+          fixture
+              .formatCreateSource("scanned", "scanned", "v INTEGER")
+              .replace(brokerAddress, proxy.getAddress()));
+      AtomicBoolean hasFetched = new AtomicBoolean();
+      proxy.discardRequests(header -> {
+        boolean isFetch = header.apiKey() == ApiKeys.FETCH;
+        hasFetched.compareAndSet(false, isFetch);
+        return isFetch;
+      });
+      FutureTask<List<String>> query =
+          new FutureTask<>(() -> fixture.queryRows("SELECT v FROM scanned"));
+      Thread.startVirtualThread(query);
+      TestCluster.waitUntil("the scan has started", hasFetched::get);
+      fixture.getCluster().killNode("broker-1");
+      startBrokerWithoutPartition("scanned-0");
+      sendCopies(StreamFixture.createRecord("scanned", 0, "{'v': 3}"), 3);
+      proxy.discardRequests(_ -> false);
+      assertThatThrownBy(query::get).hasMessageContaining("truncated");
+    }
+  }
+
+  private static void startBrokerWithoutPartition(String partitionName) throws Exception {
+    TestCluster cluster = fixture.getCluster();
+    Path partitionDirectory;
+    try (Stream<Path> paths =
+        Files.walk(Path.of(cluster.getCommands().getNode("broker-1").dataDirectory()))) {
+      partitionDirectory =
+          paths.filter(path -> path.endsWith(partitionName)).findFirst().orElseThrow();
+    }
+    LocalCluster.deleteDirectory(partitionDirectory);
+    cluster.startNodes("broker-1");
   }
 
   @Test
@@ -224,7 +260,6 @@ class StreamIsolationTest {
   }
 
   @Test
-  @ExpectedFailure("rows with the creation time")
   void rejectsEventWhoseTextIsCastToARelativeTime() throws Exception {
     fixture.createSource("spelled", 1, "spelling TEXT");
     fixture.sendEvents("spelled", 0, "{'ts': '2026-03-15 10:00:00', 'spelling': 'now'}");
@@ -235,6 +270,11 @@ class StreamIsolationTest {
         .as("rows with the creation time")
         .isEmpty();
     fixture.assertRows("SELECT count(*) FROM spelled_times_errors", "1");
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW spelled_days AS SELECT max(spelling)::date AS d FROM spelled");
+    fixture.waitUntilCommitted("spelled_days");
+    fixture.assertRows("SELECT d FROM spelled_days");
+    fixture.assertRows("SELECT count(*) FROM spelled_days_errors", "1");
   }
 
   /** Waits for a checkpoint of the epoch that has just begun, without a request to Kafka. */

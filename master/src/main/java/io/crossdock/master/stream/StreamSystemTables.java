@@ -1,5 +1,6 @@
 package io.crossdock.master.stream;
 
+import com.google.common.collect.Maps;
 import io.crossdock.master.job.JobKind;
 import io.crossdock.master.job.JobState;
 import io.crossdock.master.job.JobSummary;
@@ -42,7 +43,7 @@ final class StreamSystemTables {
 
   /**
    * One row of {@code system.source_offsets}. The end offset and the lag are NULL while Kafka does
-   * not answer.
+   * not answer, and if its log does not contain the committed offset.
    */
   public record SourceOffsetRow(
       String jobId,
@@ -179,13 +180,13 @@ final class StreamSystemTables {
 
   private List<SourceOffsetRow> listOffsets() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
-    Map<String, Map<Integer, Long>> endOffsetsByJob = readAllEndOffsets(snapshot, _ -> true);
+    Map<String, SourceOffsets> endOffsetsByJob = readAllEndOffsets(snapshot, _ -> true);
     List<SourceOffsetRow> rows = new ArrayList<>();
     snapshot
         .list(StreamCatalog.SOURCES)
         .forEach((jobId, source) -> {
           List<StreamOutput> outputs = StreamCatalog.listOutputs(snapshot, jobId);
-          Map<Integer, Long> endOffsets = endOffsetsByJob.getOrDefault(jobId, Map.of());
+          SourceOffsets endOffsets = endOffsetsByJob.getOrDefault(jobId, SourceOffsets.UNRESOLVED);
           outputs.forEach(output ->
               addOffsetRows(snapshot, output, KafkaSettings.getTopic(source), endOffsets, rows));
         });
@@ -195,7 +196,7 @@ final class StreamSystemTables {
   /** See {@link StreamService#listSourceProgress}. */
   List<SourceProgress> listSourceProgress() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
-    Map<String, Map<Integer, Long>> endOffsetsByJob =
+    Map<String, SourceOffsets> endOffsetsByJob =
         readAllEndOffsets(snapshot, StreamOutput::isRunning);
     List<SourceProgress> progress = new ArrayList<>();
     snapshot
@@ -205,7 +206,10 @@ final class StreamSystemTables {
               StreamCatalog.listOutputs(snapshot, jobId).stream()
                   .filter(StreamOutput::isRunning)
                   .toList();
-          Map<Integer, Long> endOffsets = endOffsetsByJob.getOrDefault(jobId, Map.of());
+          Map<Integer, Long> endOffsets =
+              Maps.transformValues(
+                  endOffsetsByJob.getOrDefault(jobId, SourceOffsets.UNRESOLVED).positions(),
+                  SourceOffsets.Position::nextOffset);
           if (endOffsets.isEmpty()) {
             return;
           }
@@ -236,7 +240,7 @@ final class StreamSystemTables {
       MetadataSnapshot snapshot,
       StreamOutput output,
       String topic,
-      Map<Integer, Long> endOffsets,
+      SourceOffsets endOffsets,
       List<SourceOffsetRow> rows) {
     QualifiedName name = StreamCatalog.getOutputName(snapshot, output);
     Long checkpointId =
@@ -245,15 +249,20 @@ final class StreamSystemTables {
             .map(JobProgress::lastCheckpoint)
             .map(CheckpointSummary::checkpointId)
             .orElse(null);
-    SortedMap<Integer, SourceOffsets.Position> positions =
-        new TreeMap<>(StreamCatalog.getOffsets(snapshot, output.getId()).positions());
+    SourceOffsets committed = StreamCatalog.getOffsets(snapshot, output.getId());
+    boolean isSameTopic =
+        committed.topicId() == null || committed.topicId().equals(endOffsets.topicId());
+    SortedMap<Integer, SourceOffsets.Position> positions = new TreeMap<>(committed.positions());
     endOffsets
+        .positions()
         .keySet()
         .forEach(partitionId ->
             positions.putIfAbsent(
                 partitionId, new SourceOffsets.Position(0, -1, output.createdMillis())));
     positions.forEach((partitionId, position) -> {
-      Long endOffset = endOffsets.get(partitionId);
+      SourceOffsets.Position end = isSameTopic ? endOffsets.positions().get(partitionId) : null;
+      Long endOffset =
+          end == null || end.nextOffset() < position.nextOffset() ? null : end.nextOffset();
       Double lagSeconds = null;
       if (endOffset != null) {
         lagSeconds =
@@ -281,7 +290,7 @@ final class StreamSystemTables {
   }
 
   /** Returns the end offsets of each job with a selected output. */
-  private Map<String, Map<Integer, Long>> readAllEndOffsets(
+  private Map<String, SourceOffsets> readAllEndOffsets(
       MetadataSnapshot snapshot, Predicate<StreamOutput> isSelected) {
     Map<String, SourceDefinition> sources = new HashMap<>(snapshot.list(StreamCatalog.SOURCES));
     sources

@@ -69,26 +69,31 @@ final class TopicInspector {
     TopicDescription description = describeTopic(source, timeout);
     List<Integer> partitionIds = listPartitionIds(description);
     Map<Integer, Long> starts = listOffsets(source, partitionIds, OffsetSpec.earliest(), timeout);
-    Map<Integer, Long> ends = listOffsets(source, partitionIds, OffsetSpec.latest(), timeout);
+    Map<Integer, SourceOffsets.Position> ends =
+        listPositions(
+            source, partitionIds, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED, timeout);
     return new TopicState(
         description.topicId().toString(),
         partitionIds.stream()
-            .map(id ->
-                new Split.Kafka(
-                    description.topicId().toString(),
-                    id,
-                    requireNonNull(starts.get(id)),
-                    requireNonNull(ends.get(id))))
+            .map(id -> {
+              SourceOffsets.Position end = requireNonNull(ends.get(id));
+              return new Split.Kafka(
+                  description.topicId().toString(),
+                  id,
+                  requireNonNull(starts.get(id)),
+                  end.nextOffset(),
+                  end.leaderEpoch() < 0 ? null : end.leaderEpoch());
+            })
             .toList());
   }
 
   /**
-   * Returns, for each key of {@code sources}, the end of the committed records by partition id, or
-   * an empty map after an error. All requests are concurrent, so their timeouts do not add up.
+   * Returns, for each key of {@code sources}, the end of the committed records, or no position
+   * after an error. All requests are concurrent, so their timeouts do not add up.
    */
-  Map<String, Map<Integer, Long>> readEndOffsets(
+  Map<String, SourceOffsets> readEndOffsets(
       Map<String, SourceDefinition> sources, Duration timeout) {
-    Map<String, Map<Integer, Long>> endOffsets = new ConcurrentHashMap<>();
+    Map<String, SourceOffsets> endOffsets = new ConcurrentHashMap<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       sources.forEach((key, source) ->
           executor.execute(() -> endOffsets.put(key, tryReadEndOffsets(source, timeout))));
@@ -96,13 +101,20 @@ final class TopicInspector {
     return endOffsets;
   }
 
-  private Map<Integer, Long> tryReadEndOffsets(SourceDefinition source, Duration timeout) {
+  private SourceOffsets tryReadEndOffsets(SourceDefinition source, Duration timeout) {
     try {
-      return listOffsets(
-          source, listPartitionIds(describeTopic(source, timeout)), OffsetSpec.latest(), timeout);
+      TopicDescription description = describeTopic(source, timeout);
+      return new SourceOffsets(
+          description.topicId().toString(),
+          listPositions(
+              source,
+              listPartitionIds(description),
+              OffsetSpec.latest(),
+              IsolationLevel.READ_COMMITTED,
+              timeout));
     } catch (QueryException e) {
       LOGGER.debug("The end offsets of source {} are unknown", source.name(), e);
-      return Map.of();
+      return SourceOffsets.UNRESOLVED;
     }
   }
 
