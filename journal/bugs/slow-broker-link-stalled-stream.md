@@ -7,8 +7,9 @@
 **Cause.** The consumer's request timeout of 5 s covers a whole reply of up to 8 MB, so it discarded and repeated the same fetch.
 
 **Fix.** If a broker keeps sending data while none of its fetches completes (`SlowFetchDetector`), the reader continues with a
-quarter of the fetch size, down to 128 KB. Each step takes 10 to 25 s, and the size returns when the job restarts. A longer
-timeout was rejected, because it delays the recovery from a frozen broker. A broker sends at least one record batch, which must
-still arrive within 5 s.
+quarter of the fetch size, down to 128 KB, and twice the timeout. The first step takes 10 to 25 s, and both values return when the
+job restarts. A longer timeout from the start was rejected, because it delays the recovery from a frozen broker. The first fix
+reduced only the size, which failed for a record batch that needs more than 5 s, because a broker sends at least one. A link below
+26 KB/s is not told from an idle one.
 
-**Test.** `SourceFaultTest.readsBacklogOverSlowLink`.
+**Test.** `SourceFaultTest.readsBacklogOverSlowLink` and `readsLargeRecordOverSlowLink`.

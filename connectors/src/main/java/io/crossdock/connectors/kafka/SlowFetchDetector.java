@@ -1,10 +1,10 @@
 package io.crossdock.connectors.kafka;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.MetricName;
@@ -24,10 +24,18 @@ final class SlowFetchDetector {
   private static final String METRIC_GROUP = "consumer-node-metrics";
 
   private final Map<MetricName, Double> receivedBytes = new HashMap<>();
-  private final Set<MetricName> suspectedBrokers = new HashSet<>();
+
+  /** One occurrence for each consecutive interval in which the condition has held. */
+  private final Multiset<MetricName> suspectedBrokers = HashMultiset.create();
+
+  private final long timeoutIntervalCount;
   private long lastCheckNanos = System.nanoTime();
 
-  /** Returns true if the condition has held for one broker in two consecutive intervals. */
+  SlowFetchDetector(int requestTimeoutMillis) {
+    timeoutIntervalCount = requestTimeoutMillis / CHECK_INTERVAL.toMillis();
+  }
+
+  /** Returns true if the condition has held for one broker for longer than the request timeout. */
   boolean detectSlowFetch(Consumer<?, ?> consumer) {
     if (System.nanoTime() - lastCheckNanos < CHECK_INTERVAL.toNanos()) {
       return false;
@@ -46,8 +54,8 @@ final class SlowFetchDetector {
         if (intervalBytes < MIN_INTERVAL_BYTES
             || latency == null
             || !((Double) latency.metricValue()).isNaN()) {
-          suspectedBrokers.remove(name);
-        } else if (!suspectedBrokers.add(name)) {
+          suspectedBrokers.setCount(name, 0);
+        } else if (suspectedBrokers.add(name, 1) >= timeoutIntervalCount) {
           return true;
         }
       }

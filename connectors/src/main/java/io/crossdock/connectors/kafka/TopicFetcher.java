@@ -59,7 +59,8 @@ final class TopicFetcher implements AutoCloseable {
   private final BoundedDeserializer valueDeserializer = new BoundedDeserializer();
   private final TopicWatcher watcher;
   private KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
-  private SlowFetchDetector slowFetchDetector = new SlowFetchDetector();
+  private int requestTimeoutMillis = KafkaSettings.REQUEST_TIMEOUT_MILLIS;
+  private SlowFetchDetector slowFetchDetector = new SlowFetchDetector(requestTimeoutMillis);
   private int maxFetchBytes = KafkaSettings.MAX_FETCH_BYTES;
   private int knownPartitionCount;
   private long nextReportNanos = System.nanoTime();
@@ -80,24 +81,32 @@ final class TopicFetcher implements AutoCloseable {
   private KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
     Map<String, Object> properties = KafkaSettings.createConsumerProperties(source);
     properties.put("fetch.max.bytes", maxFetchBytes);
+    properties.put("request.timeout.ms", requestTimeoutMillis);
     properties.put("metrics.sample.window.ms", SlowFetchDetector.CHECK_INTERVAL.toMillis());
     return new KafkaConsumer<>(properties, metadataObserver, valueDeserializer);
   }
 
-  /** A consumer's fetch size is fixed, so a new one continues after the published records. */
+  /**
+   * A consumer's settings are fixed, so a new one continues after the published records. Its
+   * timeout is longer, because a reply has at least one record batch, whatever the fetch size.
+   */
   private void reduceFetchSize() {
-    maxFetchBytes /= FETCH_SIZE_DIVISOR;
+    maxFetchBytes = Math.max(MIN_FETCH_BYTES, maxFetchBytes / FETCH_SIZE_DIVISOR);
+    requestTimeoutMillis *= 2;
     LOG.warn(
-        "Fetches of topic {} time out, so their size is reduced to {} bytes", topic, maxFetchBytes);
+        "Fetches of topic {} time out, so their size is now {} bytes and their timeout {} ms",
+        topic,
+        maxFetchBytes,
+        requestTimeoutMillis);
     consumer.close(CloseOptions.timeout(Duration.ZERO));
     consumer = createConsumer();
-    slowFetchDetector = new SlowFetchDetector();
+    slowFetchDetector = new SlowFetchDetector(requestTimeoutMillis);
     knownPartitionCount = 0;
   }
 
   /** Assigns partitions that are new, and publishes what one poll returns. */
   void fetchRecords(int partitionCount) throws InterruptedException {
-    if (maxFetchBytes > MIN_FETCH_BYTES && slowFetchDetector.detectSlowFetch(consumer)) {
+    if (slowFetchDetector.detectSlowFetch(consumer)) {
       reduceFetchSize();
     }
     assignPartitions(partitionCount);

@@ -79,6 +79,15 @@ class SourceFaultTest {
     fixture.assertRows("SELECT * FROM totals", "8001");
   }
 
+  /** The record needs 7 s, which exceeds the initial request timeout. */
+  @Test
+  void readsLargeRecordOverSlowLink() throws Exception {
+    fixture.sendEvents(topic, 1, "{'v': 1, 'padding': '%s'}".formatted("x".repeat(900_000)));
+    proxy.limitReplyRate(125_000);
+    fixture.executeSql(CREATE_TOTALS);
+    waitUntil("the record is committed", () -> readCommittedCount() == 2);
+  }
+
   @Test
   void lagGrowsWhileWorkerCannotFetch() throws Exception {
     fixture.executeSql(CREATE_TOTALS);
@@ -129,7 +138,6 @@ class SourceFaultTest {
   }
 
   @Test
-  @ExpectedFailure("partitions with a negative backlog")
   void recreatedTopicHasNoNegativeBacklog() throws Exception {
     fixture.executeSql(CREATE_TOTALS);
     fixture.waitUntilCommitted("totals");

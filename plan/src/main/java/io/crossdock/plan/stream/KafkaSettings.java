@@ -14,6 +14,7 @@ import java.util.TreeSet;
 public final class KafkaSettings {
   public static final String PROPERTY_PREFIX = "properties.";
   public static final int MAX_FETCH_BYTES = 8 << 20;
+  public static final int REQUEST_TIMEOUT_MILLIS = 5_000;
 
   // Other client properties can load classes, read files or weaken the read guarantees.
   private static final Set<String> ALLOWED_PROPERTIES =
@@ -44,7 +45,7 @@ public final class KafkaSettings {
         "bootstrap.servers", requireNonNull(options.get("bootstrap_servers"), "bootstrap_servers"));
     properties.put("enable.metrics.push", false);
     // A frozen broker must not hold up its partitions for the default 30 s.
-    properties.put("request.timeout.ms", 5_000);
+    properties.put("request.timeout.ms", REQUEST_TIMEOUT_MILLIS);
     properties.put("socket.connection.setup.timeout.ms", 3_000);
     properties.put("socket.connection.setup.timeout.max.ms", 3_000);
     // A client without an open connection asks the broker that it is connecting to for metadata. If
