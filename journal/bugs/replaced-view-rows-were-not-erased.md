@@ -11,6 +11,7 @@ rewrote neither.
 **Fix.** `ViewErasure` marks the state files with such rows as stale and starts a new epoch, whose restore rewrites them and
 their data files. The checkpoint that removes a stale file also expires the earlier snapshots. Both steps are in the log, so
 a failure only delays them. Such a call restarts all outputs of the source. The earlier state of a group that `HAVING`
-rejected has no row, and stays until its runs merge.
+rejected has no row and so no mark, and the first fix kept it. For a view with `HAVING` and several runs, the call now marks all
+files, and the restore merges them into one run. That rewrites the view's whole state.
 
-**Test.** `ErasureTest.erasesTheReplacedRowOfAMaterializedView`.
+**Test.** `ErasureTest.erasesTheReplacedRowOfAMaterializedView` and `erasesTheReplacedStateOfAGroupThatHavingRejects`.

@@ -63,6 +63,24 @@ final class RunRewriter {
             _ -> {}));
   }
 
+  /** Adds the steps that replace all files by one run, which has no superseded state. */
+  void addFullMergeSteps() {
+    List<StateRun> inputs = runs.listRuns();
+    StateKey[] position = {StateKey.MIN};
+    steps.addStep(() -> {
+      if (findHeads(inputs, position[0], StateKey.MAX).isEmpty()) {
+        return true;
+      }
+      addMergeSteps(
+          inputs,
+          position[0],
+          StateKey.MAX,
+          context.getTargetFileBytes(),
+          file -> position[0] = file.getEndKey());
+      return false;
+    });
+  }
+
   /**
    * Adds the steps that write at most one file, with the rows from {@code start} until {@code end}
    * or {@code maxBytes} is reached. No input file may straddle either key.

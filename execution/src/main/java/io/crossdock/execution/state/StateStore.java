@@ -104,12 +104,16 @@ final class StateStore implements AutoCloseable {
     residents = new ResidentGroups(runs.listFiles());
     groups = new SortedGroups(layout, shared.getMaxTableBytes());
     estimateFlushBytes();
-    for (StateFile file : runs.listFiles()) {
-      shared.cache().addRestoredFile(file);
-      if (file.hasStaleRows()
-          || !context.ownsHash(file.getSegment().minHash())
-          || !context.ownsHash(file.getSegment().maxHash())) {
-        rewriter.addRewriteSteps(file);
+    runs.listFiles().forEach(shared.cache()::addRestoredFile);
+    if (runs.listRuns().size() > 1 && runs.listFiles().stream().allMatch(StateFile::hasStaleRows)) {
+      rewriter.addFullMergeSteps();
+    } else {
+      for (StateFile file : runs.listFiles()) {
+        if (file.hasStaleRows()
+            || !context.ownsHash(file.getSegment().minHash())
+            || !context.ownsHash(file.getSegment().maxHash())) {
+          rewriter.addRewriteSteps(file);
+        }
       }
     }
     shared.cache().prefetchNewestFiles(runs.listFiles());

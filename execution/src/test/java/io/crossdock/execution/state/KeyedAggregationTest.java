@@ -60,7 +60,7 @@ class KeyedAggregationTest {
 
   @Test
   void equalsHashAggregationAcrossRestoresAndRescales() throws IOException {
-    for (int seed = 0; seed < Integer.getInteger("seedCount", 8); seed++) {
+    for (int seed = 0; seed < Integer.getInteger("seedCount", 12); seed++) {
       compareWithHashAggregation(seed);
     }
   }
@@ -281,6 +281,9 @@ class KeyedAggregationTest {
             view.deleteLocalCopies();
           } else {
             view.corruptLocalCopies();
+          }
+          if (seed % 12 >= 8) {
+            view.markFilesStale();
           }
           view.restoreCheckpoint(random.nextInt(1, 4));
           continue;

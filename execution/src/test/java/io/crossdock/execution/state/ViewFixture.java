@@ -127,6 +127,10 @@ final class ViewFixture implements AutoCloseable {
     runSteps();
   }
 
+  void markFilesStale() {
+    manifests.replaceAll((_, file) -> file.withStaleRows());
+  }
+
   void deleteLocalCopies() {
     store.deleteSegments(spec.jobId(), "");
   }

@@ -96,6 +96,31 @@ class ErasureTest {
   }
 
   @Test
+  void erasesTheReplacedStateOfAGroupThatHavingRejects() throws Exception {
+    fixture.createSource("logins", 1, "id INTEGER, email TEXT");
+    String event = "{'ts': '2026-03-15 10:00:00', 'id': %d, 'email': '%s'}";
+    fixture.sendEvents(
+        "logins",
+        0,
+        IntStream.range(0, 20_000)
+            .mapToObj(id -> event.formatted(id, id == 42 ? "Zq7#Xw9!Kp" : "c" + id))
+            .toArray(String[]::new));
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW frequent AS SELECT id, min(email) AS email, count(*) AS n FROM logins GROUP BY id HAVING count(*) > 2");
+    fixture.waitUntilCommitted("frequent");
+    fixture.sendEvents("logins", 0, event.formatted(42, ""));
+    fixture.waitUntilCommitted("frequent");
+
+    fixture.executeSql("CALL system.expire_snapshots('frequent')");
+    TestCluster.waitUntil("no file has the email", () -> !isInWarehouse("Zq7#Xw9!Kp"));
+
+    fixture.sendEvents(
+        "logins", 0, event.formatted(42, "x"), event.formatted(43, "x"), event.formatted(43, "x"));
+    fixture.waitUntilCommitted("frequent");
+    fixture.assertRows("SELECT * FROM frequent", "42||3", "43|c43|3");
+  }
+
+  @Test
   void erasesTheValuesOfDroppedColumnsWithOneRewrite() throws Exception {
     fixture.executeSql(
         "CREATE TABLE \"Customers\" WITH (compression = 'uncompressed') AS SELECT 'first secret' AS ssn, 1 AS \"Id\", ARRAY['second secret'] AS notes",
