@@ -390,6 +390,12 @@ final class CheckpointCoordinator {
         .filter(micros -> micros != Long.MAX_VALUE)
         .min()
         .ifPresent(micros -> watermarkMicros = micros);
+    checkpoint.getSources().stream()
+        .mapToLong(StreamReport.SourceCheckpointed::recordMillis)
+        .filter(millis -> millis >= 0)
+        .max()
+        .ifPresent(millis ->
+            history.getRetentionClock().recordKafkaTime(millis, environment.getMonotonicMillis()));
     if (Defence.SLOW_WORKER_AVOIDANCE.isEnabled()) {
       for (int index :
           slowWorkers.findSlowWorkers(checkpoint.listKeyedTimes(), checkpoint.listSourceTimes())) {

@@ -4,8 +4,9 @@ import java.time.Duration;
 
 /**
  * The clock by which a job's views expire their windows. It follows the wall clock, but adopts a
- * large step only once that has lasted, because expiry cannot be undone. Until then it advances
- * with the monotonic clock. Thread-safe.
+ * large step only once that has lasted, because expiry cannot be undone, and a step forward only as
+ * far as the timestamps of Kafka's records confirm it. Until then it advances with the monotonic
+ * clock. Thread-safe.
  */
 final class RetentionClock {
   private static final long MAX_STEP_MILLIS = Duration.ofMinutes(1).toMillis();
@@ -21,6 +22,16 @@ final class RetentionClock {
   private long stepMillis;
 
   private long stepStartMillis;
+
+  /** The timestamp of a record that was read by the monotonic time {@link #kafkaReadMillis}. */
+  private long kafkaMillis;
+
+  private long kafkaReadMillis;
+
+  synchronized void recordKafkaTime(long recordMillis, long monotonicMillis) {
+    kafkaMillis = recordMillis;
+    kafkaReadMillis = monotonicMillis;
+  }
 
   /** Continues at the value of the last checkpoint, if another master has advanced the clock. */
   synchronized void restoreValue(long storedMillis, long monotonicMillis) {
@@ -44,7 +55,8 @@ final class RetentionClock {
       stepStartMillis = monotonicMillis;
     }
     boolean isConfirmed = monotonicMillis - stepStartMillis >= CONFIRMATION_MILLIS;
-    setValue(isConfirmed ? wallMillis : expectedMillis, monotonicMillis);
+    long limitMillis = Math.max(expectedMillis, kafkaMillis + monotonicMillis - kafkaReadMillis);
+    setValue(isConfirmed ? Math.min(wallMillis, limitMillis) : expectedMillis, monotonicMillis);
     return valueMillis;
   }
 

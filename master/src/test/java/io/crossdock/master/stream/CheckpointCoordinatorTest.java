@@ -35,6 +35,7 @@ class CheckpointCoordinatorTest {
   private JobHistory history = new JobHistory();
   private long nowMillis;
   private Duration clockOffset = Duration.ZERO;
+  private Duration kafkaClockOffset = Duration.ZERO;
   private boolean hasBrokenSinkTable;
   private boolean refusesStateFiles;
   private boolean overflowsNextCommand;
@@ -110,8 +111,20 @@ class CheckpointCoordinatorTest {
   void retentionFollowsLastingClockStep() {
     for (Duration offset : List.of(Duration.ZERO, Duration.ofDays(30), Duration.ZERO)) {
       clockOffset = offset;
+      kafkaClockOffset = offset;
       runFor(Duration.ofMinutes(6));
       assertRetentionClockOffset(offset);
+    }
+  }
+
+  @Test
+  void retentionIgnoresLastingClockStepThatNoRecordConfirms() {
+    runFor(Duration.ofMinutes(1));
+    clockOffset = Duration.ofDays(30);
+    for (int masterIndex = 0; masterIndex < 2; masterIndex++) {
+      runFor(Duration.ofMinutes(11));
+      assertRetentionClockOffset(Duration.ZERO);
+      history = new JobHistory();
     }
   }
 
@@ -167,6 +180,7 @@ class CheckpointCoordinatorTest {
       while (coordinator.getState() != CheckpointCoordinator.State.STOPPED
           && nowMillis < endMillis) {
         nowMillis = Math.min(endMillis, coordinator.getDeadlineMillis());
+        workers.setRecordMillis(START_MILLIS + nowMillis + kafkaClockOffset.toMillis());
         coordinator.handleEvent(new CheckpointCoordinator.TimerFired());
         if (nowMillis - epochStartMillis >= failurePeriodMillis) {
           workers.failTask(WORKER, SqlState.OUT_OF_MEMORY);

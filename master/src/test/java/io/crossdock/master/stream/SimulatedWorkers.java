@@ -67,10 +67,15 @@ final class SimulatedWorkers {
   private final Map<NodeAddress, Long> minimumEpochs = new HashMap<>();
   private final Map<BarrierKey, List<List<Long>>> sentEvents = new HashMap<>();
   private final Map<Long, JobEpoch> epochsByCheckpoint = new HashMap<>();
+  private long recordMillis = -1;
 
   SimulatedWorkers(SimulatedTables tables, LongSupplier logEndOffset) {
     this.tables = tables;
     this.logEndOffset = logEndOffset;
+  }
+
+  void setRecordMillis(long millis) {
+    recordMillis = millis;
   }
 
   void crashWorker(NodeAddress worker) {
@@ -161,6 +166,7 @@ final class SimulatedWorkers {
             tasks.deploy.workerIndex(),
             results,
             Long.MAX_VALUE,
+            recordMillis,
             0,
             0));
   }

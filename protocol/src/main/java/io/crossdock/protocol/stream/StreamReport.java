@@ -27,6 +27,7 @@ public sealed interface StreamReport {
    *
    * @param watermarkMicros the lowest watermark of the partitions that had events in the interval,
    *     or {@link Long#MAX_VALUE} if none had
+   * @param recordMillis the Kafka timestamp of a recent record of the interval, or -1
    */
   record SourceCheckpointed(
       JobEpoch job,
@@ -34,6 +35,7 @@ public sealed interface StreamReport {
       int workerIndex,
       List<OutputProgress> outputs,
       long watermarkMicros,
+      long recordMillis,
       long eventCount,
       long cpuNanos)
       implements Acknowledgement {}

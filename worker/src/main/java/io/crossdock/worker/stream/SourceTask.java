@@ -27,6 +27,7 @@ final class SourceTask extends StreamTask {
   private List<String> activeOutputIds = List.of();
   private long checkpointId;
   private long eventCount;
+  private long recordMillis = -1;
   private int nextReaderIndex;
 
   SourceTask(DeployedJob job) {
@@ -93,6 +94,7 @@ final class SourceTask extends StreamTask {
       return !addBlocker(reader.getBlockingFuture(), blockers);
     }
     eventCount += decoded.getFirst().rows().rowCount();
+    recordMillis = Math.max(recordMillis, decoded.getFirst().chunk().getLastTimestampMillis());
     for (SharedReader.Events events : decoded) {
       addForEach(events.pipelines(), pipeline -> pipeline.addEvents(events, steps));
     }
@@ -123,6 +125,8 @@ final class SourceTask extends StreamTask {
       long cpuNanos = takeCpuNanos();
       long intervalEventCount = eventCount;
       eventCount = 0;
+      long intervalRecordMillis = recordMillis;
+      recordMillis = -1;
       // The next interval starts while the files of this one become durable.
       CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
           .thenRun(() ->
@@ -133,6 +137,7 @@ final class SourceTask extends StreamTask {
                       job.getDeploy().workerIndex(),
                       results.stream().map(CompletableFuture::join).toList(),
                       watermarkMicros,
+                      intervalRecordMillis,
                       intervalEventCount,
                       cpuNanos)))
           .exceptionally(failure -> {
