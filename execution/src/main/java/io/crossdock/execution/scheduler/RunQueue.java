@@ -17,9 +17,16 @@ import org.jspecify.annotations.Nullable;
  * minimum share and spends it to run ahead of the others. Within a class, the job with the least
  * attained CPU time runs. Not thread-safe.
  *
+ * <p>That order alone would starve a job for as long as shorter ones keep arriving. The oldest
+ * runnable job of a class therefore earns credit too, at a fraction of the class's CPU time.
+ *
  * <p>Two rules favor queries for a bounded time. They save credit while none runs, so that a query
  * need not wait for a checkpoint's burst. Batch jobs incur debt while they run alone, so that they
  * claim their share only from a query load that lasts.
+ *
+ * <p>A short batch job also competes with the queries for their turns. Otherwise, all small table
+ * writes together would have one minimum share, and each would be many times slower than a query of
+ * its size.
  */
 final class RunQueue<T> {
   private static final int STREAM = WorkloadClass.STREAM.ordinal();
@@ -35,12 +42,28 @@ final class RunQueue<T> {
 
   private static final long[] MAX_DEBT_NANOS = {5_000_000, 5_000_000, 100_000_000};
 
+  /** By class. Streams need none, because they take turns. */
+  private static final double[] OLDEST_JOB_SHARES = {0, 0.25, 0.5};
+
+  /** Per thread. With this debt, a job that ran alone does not delay a burst of short ones. */
+  private static final long MAX_OLDEST_JOB_CREDIT_NANOS = 25_000_000;
+
+  /** A batch job is short until it has used this CPU time on the worker. */
+  private static final long SHORT_BATCH_JOB_NANOS = 250_000_000;
+
+  private static final Comparator<Job> BY_RANK = Comparator.comparingLong(job -> job.rankNanos);
+  private static final Comparator<Job> BY_AGE = Comparator.comparingLong(job -> job.sequenceNumber);
+
   /** The tasks of one job on this worker. */
   static final class Job {
     final WorkloadClass workloadClass;
     long cpuNanos;
     // The sort key, which stays fixed while the job is in a priority queue.
     private long rankNanos;
+    // The order of the jobs' first tasks, from 1.
+    private long sequenceNumber;
+    // The running quanta of a short batch job that count towards the share of queries.
+    private int interactiveQuantumCount;
 
     Job(WorkloadClass workloadClass) {
       this.workloadClass = workloadClass;
@@ -51,13 +74,15 @@ final class RunQueue<T> {
   private final List<PriorityQueue<Job>> jobsByClass = new ArrayList<>();
   private final long[] creditNanos = new long[MINIMUM_SHARES.length];
   private final long[] classCpuNanos = new long[MINIMUM_SHARES.length];
+  private final long[] oldestJobCreditNanos = new long[MINIMUM_SHARES.length];
 
   private final int threadCount;
+  private long jobCount;
 
   RunQueue(int threadCount) {
     this.threadCount = threadCount;
     for (int i = 0; i < MINIMUM_SHARES.length; i++) {
-      jobsByClass.add(new PriorityQueue<>(Comparator.comparingLong(job -> job.rankNanos)));
+      jobsByClass.add(new PriorityQueue<>(BY_RANK));
     }
   }
 
@@ -71,6 +96,9 @@ final class RunQueue<T> {
     if (tasks == null) {
       tasks = new ArrayDeque<>();
       tasksByJob.put(job, tasks);
+      if (job.sequenceNumber == 0) {
+        job.sequenceNumber = ++jobCount;
+      }
       enqueueJob(job);
     }
     if (precedesOthers && job.workloadClass != WorkloadClass.STREAM) {
@@ -104,7 +132,13 @@ final class RunQueue<T> {
     if (selectedClass < 0) {
       return null;
     }
-    Job job = jobsByClass.get(selectedClass).remove();
+    Job job =
+        findFirstJob(
+            selectedClass,
+            oldestJobCreditNanos[selectedClass] > 0 ? BY_AGE : BY_RANK,
+            jobsByClass.get(selectedClass).element());
+    jobsByClass.get(job.workloadClass.ordinal()).remove(job);
+    job.interactiveQuantumCount += job.workloadClass.ordinal() == selectedClass ? 0 : 1;
     ArrayDeque<T> tasks = Objects.requireNonNull(tasksByJob.get(job));
     T task = tasks.remove();
     if (tasks.isEmpty()) {
@@ -124,6 +158,17 @@ final class RunQueue<T> {
     if (jobsByClass.get(chargedClass).remove(job)) {
       enqueueJob(job);
     }
+    if (job.interactiveQuantumCount > 0) {
+      job.interactiveQuantumCount--;
+      chargedClass = INTERACTIVE;
+    }
+    oldestJobCreditNanos[chargedClass] =
+        Math.clamp(
+            oldestJobCreditNanos[chargedClass]
+                + (long) (cpuNanos * OLDEST_JOB_SHARES[chargedClass])
+                - (findFirstJob(chargedClass, BY_AGE, job).equals(job) ? cpuNanos : 0),
+            -MAX_OLDEST_JOB_CREDIT_NANOS * threadCount,
+            MAX_OLDEST_JOB_CREDIT_NANOS * threadCount);
     for (int i = 0; i < creditNanos.length; i++) {
       boolean earnsCredit = i == chargedClass || i == INTERACTIVE || isWaiting(i);
       boolean spendsCredit = i == chargedClass && (i != INTERACTIVE || isWaiting(STREAM));
@@ -154,6 +199,22 @@ final class RunQueue<T> {
       }
     }
     return -1;
+  }
+
+  /** Returns the first of {@code candidate} and the jobs that wait for a turn of the class. */
+  private Job findFirstJob(int classIndex, Comparator<Job> order, Job candidate) {
+    Job first = candidate;
+    for (Job job : jobsByClass.get(classIndex)) {
+      first = order.compare(job, first) < 0 ? job : first;
+    }
+    if (classIndex == INTERACTIVE) {
+      for (Job job : jobsByClass.get(BATCH)) {
+        if (job.cpuNanos < SHORT_BATCH_JOB_NANOS) {
+          first = order.compare(job, first) < 0 ? job : first;
+        }
+      }
+    }
+    return first;
   }
 
   private boolean isWaiting(int classIndex) {

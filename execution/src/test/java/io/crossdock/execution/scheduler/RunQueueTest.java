@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RunQueueTest {
   private static final long QUANTUM_NANOS = 2_000_000;
@@ -16,10 +18,41 @@ class RunQueueTest {
   @Test
   void saturatedClassesGetTheirMinimumShares() {
     List<RunQueue.Job> jobs = Stream.of(WorkloadClass.values()).map(this::addJob).toList();
+    long initialBatchNanos = 250_000_000;
+    jobs.get(2).cpuNanos = initialBatchNanos;
     runQuanta(1000);
     assertThat(jobs.get(0).cpuNanos / QUANTUM_NANOS).isBetween(540L, 560L);
     assertThat(jobs.get(1).cpuNanos / QUANTUM_NANOS).isBetween(245L, 255L);
-    assertThat(jobs.get(2).cpuNanos / QUANTUM_NANOS).isBetween(195L, 205L);
+    assertThat((jobs.get(2).cpuNanos - initialBatchNanos) / QUANTUM_NANOS).isBetween(195L, 205L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INTERACTIVE, 250", "BATCH, 500"})
+  void oldestJobAdvancesWhileShortJobsKeepArriving(
+      WorkloadClass workloadClass, long expectedQuantumCount) {
+    RunQueue.Job oldJob = addJob(workloadClass);
+    addJob(workloadClass);
+    for (int i = 0; i < 1000; i++) {
+      RunQueue.Job job = queue.pollTask(false);
+      if (job.equals(oldJob)) {
+        queue.addTask(job, job, true);
+      } else {
+        addJob(workloadClass);
+      }
+      queue.chargeQuantum(job, QUANTUM_NANOS);
+    }
+    assertThat(oldJob.cpuNanos / QUANTUM_NANOS)
+        .isBetween(expectedQuantumCount - 2, expectedQuantumCount + 2);
+  }
+
+  @Test
+  void shortWritesAdvanceBeyondTheShareOfBatchJobs() {
+    List<RunQueue.Job> writes =
+        Stream.generate(() -> addJob(WorkloadClass.BATCH)).limit(9).toList();
+    addJob(WorkloadClass.INTERACTIVE);
+    runQuanta(1000);
+    assertThat(writes)
+        .allSatisfy(write -> assertThat(write.cpuNanos / QUANTUM_NANOS).isGreaterThan(80L));
   }
 
   @Test
