@@ -1,5 +1,8 @@
 package io.crossdock.storage;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,7 +14,11 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.AbortableInputStream;
+import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -21,11 +28,13 @@ import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /**
  * Selects the least busy of several equivalent S3 servers, so that a stalled one receives few
- * requests. A server that has failed is avoided for a while. One whose replies take seconds counts
- * as busier, because it may be waiting for a silent member of its cluster. Thread-safe.
+ * requests. A server that has failed is avoided for a while, and until it has answered a probe. One
+ * whose replies take seconds counts as busier, because it may be waiting for a silent member of its
+ * cluster. Thread-safe.
  */
 final class S3Endpoints implements AutoCloseable {
   private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(30);
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
 
   /** The latency of an unused server decays with this time constant, so that it is tried again. */
   private static final Duration LATENCY_DECAY_TIME = Duration.ofSeconds(10);
@@ -42,12 +51,15 @@ final class S3Endpoints implements AutoCloseable {
   static final class Endpoint {
     final S3Client client;
     final PresignedReader reader;
+    private final @Nullable URI url;
+    private @Nullable Thread prober;
     private int requestCount;
     private double meanLatencyNanos;
     private long lastReplyNanos = System.nanoTime();
     private long avoidedUntilNanos = lastReplyNanos;
 
-    private Endpoint(S3Client client, PresignedReader reader) {
+    private Endpoint(@Nullable URI url, S3Client client, PresignedReader reader) {
+      this.url = url;
       this.client = client;
       this.reader = reader;
     }
@@ -74,6 +86,7 @@ final class S3Endpoints implements AutoCloseable {
           .build();
 
   private final List<Endpoint> endpoints = new ArrayList<>();
+  private boolean isClosed;
 
   S3Endpoints(S3Config config) {
     config.endpoints().forEach(url -> endpoints.add(createEndpoint(config, URI.create(url))));
@@ -82,15 +95,15 @@ final class S3Endpoints implements AutoCloseable {
     }
   }
 
-  /** If every server has failed recently, returns the one that failed first. */
+  /** If every server has failed recently, returns the first to fail of those that answer. */
   synchronized Endpoint acquireEndpoint() {
     long nowNanos = System.nanoTime();
     Collections.rotate(endpoints, 1);
     Endpoint endpoint =
         Collections.min(
             endpoints,
-            Comparator.comparingLong(
-                    (Endpoint candidate) -> Math.max(0, candidate.avoidedUntilNanos - nowNanos))
+            Comparator.comparing((Endpoint candidate) -> candidate.prober != null)
+                .thenComparingLong(candidate -> Math.max(0, candidate.avoidedUntilNanos - nowNanos))
                 .thenComparingDouble(candidate -> candidate.getLoad(nowNanos)));
     endpoint.requestCount++;
     return endpoint;
@@ -104,6 +117,43 @@ final class S3Endpoints implements AutoCloseable {
     endpoint.meanLatencyNanos =
         previousNanos + LATENCY_SMOOTHING_FACTOR * (nowNanos - startNanos - previousNanos);
     endpoint.lastReplyNanos = nowNanos;
+    if (hasFailed && endpoint.prober == null && endpoints.size() > 1 && !isClosed) {
+      endpoint.prober = Thread.ofVirtual().name("s3-probe").start(() -> awaitReply(endpoint));
+    }
+  }
+
+  /**
+   * A timeout does not tell a silent server from one that waits for a silent member of its cluster.
+   * Only the latter answers an unsigned request, which it refuses without asking the others.
+   */
+  private void awaitReply(Endpoint endpoint) {
+    try {
+      while (!sendProbe(requireNonNull(endpoint.url))) {
+        Thread.sleep(PROBE_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      synchronized (this) {
+        endpoint.prober = null;
+      }
+    }
+  }
+
+  /** Returns whether the server has replied, with any status. */
+  private boolean sendProbe(URI url) {
+    SdkHttpRequest request = SdkHttpRequest.builder().method(SdkHttpMethod.HEAD).uri(url).build();
+    try {
+      httpClient
+          .prepareRequest(HttpExecuteRequest.builder().request(request).build())
+          .call()
+          .responseBody()
+          .ifPresent(AbortableInputStream::abort);
+      return true;
+    } catch (IOException | IllegalStateException _) {
+      // A closed client throws the latter.
+      return false;
+    }
   }
 
   private Endpoint createEndpoint(S3Config config, @Nullable URI url) {
@@ -134,12 +184,16 @@ final class S3Endpoints implements AutoCloseable {
       presigner.endpointOverride(url);
     }
     return new Endpoint(
-        client.build(), new PresignedReader(presigner.build(), credentials, httpClient));
+        url, client.build(), new PresignedReader(presigner.build(), credentials, httpClient));
   }
 
   @Override
   public synchronized void close() {
+    isClosed = true;
     endpoints.forEach(endpoint -> {
+      if (endpoint.prober != null) {
+        endpoint.prober.interrupt();
+      }
       endpoint.client.close();
       endpoint.reader.close();
     });
