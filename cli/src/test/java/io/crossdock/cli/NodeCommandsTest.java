@@ -7,9 +7,13 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The errors of {@code master} and {@code worker} that precede any listening. */
 class NodeCommandsTest {
@@ -43,6 +47,31 @@ class NodeCommandsTest {
                 "name=m1\ns3-default-credentials=true\ns3-access-key-id-file=key",
                 "--s3-default-credentials"))
         .contains("--s3-default-credentials excludes");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-5d, CertificateExpiredException",
+    "+5d, CertificateNotYetValidException",
+    "-1d, missing-secret"
+  })
+  void refusesACertificateOutsideItsValidityPeriod(String startDate, String expectedError)
+      throws Exception {
+    Path keyStoreFile = directory.resolve("keys.p12");
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(
+        List.of(
+            "-genkeypair -keyalg EC -dname CN=m1 -storepass password -validity 3".split(" ", -1)));
+    command.addAll(List.of("-startdate", startDate, "-keystore", keyStoreFile.toString()));
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+    assertThat(
+            runMaster(
+                "name=m1",
+                "--tls-keystore-file=" + keyStoreFile,
+                "--tls-password-file="
+                    + Files.writeString(directory.resolve("password"), "password")))
+        .contains(expectedError);
   }
 
   /** The secret file is read after the measurement, and before the worker starts. */

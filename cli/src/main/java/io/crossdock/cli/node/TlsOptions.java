@@ -8,7 +8,10 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.Collections;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -53,7 +56,9 @@ final class TlsOptions {
     try {
       KeyManagerFactory keyManagers =
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-      keyManagers.init(KeyStore.getInstance(keyStoreFile.toFile(), password), password);
+      KeyStore keyStore = KeyStore.getInstance(keyStoreFile.toFile(), password);
+      checkValidityPeriod(keyStore);
+      keyManagers.init(keyStore, password);
       TrustManagerFactory trustManagers =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trustManagers.init(authorityFile == null ? null : readAuthorities(authorityFile));
@@ -63,6 +68,25 @@ final class TlsOptions {
     } catch (GeneralSecurityException | IOException | IllegalArgumentException exception) {
       throw new CommandException(
           "cannot load --tls-keystore-file or --tls-ca-file: " + exception, exception);
+    }
+  }
+
+  /** Throws if the certificate of every key is expired or not yet valid, so no peer accepts it. */
+  private static void checkValidityPeriod(KeyStore keyStore) throws GeneralSecurityException {
+    CertificateException failure = null;
+    for (String alias : Collections.list(keyStore.aliases())) {
+      if (keyStore.isKeyEntry(alias)
+          && keyStore.getCertificate(alias) instanceof X509Certificate certificate) {
+        try {
+          certificate.checkValidity();
+          return;
+        } catch (CertificateException exception) {
+          failure = exception;
+        }
+      }
+    }
+    if (failure != null) {
+      throw failure;
     }
   }
 
