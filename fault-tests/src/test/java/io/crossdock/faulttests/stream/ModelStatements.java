@@ -62,6 +62,16 @@ final class ModelStatements {
         });
   }
 
+  static Operation insertKeysThroughView(String name, String sourceName, String viewName) {
+    return defineOperation(
+        "CREATE VIEW %1$s AS SELECT id FROM %2$s; %3$s; DROP VIEW %1$s"
+            .formatted(viewName, sourceName, insertKeys(name, viewName).sql()),
+        model -> {
+          resolvePermanentTable(model, sourceName);
+          insertKeys(name, sourceName).action().accept(model);
+        });
+  }
+
   static Operation mergeKeys(String name, String sourceName) {
     return defineOperation(
         "MERGE INTO %s t USING %s s ON t.id = s.id WHEN NOT MATCHED THEN INSERT (id) VALUES (s.id)"
@@ -244,6 +254,23 @@ final class ModelStatements {
         });
   }
 
+  static Operation widenColumn(String name, String columnName) {
+    return defineOperation(
+        "ALTER TABLE %s ALTER %s TYPE bigint".formatted(name, columnName),
+        model -> model.resolveTable(name).table().getColumnId(columnName));
+  }
+
+  static Operation grantSelect(String name) {
+    return defineOperation(
+        "GRANT SELECT ON %s TO public".formatted(name),
+        model -> resolvePermanentTable(model, name));
+  }
+
+  static Operation expireSnapshots(String name) {
+    return defineOperation(
+        "CALL system.expire_snapshots('%s')".formatted(name), model -> model.resolveTable(name));
+  }
+
   static Operation createSink(String name, String sourceName) {
     return defineOperation(
         "CREATE SINK %1$s_sink INTO %2$s (id) AS SELECT id FROM public.%1$s"
@@ -290,6 +317,10 @@ final class ModelStatements {
 
   private static Operation defineOperation(String sql, Consumer<TransactionModel> action) {
     return new Operation(sql, false, action);
+  }
+
+  private static void resolvePermanentTable(TransactionModel model, String name) {
+    require(model.resolveTable(name).name().equals(name));
   }
 
   private static List<Integer> readKeys(TransactionModel model, String name) {

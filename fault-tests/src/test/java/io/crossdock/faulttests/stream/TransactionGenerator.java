@@ -8,7 +8,10 @@ import static io.crossdock.faulttests.stream.ModelStatements.createTemporaryTabl
 import static io.crossdock.faulttests.stream.ModelStatements.deleteKeys;
 import static io.crossdock.faulttests.stream.ModelStatements.dropColumn;
 import static io.crossdock.faulttests.stream.ModelStatements.dropTable;
+import static io.crossdock.faulttests.stream.ModelStatements.expireSnapshots;
+import static io.crossdock.faulttests.stream.ModelStatements.grantSelect;
 import static io.crossdock.faulttests.stream.ModelStatements.insertKeys;
+import static io.crossdock.faulttests.stream.ModelStatements.insertKeysThroughView;
 import static io.crossdock.faulttests.stream.ModelStatements.insertValue;
 import static io.crossdock.faulttests.stream.ModelStatements.mergeKeys;
 import static io.crossdock.faulttests.stream.ModelStatements.overwriteTable;
@@ -19,6 +22,7 @@ import static io.crossdock.faulttests.stream.ModelStatements.replaceTable;
 import static io.crossdock.faulttests.stream.ModelStatements.rollBackToSavepoint;
 import static io.crossdock.faulttests.stream.ModelStatements.truncateTable;
 import static io.crossdock.faulttests.stream.ModelStatements.updateColumn;
+import static io.crossdock.faulttests.stream.ModelStatements.widenColumn;
 
 import io.crossdock.faulttests.stream.TransactionModel.Operation;
 import java.nio.file.Path;
@@ -41,7 +45,10 @@ final class TransactionGenerator {
     ADD_COLUMN,
     DROP_COLUMN,
     SWAP_COLUMNS,
-    MIGRATE_COLUMN
+    MIGRATE_COLUMN,
+    WIDEN_COLUMN,
+    MOVE_ROWS_THROUGH_VIEW,
+    ERASE_ROWS
   }
 
   private final Random random;
@@ -138,6 +145,16 @@ final class TransactionGenerator {
               updateColumn(name, newColumn, "x"),
               dropColumn(name, "x"),
               renameColumn(name, newColumn, "x"));
+      case WIDEN_COLUMN ->
+          List.of(
+              widenColumn(name, chooseElement(List.of("id", "x"))),
+              grantSelect(name),
+              generateTransfer(name, otherName));
+      case MOVE_ROWS_THROUGH_VIEW ->
+          List.of(
+              insertKeysThroughView(otherName, name, "v" + generateValue()),
+              generateDiscard(name, otherName));
+      case ERASE_ROWS -> List.of(deleteKeys(name, otherName), expireSnapshots(name));
     };
   }
 
