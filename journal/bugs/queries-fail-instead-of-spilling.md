@@ -1,14 +1,24 @@
-# Three query forms fail instead of spilling
+# Three query forms failed instead of spilling
 
 **Who found it.** The project's own record. An independent model-run test of overload reproduced it at 39e6f95.
 
 **How it showed.** On 256 MB workers, 53200 ended a percentile whose input is underestimated, a window partition whose wide rows
 start after its spill, and `nth_value` with a variable offset over an unbounded frame.
 
-**Cause.** By reading: the planner chooses a percentile's plan from its estimate, and the in-memory form cannot spill one group.
-The two windows keep the rows that they need in memory.
+**Cause.** The planner chose a percentile's plan from an estimate, and the in-memory form cannot spill one group. A spilled window
+partition fixed the row count of its blocks at the spill, and read ahead by doubling a row count. With a variable offset, a value
+function kept its whole frame.
 
-**Fix.** Open, and no fix was tried. Each form needs its own change to an operator's spilling.
+**Fix.**
+- A percentile is selected in memory only if an upper bound of its input fits. So one over a large join, a set-returning function or a
+  filter of a large table now sorts, at about 930 ns a row in an [earlier measurement](../untuned-queries.md). The row count of text
+  files remains an estimate.
+- `BlockLayout` ends a block at 1,024 rows or 4 MiB, and the read-ahead doubles bytes.
+- The first pass records the range of the offsets. `lag`, `lead` and `nth_value` keep only the rows within it, and `nth_value` from the
+  partition's start keeps a copy of the first values.
 
-**Test.** `WorkerLimitsTest.percentileOfUnderestimatedInputSpills` is an expected failure. The two windows have no test, because
-each takes 60 s to fail.
+**Still open:** the rows within the largest offset, and the frame of a value function with `EXCLUDE`, must fit in memory. An arbitrary
+offset needs a join of the partition with itself.
+
+**Test.** `WorkerLimitsTest.percentileOfUnderestimatedInputSpills` and `windowPartitionWhoseLastRowsAreWideSpills`;
+`WindowOperatorTest.spillsPartitionsWithVariableOffsets`.

@@ -15,8 +15,7 @@ final class BlockSummaries {
   private final Accumulator blocks;
   private final Accumulator total;
   private final List<FlatVector> states;
-  private int blockRowCount;
-  private int blockCount;
+  private BlockLayout layout = new BlockLayout();
 
   BlockSummaries(WindowCall call, AggregateSignature signature) {
     blocks = AggregateRegistry.createAccumulator(call.name(), call.arguments());
@@ -26,20 +25,19 @@ final class BlockSummaries {
 
   /** Adds the {@code rows} of a batch that starts at {@code firstRow} of the partition. */
   void addRows(
-      int rowsPerBlock,
+      BlockLayout partitionLayout,
       long firstRow,
       int batchRowCount,
       int[] rows,
       List<ColumnVector> arguments) {
     if (firstRow == 0) {
       blocks.clear();
-      blockRowCount = rowsPerBlock;
+      layout = partitionLayout;
     }
-    blockCount = Math.toIntExact(Math.ceilDiv(firstRow + batchRowCount, blockRowCount));
-    blocks.ensureGroupCount(blockCount);
+    blocks.ensureGroupCount(layout.getBlockCount());
     if (rows.length > 0) {
       blocks.addRows(
-          Arrays.stream(rows).map(row -> (int) ((firstRow + row) / blockRowCount)).toArray(),
+          Arrays.stream(rows).map(row -> layout.findBlock(firstRow + row)).toArray(),
           arguments,
           rows.length);
     }
@@ -49,8 +47,8 @@ final class BlockSummaries {
   List<FlatVector> mergeOutside(long start, long end) {
     int[] selected =
         IntStream.concat(
-                IntStream.range(0, (int) (start / blockRowCount)),
-                IntStream.range((int) Math.ceilDiv(end, blockRowCount), blockCount))
+                IntStream.range(0, layout.findBlock(start)),
+                IntStream.range(layout.findBlock(end), layout.getBlockCount()))
             .toArray();
     total.clear();
     total.ensureGroupCount(1);

@@ -182,12 +182,12 @@ final class FrameAggregator implements WindowEvaluator {
   }
 
   @Override
-  public void summarizeRows(RowBatch batch, long firstRow, int blockRowCount) {
+  public void summarizeRows(RowBatch batch, long firstRow, BlockLayout layout) {
     if (summaries != null) {
       int[] rows =
           IntStream.range(0, batch.rowCount()).filter(row -> passesFilter(batch, row)).toArray();
       summaries.addRows(
-          blockRowCount,
+          layout,
           firstRow,
           batch.rowCount(),
           rows,

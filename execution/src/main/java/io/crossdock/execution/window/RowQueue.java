@@ -5,11 +5,9 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Rows that are appended at the end and dropped at the start. */
 final class RowQueue {
-  private static final int RECENT_ROW_COUNT = 64;
 
   private RowBuffer buffer;
   private RowBuffer spare;
@@ -51,15 +49,5 @@ final class RowQueue {
         + largestColumnBytes * 3 / 2
         + spare.getRetainedBytes()
         + (long) getRowCount() * Partitions.BYTES_PER_ROW;
-  }
-
-  /** Returns the mean size of the last rows, at least 1. */
-  long getRecentRowBytes() {
-    int count = Math.min(getRowCount(), RECENT_ROW_COUNT);
-    long byteCount =
-        IntStream.range(getRowCount() - count, getRowCount())
-            .mapToLong(buffer.getBatch()::getRowBytes)
-            .sum();
-    return 1 + byteCount / Math.max(1, count);
   }
 }

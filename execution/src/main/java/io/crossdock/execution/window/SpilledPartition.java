@@ -21,10 +21,8 @@ import org.jspecify.annotations.Nullable;
  * only those that the calls still need.
  */
 final class SpilledPartition implements SourceOperator {
-  private static final int MAX_BLOCK_ROW_COUNT = 1024;
-
-  /** The rows in memory start and end at multiples of this, like the summaries. */
-  private final int blockRowCount;
+  /** The rows in memory are evaluated and dropped in whole blocks, like the summaries. */
+  private final BlockLayout layout = new BlockLayout();
 
   private final WindowCalls calls;
   private final SpillFile file;
@@ -38,11 +36,9 @@ final class SpilledPartition implements SourceOperator {
   // The rows before readyCount can be evaluated; those before nextRow have been.
   private int readyCount;
   private int nextRow;
-  private int nextEvaluationSize;
+  private long nextEvaluationBytes;
 
-  SpilledPartition(
-      WindowCalls calls, List<DataType> types, long meanRowBytes, OperatorContext context) {
-    blockRowCount = Math.clamp(RowBatch.MAX_BYTES / meanRowBytes, 1, MAX_BLOCK_ROW_COUNT);
+  SpilledPartition(WindowCalls calls, List<DataType> types, OperatorContext context) {
     this.calls = calls;
     file = context.createSpillFile(types, 1);
     memory = new OperatorMemory(context);
@@ -51,13 +47,16 @@ final class SpilledPartition implements SourceOperator {
 
   /** Appends flat rows. Requires that the partition is not sealed. */
   void appendRows(RowBatch batch) {
+    for (int row = 0; row < batch.rowCount(); row++) {
+      layout.addRow(batch.getRowBytes(row) + Partitions.BYTES_PER_ROW);
+    }
     RowBuffer slice = new RowBuffer(batch.columns().stream().map(ColumnVector::getType).toList());
     for (int start = 0; start < batch.rowCount(); start += slice.getRowCount()) {
       slice.clear();
       slice.appendRange(batch, start, batch.countRowsWithin(start, RowBatch.MAX_BYTES));
       file.append(0, slice.getBatch());
       calls.evaluators.forEach(
-          evaluator -> evaluator.summarizeRows(slice.getBatch(), totalRowCount, blockRowCount));
+          evaluator -> evaluator.summarizeRows(slice.getBatch(), totalRowCount, layout));
       totalRowCount += slice.getRowCount();
     }
   }
@@ -115,19 +114,29 @@ final class SpilledPartition implements SourceOperator {
       return;
     }
     rows.appendBatch(batch);
-    memory.requireBytes(rows.getRequiredBytes());
+    memory.requireBytes(
+        rows.getRequiredBytes()
+            + calls.evaluators.stream().mapToLong(WindowEvaluator::getRetainedBytes).sum());
     boolean isComplete = droppedRowCount + rows.getRowCount() == totalRowCount;
-    int count =
-        isComplete ? rows.getRowCount() : rows.getRowCount() / blockRowCount * blockRowCount;
-    if (!isComplete && count <= nextEvaluationSize) {
+    int count = findBlockStart(rows.getRowCount());
+    if (!isComplete && countWholeBlockBytes() <= nextEvaluationBytes) {
       return;
     }
     calls.partitions.resetToPart(
         rows.getRows(count),
         new Partitions.Part(droppedRowCount, droppedGroupCount, firstPeerPosition, totalRowCount));
     readyCount = isComplete ? count : countReadyRows(count);
-    // Waiting for twice the rows keeps the repeated work on retained rows linear in total.
-    nextEvaluationSize = 2 * count;
+    // Waiting for twice the bytes keeps the repeated work on retained rows linear in total.
+    nextEvaluationBytes = 2 * countWholeBlockBytes();
+  }
+
+  private int findBlockStart(int row) {
+    return (int) (layout.findBlockStart(droppedRowCount + row) - droppedRowCount);
+  }
+
+  private long countWholeBlockBytes() {
+    return layout.countPrecedingBytes(droppedRowCount + rows.getRowCount())
+        - layout.countPrecedingBytes(droppedRowCount);
   }
 
   /** Returns the number of rows whose inputs end before the last of {@code count} rows. */
@@ -152,7 +161,7 @@ final class SpilledPartition implements SourceOperator {
             .mapToInt(evaluator -> evaluator.findInputStart(lastRow))
             .min()
             .orElse(lastRow);
-    int dropCount = Math.max(0, firstNeeded - 1) / blockRowCount * blockRowCount;
+    int dropCount = findBlockStart(Math.max(0, firstNeeded - 1));
     if (dropCount > 0) {
       droppedGroupCount = calls.partitions.countPrecedingGroups(dropCount);
       firstPeerPosition = calls.partitions.countRowsBeforePeers(dropCount);
@@ -160,7 +169,7 @@ final class SpilledPartition implements SourceOperator {
       rows.dropRows(dropCount);
       nextRow -= dropCount;
       readyCount = nextRow;
-      nextEvaluationSize = 2 * rows.getRowCount();
+      nextEvaluationBytes = 2 * countWholeBlockBytes();
     }
   }
 }

@@ -11,6 +11,7 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that return a value of another row: by distance, or by position in the frame. */
@@ -34,6 +35,11 @@ final class ValueEvaluator implements WindowEvaluator {
   private final FlatVector anchorValue;
   private long anchorPosition = NO_ROW;
   private long summarizedCount;
+  // In a spilled partition: a range that contains the offsets of all rows.
+  private long minOffset;
+  private long maxOffset;
+  private LeadingValues leadingValues;
+
   private final FlatVector candidates;
   private final FlatVector result;
   private final int[] ranges = new int[FrameFinder.FRAME_LENGTH];
@@ -66,6 +72,7 @@ final class ValueEvaluator implements WindowEvaluator {
     hasAnchor =
         countsFromFrameEnd && (isBackward ? frames.isEndUnbounded() : frames.isStartUnbounded());
     anchorValue = FlatVector.create(call.output().type());
+    leadingValues = new LeadingValues(call.output().type(), call.ignoresNulls());
     candidates = FlatVector.create(call.output().type());
     result = FlatVector.create(call.output().type());
   }
@@ -81,6 +88,8 @@ final class ValueEvaluator implements WindowEvaluator {
     Partitions.Part part = partitions.getPart();
     if (part != null && hasAnchor) {
       return evaluateAnchored(rows, count, part.precedingRowCount());
+    } else if (part != null && keepsLeadingValues()) {
+      return evaluateLeading(rows, count, part.precedingRowCount());
     }
     indexNonNullRows();
     // The candidates are a NULL, then each row's default if there is one, then the found values.
@@ -131,41 +140,93 @@ final class ValueEvaluator implements WindowEvaluator {
     return result.selectRows(candidates, candidateIndexes, count);
   }
 
+  private ColumnVector evaluateLeading(int[] rows, int count, long firstPosition) {
+    collectLeadingValues();
+    ColumnVector ordinals = arguments.get(1).evaluate(partitions.getBatch(), rows, count);
+    for (int i = 0; i < count; i++) {
+      frames.findFrame(rows[i], ranges, 0);
+      long endPosition =
+          frames.isEndUnbounded() ? Long.MAX_VALUE : firstPosition + ranges[ranges.length - 1];
+      candidateIndexes[i] =
+          ordinals.isNull(i)
+              ? 0
+              : leadingValues.findIndex(checkOrdinal(ordinals.getLong(i)), endPosition);
+    }
+    return result.selectRows(leadingValues.values, candidateIndexes, count);
+  }
+
+  private void collectLeadingValues() {
+    if (leadingValues.getCount() < maxOffset) {
+      RowBatch batch = partitions.getBatch();
+      leadingValues.addValues(
+          arguments.getFirst().evaluate(batch),
+          Objects.requireNonNull(partitions.getPart()).precedingRowCount(),
+          batch.rowCount(),
+          maxOffset);
+    }
+  }
+
+  private boolean hasVariableOrdinal() {
+    return usesFrame
+        && constantOffset == null
+        && call.frame().exclusion() == WindowCall.Exclusion.NO_OTHERS;
+  }
+
+  /** Requires a spilled partition. A copy of most of its values would save no memory. */
+  private boolean keepsLeadingValues() {
+    return hasVariableOrdinal()
+        && frames.isStartUnbounded()
+        && maxOffset <= Objects.requireNonNull(partitions.getPart()).totalRowCount() / 4;
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return leadingValues.getRetainedBytes();
+  }
+
   @Override
   public int findInputStart(int row) {
-    int start =
-        usesFrame ? frames.findBoundaries(row, countsFromFrameEnd).min().orElseThrow() : row;
-    if (!searchesUnbounded(true)) {
-      return start;
+    indexNonNullRows();
+    if (!usesFrame) {
+      return Math.max(0, findRelativeRow(row, Math.min(0, isBackward ? -maxOffset : minOffset)));
     }
-    return Math.min(start, Math.max(0, findConstantSource(row)));
+    int start = findBoundaries(row).min().orElseThrow();
+    return searchesFromBoundedEnd() && frames.isStartUnbounded()
+        ? Math.min(start, Math.max(0, findFrameRow(row, maxOffset)))
+        : start;
   }
 
   @Override
   public int findInputEnd(int row) {
-    int end =
-        usesFrame ? frames.findBoundaries(row, countsFromFrameEnd).max().orElseThrow() : row + 1;
-    if (!searchesUnbounded(false)) {
-      return end;
-    }
-    int source = findConstantSource(row);
-    return source == NO_ROW ? partitions.getBatch().rowCount() : Math.max(end, source + 1);
-  }
-
-  /** Returns true if only the row that it finds limits the search in the given direction. */
-  private boolean searchesUnbounded(boolean isTowardStart) {
-    if (!usesFrame) {
-      return constantOffset == null || (isBackward != (constantOffset < 0)) == isTowardStart;
-    }
-    return countsFromFrameEnd
-        && !hasAnchor
-        && (isTowardStart ? frames.isStartUnbounded() : frames.isEndUnbounded());
-  }
-
-  /** Returns {@link #NO_ROW} also if the offset is not constant. */
-  private int findConstantSource(int row) {
     indexNonNullRows();
-    return constantOffset == null ? NO_ROW : findSource(row, constantOffset);
+    if (!usesFrame) {
+      return getEndAfter(findRelativeRow(row, Math.max(0, isBackward ? -minOffset : maxOffset)));
+    }
+    int end = findBoundaries(row).max().orElseThrow();
+    if (!frames.isEndUnbounded()) {
+      return end;
+    } else if (keepsLeadingValues()) {
+      collectLeadingValues();
+      return leadingValues.getCount() < maxOffset ? getEndAfter(NO_ROW) : end;
+    }
+    return searchesFromBoundedEnd()
+        ? Math.max(end, getEndAfter(findFrameRow(row, maxOffset)))
+        : end;
+  }
+
+  private int getEndAfter(int source) {
+    return source == NO_ROW ? partitions.getBatch().rowCount() : source + 1;
+  }
+
+  private IntStream findBoundaries(int row) {
+    return frames.findBoundaries(
+        row, hasAnchor || searchesFromBoundedEnd() || keepsLeadingValues());
+  }
+
+  /** If true, only the row that it finds limits the search toward an unbounded end of the frame. */
+  private boolean searchesFromBoundedEnd() {
+    return (countsFromFrameEnd && !hasAnchor)
+        || (hasVariableOrdinal() && !frames.isStartUnbounded());
   }
 
   private int findSource(int row, long offset) {
@@ -175,11 +236,24 @@ final class ValueEvaluator implements WindowEvaluator {
   }
 
   @Override
-  public void summarizeRows(RowBatch batch, long firstRow, int blockRowCount) {
+  public void summarizeRows(RowBatch batch, long firstRow, BlockLayout layout) {
     if (firstRow == 0) {
       anchorValue.clear();
       anchorPosition = NO_ROW;
       summarizedCount = 0;
+      minOffset = Objects.requireNonNullElse(constantOffset, 1L);
+      maxOffset = minOffset;
+      leadingValues = new LeadingValues(call.output().type(), call.ignoresNulls());
+    }
+    if (constantOffset == null) {
+      ColumnVector offsets = arguments.get(1).evaluate(batch);
+      for (int row = 0; row < batch.rowCount(); row++) {
+        if (!offsets.isNull(row)) {
+          long offset = Math.clamp(offsets.getLong(row), -Integer.MAX_VALUE, Integer.MAX_VALUE);
+          minOffset = Math.min(minOffset, offset);
+          maxOffset = Math.max(maxOffset, offset);
+        }
+      }
     }
     if (!hasAnchor || (!isBackward && anchorPosition != NO_ROW)) {
       return;
@@ -222,14 +296,18 @@ final class ValueEvaluator implements WindowEvaluator {
         : NO_ROW;
   }
 
-  private int findFrameRow(int row, long ordinal) {
+  private static long checkOrdinal(long ordinal) {
     if (ordinal <= 0) {
       throw new QueryException(
           SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE,
           "argument of nth_value must be greater than zero");
     }
+    return ordinal;
+  }
+
+  private int findFrameRow(int row, long ordinal) {
     frames.findFrame(row, ranges, 0);
-    long remaining = ordinal;
+    long remaining = checkOrdinal(ordinal);
     for (int i = 0; i < ranges.length; i += 2) {
       int range = isBackward ? ranges.length - 2 - i : i;
       int first = countEligible(ranges[range]);

@@ -26,5 +26,10 @@ interface WindowEvaluator {
   int findInputEnd(int row);
 
   /** Sees each row of a spilled partition once, in order, before any is evaluated. */
-  default void summarizeRows(RowBatch batch, long firstRow, int blockRowCount) {}
+  default void summarizeRows(RowBatch batch, long firstRow, BlockLayout layout) {}
+
+  /** Returns the size of the values that it keeps of a spilled partition's dropped rows. */
+  default long getRetainedBytes() {
+    return 0;
+  }
 }

@@ -169,7 +169,7 @@ public final class WindowOperator implements Operator {
   private void spillFirstPartition(int end) {
     boolean isNew = spilled == null;
     if (spilled == null) {
-      spilled = new SpilledPartition(calls, types, rows.getRecentRowBytes(), context);
+      spilled = new SpilledPartition(calls, types, context);
     }
     // The last row stays, to be compared with the next.
     int count = end > 0 ? end : rows.getRowCount() - 1;

@@ -25,9 +25,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares random frames with their definition. A row is (partition, key, id, value). */
@@ -185,6 +187,60 @@ class WindowOperatorTest {
                   calls)));
     }
     assertThat(results.get(1)).as("%s", frame).isEqualTo(results.get(0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "0, 3", "0, 4", "1, 3", "1, 4", "2, 4", "3, 4"})
+  void spillsPartitionsWithVariableOffsets(int startKindIndex, int endKindIndex) {
+    Random random = new Random(5L * startKindIndex + endKindIndex);
+    List<List<Object>> rows = new ArrayList<>();
+    for (long id = 0; id < 120_000; id++) {
+      rows.add(
+          TestRows.createRow(
+              id % 2,
+              id / 6,
+              random.nextInt(3) == 0 ? null : id,
+              random.nextInt(9) == 0 ? null : random.nextLong(1, 1_500),
+              random.nextLong(-700, 300)));
+    }
+    FrameMode mode = FrameMode.values()[(startKindIndex + endKindIndex) % 3];
+    Frame frame =
+        new Frame(
+            mode,
+            createBound(mode, startKindIndex, random),
+            createBound(mode, endKindIndex, random),
+            Exclusion.NO_OTHERS);
+    assertSameRowsWithSpill(
+        4 << 20,
+        runner -> {
+          PlanNode input = runner.createTable(Collections.nCopies(5, DataType.BIGINT), rows);
+          List<Column> columns = input.getOutputColumns();
+          List<WindowCall> calls = new ArrayList<>();
+          for (String name : List.of("nth_value", "lag", "lead")) {
+            List<Expression> arguments =
+                List.of(columns.get(2), columns.get(name.equals("nth_value") ? 3 : 4));
+            for (boolean ignoresNulls : List.of(false, true)) {
+              calls.add(
+                  new WindowCall(
+                      runner.createColumn(DataType.BIGINT),
+                      name,
+                      arguments,
+                      null,
+                      ignoresNulls,
+                      frame));
+            }
+          }
+          return new PlanNode.Window(
+              input, columns.subList(0, 1), List.of(SortKey.ofAscending(columns.get(1))), calls);
+        });
+  }
+
+  private static void assertSameRowsWithSpill(
+      long poolBytes, Function<PlanRunner, PlanNode> planFactory) {
+    PlanRunner unlimited = new PlanRunner(new TestContext(), 1);
+    List<List<Object>> expected = unlimited.runPlan(planFactory.apply(unlimited));
+    PlanRunner limited = new PlanRunner(new TestContext(poolBytes, poolBytes / 16), 1);
+    assertThat(limited.runPlan(planFactory.apply(limited))).isEqualTo(expected);
   }
 
   private static Frame createFrame(Random random) {

@@ -20,6 +20,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.PhysicalType;
 import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,6 @@ public final class PercentileRewriter {
   /** Arrays that grow need five times their contents, and other jobs share the pool. */
   private static final int POOL_BYTES_PER_VALUE = 16 * Long.BYTES;
 
-  private static final double ESTIMATE_MARGIN = 10;
   private static final Set<PhysicalType> SELECTABLE_TYPES =
       Set.of(PhysicalType.INT, PhysicalType.LONG, PhysicalType.DOUBLE);
 
@@ -107,12 +107,30 @@ public final class PercentileRewriter {
         Plans.addColumns(Plans.addColumns(result, elements), arrays), aggregate.getOutputColumns());
   }
 
-  /** The selectivity of a filter is often underestimated, but the size of a table is known. */
+  /**
+   * A selection cannot spill, so an estimate of a filter, join or set-returning function is not
+   * trusted.
+   */
+  private double computeMaxRowCount(PlanNode node) {
+    double[] inputCounts =
+        node.getInputs().stream().mapToDouble(this::computeMaxRowCount).toArray();
+    double totalCount = Arrays.stream(inputCounts).sum();
+    return switch (node) {
+      case PlanNode.TableScan _ -> estimator.countScannedRows(node);
+      case PlanNode.Values values -> values.rows().size();
+      case PlanNode.Expand expand -> totalCount * expand.projections().size();
+      case PlanNode.Join join when !join.type().outputsRightColumns() -> inputCounts[0];
+      case PlanNode.Join join when !join.type().outputsLeftColumns() -> inputCounts[1];
+      case PlanNode.Join _ -> (inputCounts[0] + 1) * (inputCounts[1] + 1);
+      case PlanNode.Unnest _, PlanNode.TimeWindow _, PlanNode.ExchangeRead _ ->
+          Double.POSITIVE_INFINITY;
+      default -> totalCount;
+    };
+  }
+
   private boolean fitsMemory(PlanNode input, int columnCount) {
-    double estimate = estimator.getRowCount(input);
-    double rowCount =
-        Math.max(estimate, Math.min(ESTIMATE_MARGIN * estimate, estimator.countScannedRows(input)));
-    return rowCount * columnCount * POOL_BYTES_PER_VALUE <= (double) settings.workerMemoryBytes();
+    return computeMaxRowCount(input) * columnCount * POOL_BYTES_PER_VALUE
+        <= (double) settings.workerMemoryBytes();
   }
 
   /**

@@ -1,0 +1,54 @@
+package io.crossdock.execution.window;
+
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.RowBatch;
+import java.util.Arrays;
+
+/**
+ * Divides the rows of a {@link SpilledPartition} into blocks of a bounded row count and size. The
+ * position after the last row counts as the start of a further block.
+ */
+final class BlockLayout {
+  private static final int MAX_BLOCK_ROW_COUNT = 1024;
+
+  // By block, the count and the size of the rows before it.
+  private final LongVector startPositions = new LongVector(DataType.BIGINT);
+  private final LongVector startOffsets = new LongVector(DataType.BIGINT);
+  private long rowCount;
+  private long byteCount;
+
+  void addRow(long rowBytes) {
+    int lastBlock = getBlockCount() - 1;
+    if (lastBlock < 0
+        || rowCount - startPositions.getLong(lastBlock) == MAX_BLOCK_ROW_COUNT
+        || byteCount + rowBytes - startOffsets.getLong(lastBlock) > RowBatch.MAX_BYTES) {
+      startPositions.appendLong(rowCount);
+      startOffsets.appendLong(byteCount);
+    }
+    rowCount++;
+    byteCount += rowBytes;
+  }
+
+  int getBlockCount() {
+    return startPositions.getSize();
+  }
+
+  /** Returns the block that contains the row at {@code position}. */
+  int findBlock(long position) {
+    if (position == rowCount) {
+      return getBlockCount();
+    }
+    int index = Arrays.binarySearch(startPositions.getValues(), 0, getBlockCount(), position);
+    return index >= 0 ? index : -index - 2;
+  }
+
+  long findBlockStart(long position) {
+    return position == rowCount ? rowCount : startPositions.getLong(findBlock(position));
+  }
+
+  /** Returns the size of the blocks before the one that contains {@code position}. */
+  long countPrecedingBytes(long position) {
+    return position == rowCount ? byteCount : startOffsets.getLong(findBlock(position));
+  }
+}
