@@ -46,13 +46,17 @@ function renderDetails(job, stageRows) {
       createElement('pre', {}, job.sql),
       createElement('pre', {className: job.error ? 'failed' : 'queued'}, job.error ?? job.queue_reason ?? ''),
       createElement('p', {className: 'empty'}, formatTimes(job)),
-      job.kind === 'stream' || stageRows === null ? '' : renderStages(stageRows, job.tasks));
+      job.kind === 'stream' || stageRows === null ? '' : renderStages(stageRows, job.tasks, job.runNumber));
 }
 
 /** stagesByJobKey has an entry for each expanded job. */
 export function renderJobs(snapshot, stagesByJobKey, {toggleJob, cancelJob}) {
   const tasksByJobId = Map.groupBy(snapshot.tasks, getBaseJobId);
-  const jobs = snapshot.job_page.jobs.map(job => ({...job, tasks: isUnfinished(job) ? tasksByJobId.get(job.job_id) ?? [] : []}));
+  const jobs = snapshot.job_page.jobs.map(job => ({
+    ...job,
+    tasks: isUnfinished(job) ? tasksByJobId.get(job.job_id) ?? [] : [],
+    runNumber: snapshot.job_page.run_numbers[job.job_id] ?? 0,
+  }));
   const isExpanded = job => stagesByJobKey.has(getJobKey(job));
   return createTable(jobs, getJobKey, [
     ['Job', job => createElement('div', {className: 'job-name'}, job.name ?? job.job_id)],

@@ -3,8 +3,8 @@ import {createBar, createElement, createState, createTable} from './dom.js';
 import {formatBytes, formatCompactCount, formatMillis, sumColumn} from './format.js';
 
 /** Returns the run number in the job_id of a durable job's stage or task, or 0. */
-const getRunNumber = row => Number(row.job_id.match(/\.r(\d+)$/)?.[1] ?? 0);
-export const getBaseJobId = row => row.job_id.replace(/\.r\d+$/, '');
+const getRunNumber = row => Number(row.job_id.match(/\.r(\d+)(\.|$)/)?.[1] ?? 0);
+export const getBaseJobId = row => row.job_id.replace(/\.r\d+(\..*)?$/, '');
 
 /** row is a job or a stage. Its counters cover finished attempts, and row.tasks has the live ones. */
 export function createTaskBar(row) {
@@ -39,9 +39,10 @@ function flattenStageGraph(stages) {
 }
 
 /** Renders the latest run among stageRows, with the progress of the job's live tasks. */
-export function renderStages(stageRows, tasks) {
-  const runNumber = Math.max(0, ...stageRows.map(getRunNumber));
-  const stagesById = new Map(stageRows.filter(stage => getRunNumber(stage) === runNumber).map(stage => [stage.stage_id, stage]));
+export function renderStages(stageRows, tasks, runNumber) {
+  // A run can have several queries, of which the last is shown.
+  const jobId = stageRows.findLast(stage => getRunNumber(stage) === runNumber)?.job_id;
+  const stagesById = new Map(stageRows.filter(stage => stage.job_id === jobId).map(stage => [stage.stage_id, stage]));
   const stages = flattenStageGraph([...stagesById.values()]).map((stage, index) => ({
     ...stage, index,
     tasks: tasks.filter(task => stage.state === 'running' && task.job_id === stage.job_id && task.stage_id === stage.stage_id),

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossdock.bench.Tasks;
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
@@ -94,6 +96,36 @@ class HttpEndpointsTest {
             sendRequest(request.POST(HttpRequest.BodyPublishers.ofString("a\"; SELECT \"b")))
                 .statusCode())
         .isEqualTo(404);
+  }
+
+  @Test
+  void jobPageDescribesAllRunsOfScheduledJob() throws Exception {
+    int previousFailureCount = readJobPage("").get("recent_failure_count").asInt();
+    cluster.executeSql(
+        "CREATE TABLE divisors AS SELECT 0 AS divisor",
+        "CREATE JOB quotients SCHEDULE '0 0 29 2 *' AS SELECT sum(1 / divisor) FROM divisors");
+    try {
+      for (int i = 0; i < 2; i++) {
+        assertThatThrownBy(
+                () -> cluster.executeSql("EXECUTE JOB quotients", "WAIT FOR JOB quotients"))
+            .hasMessageContaining("division by zero");
+      }
+      cluster.executeSql(
+          "UPDATE divisors SET divisor = 1", "EXECUTE JOB quotients", "WAIT FOR JOB quotients");
+      JsonNode page = readJobPage("state=queued&search=quotients");
+      assertThat(page.get("jobs").findValuesAsText("state")).containsExactly("succeeded");
+      assertThat(page.get("recent_failure_count").asInt()).isEqualTo(previousFailureCount + 2);
+      assertThat(page.get("run_numbers").get(page.at("/jobs/0/job_id").asText()).asInt())
+          .isEqualTo(3);
+    } finally {
+      cluster.executeSql("DROP JOB quotients");
+    }
+  }
+
+  private static JsonNode readJobPage(String parameters) throws IOException, InterruptedException {
+    return new ObjectMapper()
+        .readTree(
+            sendRequest(createRequest("/api/job_page?" + parameters, adminCredentials)).body());
   }
 
   @Test

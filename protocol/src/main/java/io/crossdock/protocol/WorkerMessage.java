@@ -6,6 +6,7 @@ import io.crossdock.plan.table.WriteResult;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.SqlState;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ public sealed interface WorkerMessage {
    *
    * @param isDraining true after SIGTERM: the worker should get no new tasks
    * @param stalledAttempts the stalled attempts of all masters
+   * @param startedTasks the started attempts of all masters
    */
   record Heartbeat(
       long memoryUsedBytes,
@@ -34,8 +36,13 @@ public sealed interface WorkerMessage {
       int taskCount,
       boolean isDraining,
       List<StalledAttempt> stalledAttempts,
-      List<CachedPartitions> cachedPartitions)
-      implements WorkerMessage {}
+      List<CachedPartitions> cachedPartitions,
+      List<MasterMessage.RunningTask> startedTasks)
+      implements WorkerMessage {
+    public Heartbeat {
+      startedTasks = Objects.requireNonNullElse(startedTasks, List.of());
+    }
+  }
 
   /** The drain has ended, and the worker exits. A request, whose reply is the same message. */
   record DrainEnded() implements WorkerMessage {}

@@ -7,6 +7,7 @@ import io.crossdock.execution.pipeline.TaskExecutor;
 import io.crossdock.execution.scheduler.CooperativeTask;
 import io.crossdock.execution.scheduler.TaskHandle;
 import io.crossdock.execution.shuffle.SegmentSpillFile;
+import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskMetrics;
@@ -114,7 +115,10 @@ final class TaskAttempt implements CooperativeTask {
         output.partitionBytes(),
         output.partitionRowCounts(),
         operators.getWriteResult(),
-        createMetrics(output.getRowCount(), output.getSizeBytes()));
+        createMetrics(
+            output.getRowCount(),
+            output.getSizeBytes(),
+            Objects.requireNonNull(executor).listOperatorMetrics()));
   }
 
   private void countWaits() {
@@ -146,11 +150,13 @@ final class TaskAttempt implements CooperativeTask {
     return !id.name().startsWith(AttemptId.getStagePrefix(getId().stageId()));
   }
 
+  /** Any thread may call this, so it omits the metrics of the operators. */
   TaskMetrics getMetrics() {
-    return createMetrics(0, 0);
+    return createMetrics(0, 0, List.of());
   }
 
-  private TaskMetrics createMetrics(long outputRowCount, long outputBytes) {
+  private TaskMetrics createMetrics(
+      long outputRowCount, long outputBytes, List<OperatorMetrics> operatorMetrics) {
     StageTaskFactory operators = factory;
     TaskHandle submitted = handle;
     return new TaskMetrics(
@@ -161,6 +167,6 @@ final class TaskAttempt implements CooperativeTask {
         submitted == null ? 0 : submitted.getCpuNanos(),
         submitted == null ? 0 : submitted.getBlockedNanos(),
         System.nanoTime() - receivedNanos,
-        executor == null ? List.of() : executor.listOperatorMetrics());
+        operatorMetrics);
   }
 }

@@ -316,7 +316,8 @@ public final class WorkerServer implements AutoCloseable {
             isDraining,
             stallDetector.checkAttempts(
                 tasks.listStartedAttempts().stream().map(TaskAttempt::sampleProgress).toList()),
-            CachedInputs.listPartitions(context.joinInputCache()));
+            CachedInputs.listPartitions(context.joinInputCache()),
+            tasks.listRunningTasks().stream().filter(task -> !task.isQueued()).toList());
     listMasters().forEach(master -> master.send(Lane.CONTROL, heartbeat));
   }
 

@@ -8,7 +8,6 @@ import io.crossdock.bench.cluster.ClusterNode;
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.query.SqlClient;
-import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,7 +63,6 @@ class WorkerLimitsTest {
   }
 
   @Test
-  @ExpectedFailure("out of memory")
   void percentileOfUnderestimatedInputSpills() throws SQLException {
     cluster.executeSql(
         "CREATE TABLE sizes AS SELECT 20000 AS n, i FROM generate_series(1, 1000) g(i)");
@@ -72,6 +70,19 @@ class WorkerLimitsTest {
             cluster.queryRows(
                 "SELECT round(percentile_cont(0.5) WITHIN GROUP (ORDER BY x + i / 1000::float8)) FROM sizes, generate_series(1, n) x"))
         .containsExactly("10001");
+  }
+
+  @Test
+  void windowPartitionWhoseLastRowsAreWideSpills() throws SQLException {
+    assertThat(
+            cluster.queryRows(
+                """
+                SELECT sum(length(s)), sum(following_count) FROM (
+                  SELECT s, count(s) OVER (ORDER BY i ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS following_count
+                  FROM (SELECT i, repeat(md5(i::text), CASE WHEN i > 30000 THEN 16384 ELSE 100 END) AS s
+                    FROM generate_series(1, 30400) g(i)) texts) counts
+                """))
+        .containsExactly((30_000L * 3_200 + 400L * 524_288) + "|" + (30_400L * 30_401 / 2));
   }
 
   /** Temporary tables have no quota, so only this privilege protects the warehouse. */
@@ -87,7 +98,6 @@ class WorkerLimitsTest {
   }
 
   @Test
-  @ExpectedFailure("CPU time of the cancelled job")
   void cancelledJobKeepsCpuTimeOfItsTasks() throws Exception {
     String sql = "SELECT max(md5(i::text)) FROM generate_series(1, 1000000000000) g(i)";
     Callable<Long> cpuMillis =
@@ -103,7 +113,6 @@ class WorkerLimitsTest {
   }
 
   @Test
-  @ExpectedFailure("jobs of one failed run")
   void failedRunCountsAsOneJob() throws SQLException {
     cluster.executeSql(
         "CREATE JOB failing AS SELECT sum(1 / (i - 500)) AS failing_sum FROM generate_series(1, 1000) g(i)");
@@ -113,6 +122,22 @@ class WorkerLimitsTest {
                 "SELECT job_id FROM system.jobs WHERE state = 'failed' AND sql LIKE '%failing_sum%'"))
         .as("jobs of one failed run")
         .hasSize(1);
+  }
+
+  /** Both inputs of the join would fail, and the first error ends the job. */
+  @Test
+  void onlyTheStageWithTheErrorIsFailed() throws SQLException {
+    String sql =
+        """
+        SELECT a.n + b.n AS stage_probe
+        FROM (SELECT i % 9 AS k, min(2 / (i - i)) AS n FROM generate_series(1, 1000000000000) g(i) GROUP BY 1) a
+        JOIN (SELECT i % 9 AS k, max(1 / (i - i)) AS n FROM generate_series(2, 1000000000000) g(i) GROUP BY 1) b USING (k)
+        """;
+    assertSqlError(() -> cluster.executeSql(sql), "22012", sql);
+    assertThat(
+            cluster.queryRows(
+                "SELECT s.state FROM system.finished_stages s JOIN system.jobs j USING (job_id) WHERE j.sql LIKE '%stage_probe%'"))
+        .containsOnlyOnce("failed");
   }
 
   @Test

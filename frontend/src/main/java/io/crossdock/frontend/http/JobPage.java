@@ -2,9 +2,12 @@ package io.crossdock.frontend.http;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,15 +28,20 @@ final class JobPage {
    * Returns one page of the matching jobs, and totals over all jobs. An empty filter matches all.
    */
   static Map<String, Object> buildPage(
-      List<Map<String, @Nullable Object>> jobs, String state, String searchText, int pageIndex) {
+      List<Map<String, @Nullable Object>> jobs,
+      List<Map<String, @Nullable Object>> runs,
+      String state,
+      String searchText,
+      int pageIndex) {
     List<Map<String, @Nullable Object>> matches =
         jobs.stream()
-            .filter(
-                job -> (state.isEmpty() || hasState(job, state)) && containsText(job, searchText))
+            .filter(job -> matchesFilter(job, state) && containsText(job, searchText))
             .toList();
     List<Map<String, @Nullable Object>> failures =
         jobs.stream().filter(job -> hasState(job, "failed")).toList();
     Instant now = Instant.now();
+    ListMultimap<Object, Map<String, @Nullable Object>> runsByJobId =
+        Multimaps.index(runs, JobPage::getJobId);
     return Map.of(
         "time", now,
         "jobs", selectJobs(matches, pageIndex),
@@ -46,10 +54,46 @@ final class JobPage {
                 .map(job -> job.get("name"))
                 .filter(Objects::nonNull)
                 .toList(),
+        "run_numbers", findReportedRuns(matches, runsByJobId),
         "recent_failure_count",
-            failures.stream()
-                .filter(job -> getEndTime(job).isAfter(now.minus(RECENT_FAILURE_PERIOD)))
+            Stream.concat(
+                    failures.stream()
+                        .filter(job -> !runsByJobId.containsKey(getJobId(job)))
+                        .map(JobPage::getEndTime),
+                    runs.stream()
+                        .filter(run -> hasState(run, "failed"))
+                        .map(run -> (Instant) requireNonNull(run.get("finished_at"))))
+                .filter(now.minus(RECENT_FAILURE_PERIOD)::isBefore)
                 .count());
+  }
+
+  /** Returns, by job id, the number of the run that the row of a durable job describes. */
+  private static Map<Object, Object> findReportedRuns(
+      List<Map<String, @Nullable Object>> jobs,
+      ListMultimap<Object, Map<String, @Nullable Object>> runsByJobId) {
+    Map<Object, Object> runNumbers = new HashMap<>();
+    for (Map<String, @Nullable Object> job : jobs) {
+      runsByJobId.get(getJobId(job)).stream()
+          .filter(run ->
+              Objects.equals(run.get("state"), job.get("state"))
+                  && Objects.equals(run.get("error"), job.get("error")))
+          .reduce((earlier, later) -> isActive(job) ? earlier : later)
+          .ifPresent(run -> runNumbers.put(getJobId(job), requireNonNull(run.get("run_number"))));
+    }
+    return runNumbers;
+  }
+
+  /** A scheduled job has the state of its last run, and also waits for its next one. */
+  private static boolean matchesFilter(Map<String, @Nullable Object> job, String state) {
+    return state.isEmpty()
+        || hasState(job, state)
+        || (state.equals("queued")
+            && job.get("queue_reason") instanceof String reason
+            && reason.startsWith("next due at "));
+  }
+
+  private static Object getJobId(Map<String, @Nullable Object> row) {
+    return requireNonNull(row.get("job_id"));
   }
 
   /** Returns a page of finished jobs, latest end first. On page 0, the active jobs precede them. */

@@ -189,6 +189,7 @@ public final class WebServer implements AutoCloseable {
         200,
         JobPage.buildPage(
             client.readSystemTable("jobs"),
+            client.readSystemTable("job_runs"),
             getParameter(exchange, "state", ""),
             getParameter(exchange, "search", ""),
             pageIndex));

@@ -162,7 +162,9 @@ public final class DurableJobManager implements AutoCloseable {
             .orElseGet(() -> job.selectReportedRun(job.runs().getLast()));
     RunProgress progress =
         run.state().isTerminal()
-            ? new RunProgress(null, run.counters())
+            ? new RunProgress(
+                job.nextDueTime() == null ? null : "next due at " + job.nextDueTime(),
+                run.counters())
             : fetchProgress(snapshot.get(JobLease.KEYSPACE, job.jobId()).orElseThrow());
     Instant end = Objects.requireNonNullElseGet(run.finishedAt(), Instant::now);
     return new JobSummary(

@@ -47,6 +47,38 @@ public final class JobRegistry {
   /** The reply to {@link CancelSessionJob}. */
   public record CancelReply(boolean wasActive) {}
 
+  /**
+   * The queries of a durable job's run. They are reported as that run, and not as jobs of their
+   * own.
+   */
+  static final class RunQueries {
+    private static final ScopedValue<RunQueries> CURRENT = ScopedValue.newInstance();
+
+    private final String runId;
+    private volatile @Nullable TrackedJob latest;
+
+    RunQueries(String runId) {
+      this.runId = runId;
+    }
+
+    /** Runs {@code action}, and takes the jobs that it enqueues. */
+    void collectQueries(Runnable action) {
+      ScopedValue.where(CURRENT, this).run(action);
+    }
+
+    JobCounters getCounters() {
+      return Optional.ofNullable(latest)
+          .map(query -> query.running)
+          .map(RunningJob::getCounters)
+          .orElse(JobCounters.ZERO);
+    }
+
+    @Nullable String getQueueReason() {
+      TrackedJob query = latest;
+      return query == null || query.startedAt != null ? null : query.getQueueReason();
+    }
+  }
+
   /** A job from its admission request to its end. One thread drives it, but any may finish it. */
   public final class TrackedJob {
     private final String jobId;
@@ -55,6 +87,7 @@ public final class JobRegistry {
     private final @Nullable String roleId;
     private final String sql;
     private final Instant submittedAt = Instant.now();
+    private final boolean isListed = !RunQueries.CURRENT.isBound();
     private final AdmissionController.Ticket ticket;
     private final Cancellation cancellation;
     private volatile @Nullable Instant startedAt;
@@ -168,7 +201,9 @@ public final class JobRegistry {
       }
       synchronized (history) {
         activeJobs.remove(jobId);
-        history.addEntry(summary);
+        if (isListed) {
+          history.addEntry(summary);
+        }
       }
     }
 
@@ -247,8 +282,19 @@ public final class JobRegistry {
       @Nullable String roleId,
       String sql,
       Cancellation cancellation) {
-    TrackedJob job = new TrackedJob(jobId, workloadClass, userName, roleId, sql, cancellation);
-    activeJobs.put(jobId, job);
+    RunQueries run = RunQueries.CURRENT.isBound() ? RunQueries.CURRENT.get() : null;
+    TrackedJob job =
+        new TrackedJob(
+            run == null ? jobId : run.runId + "." + jobId,
+            workloadClass,
+            userName,
+            roleId,
+            sql,
+            cancellation);
+    activeJobs.put(job.jobId, job);
+    if (run != null) {
+      run.latest = job;
+    }
     return job;
   }
 
@@ -256,8 +302,8 @@ public final class JobRegistry {
   public List<JobSummary> listJobs() {
     synchronized (history) {
       List<JobSummary> summaries = new ArrayList<>(history.listEntries());
-      activeJobs
-          .values()
+      activeJobs.values().stream()
+          .filter(job -> job.isListed)
           .forEach(job ->
               summaries.add(
                   job.buildSummary(

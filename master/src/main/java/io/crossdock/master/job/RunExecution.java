@@ -84,6 +84,7 @@ final class RunExecution {
   private final String runId;
   private final WorkloadClass workloadClass;
   private final Cancellation cancellation = new Cancellation();
+  private final JobRegistry.RunQueries queries;
   private volatile @Nullable RunningJob running;
   private volatile @Nullable String retryReason;
 
@@ -101,17 +102,19 @@ final class RunExecution {
     this.run = run;
     log = services.context().log();
     runId = job.getRunId(run);
+    queries = new JobRegistry.RunQueries(runId);
     workloadClass = job.settings().getWorkloadClass(WorkloadClass.BATCH);
     ticket = admission.requestAdmission(workloadClass, job.userName(), false);
   }
 
   JobCounters getCounters() {
     RunningJob current = running;
-    return current == null ? JobCounters.ZERO : current.getCounters();
+    return current == null ? queries.getCounters() : current.getCounters();
   }
 
   @Nullable String getQueueReason() {
-    return retryReason != null ? retryReason : ticket.getQueueReason();
+    String reason = retryReason != null ? retryReason : queries.getQueueReason();
+    return reason != null ? reason : ticket.getQueueReason();
   }
 
   /** Stops the execution if {@code snapshot} shows that its lease or its run has ended. */
@@ -161,7 +164,7 @@ final class RunExecution {
       CancellationCheck.runCancellable(
           cancellation::throwIfCancelled,
           () -> {
-            executeStatement(transaction);
+            queries.collectQueries(() -> executeStatement(transaction));
             return true;
           });
     } catch (RuntimeException | Error e) {
@@ -183,8 +186,8 @@ final class RunExecution {
         current.abandon();
       } else if (current != null) {
         current.release();
-        recordCancelledCounters();
       }
+      recordCancelledCounters();
     }
   }
 
@@ -304,6 +307,8 @@ final class RunExecution {
     running = started;
     transaction.getStatementPin().narrowTo(plan.listReadVersions());
     WriteResult result = cancellation.waitFor(started.getCompletion());
+    // The commit needs no worker, and can wait long for the blob store and for other commits.
+    ticket.close();
     transaction.getStatementPin().widen();
     transaction.refreshView();
     transaction.stageChange(this::verifyOwnership);

@@ -77,6 +77,11 @@ final class JobCoordinator {
   private final CompletableFuture<Boolean> firstClientWait = new CompletableFuture<>();
   private final List<StageMetrics> stageMetrics = new ArrayList<>();
   private final long[] stageElapsedNanos;
+
+  /** From heartbeats. They count if the job ends before the attempt's own report. */
+  private final Map<AttemptId, TaskMetrics> runningMetrics = new HashMap<>();
+
+  private @Nullable StageRun failedStage;
   private List<StageRun> runnableStages = List.of();
   private @Nullable CompletableFuture<Optional<SegmentRef>> outputRequest;
   private @Nullable QueryException failure;
@@ -247,7 +252,7 @@ final class JobCoordinator {
     if (!stage.isNeeded) {
       return JobState.SUCCEEDED;
     }
-    if (stage.hasCompleteInputs()) {
+    if (stage.hasCompleteInputs() && (failedStage == null || failedStage == stage)) {
       return isEnded ? JobState.ofOutcome(failure) : JobState.RUNNING;
     }
     return isEnded ? JobState.CANCELLED : JobState.QUEUED;
@@ -293,6 +298,23 @@ final class JobCoordinator {
     stages
         .get(report.attempt().stageId())
         .commitAttempt(task, requireNonNull(task.findAttemptOn(sender)), report);
+  }
+
+  /** Affects only metrics. */
+  void recordProgress(MasterMessage.RunningTask task, WorkerSlots sender) {
+    if (findRunningTask(task.attempt(), sender) != null) {
+      runningMetrics.put(task.attempt(), task.metrics());
+    }
+  }
+
+  private void recordRunningMetrics() {
+    Map.copyOf(runningMetrics)
+        .forEach((id, metrics) -> {
+          Task task = findTask(id);
+          if (task != null && task.attempts.stream().anyMatch(attempt -> attempt.id().equals(id))) {
+            recordMetrics(id, metrics);
+          }
+        });
   }
 
   /** Requests a speculative attempt, or fails the attempt once it has stalled for too long. */
@@ -366,6 +388,7 @@ final class JobCoordinator {
     stage.failAttempt(task, attempt);
     needsDispatch = true;
     if (isFinal) {
+      failedStage = stage;
       endJob(new QueryException(report.sqlState(), report.message()), true);
     }
   }
@@ -380,6 +403,7 @@ final class JobCoordinator {
       return;
     }
     if (wasIsolated) {
+      failedStage = stages.get(attempt.stageId());
       endJob(
           new QueryException(
               SqlState.OUT_OF_MEMORY,
@@ -659,6 +683,9 @@ final class JobCoordinator {
     isEnded = true;
     failure = error;
     runnableStages = List.of();
+    if (!completion.isDone()) {
+      recordRunningMetrics();
+    }
     stages.forEach(StageRun::endAttempts);
     if (releasesWorkers) {
       for (WorkerSlots worker : mayHaveOrphanedReplicas ? workers.values() : usedWorkers) {
@@ -672,6 +699,7 @@ final class JobCoordinator {
   }
 
   private void recordMetrics(AttemptId attempt, TaskMetrics metrics) {
+    runningMetrics.remove(attempt);
     cpuNanos += metrics.cpuNanos();
     stageMetrics.set(attempt.stageId(), stageMetrics.get(attempt.stageId()).addAttempt(metrics));
   }

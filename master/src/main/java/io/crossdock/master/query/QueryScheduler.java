@@ -9,6 +9,7 @@ import io.crossdock.master.cluster.Membership;
 import io.crossdock.master.job.JobCounters;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.MasterMessage.RunningTask;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
@@ -244,6 +245,12 @@ public final class QueryScheduler implements Membership.Listener {
     worker.setCachedPartitions(heartbeat.cachedPartitions());
     boolean acceptsMoreTasks = worker.recordHeartbeat(heartbeat.stalledAttempts());
     acceptsMoreTasks |= worker.getCpuSlowdown().recordHeartbeat(heartbeat.usage());
+    for (RunningTask task : heartbeat.startedTasks()) {
+      JobCoordinator job = jobs.get(task.attempt().jobId());
+      if (job != null) {
+        job.recordProgress(task, worker);
+      }
+    }
     for (StalledAttempt stalled : heartbeat.stalledAttempts()) {
       handleAttemptEvent(stalled.attempt(), null, job -> job.handleAttemptStalled(stalled, worker));
     }

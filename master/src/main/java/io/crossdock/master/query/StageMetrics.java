@@ -6,7 +6,10 @@ import io.crossdock.protocol.TaskMetrics;
 import java.util.List;
 import java.util.Locale;
 
-/** Totals over the successful attempts of a stage, for EXPLAIN ANALYZE. */
+/**
+ * Totals over the successful attempts of a stage, and those that ran when their job failed or was
+ * cancelled.
+ */
 public record StageMetrics(
     long attemptCount,
     long inputRowCount,

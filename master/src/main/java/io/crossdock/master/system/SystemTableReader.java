@@ -195,7 +195,9 @@ public final class SystemTableReader {
     if (columnName.equals("queue_reason")) {
       // These two refine the state. Another reason can quote an error.
       String reason = row.getText(columnName);
-      return reason.equals("paused") || reason.startsWith("first due at ");
+      return reason.equals("paused")
+          || reason.startsWith("first due at ")
+          || reason.startsWith("next due at ");
     }
     return PUBLIC_COLUMNS.getOrDefault(tableName, Set.of()).contains(columnName);
   }

@@ -154,7 +154,8 @@ final class CachedStageInputsTest {
     CachedPartitions cached = new CachedPartitions(KEY, Maps.toMap(List.of(partitions), _ -> 100L));
     scheduler.handleReport(
         worker.identity,
-        new Heartbeat(0, 0, 0, 0, ClassUsage.NONE, 0, false, List.of(), List.of(cached)));
+        new Heartbeat(
+            0, 0, 0, 0, ClassUsage.NONE, 0, false, List.of(), List.of(cached), List.of()));
   }
 
   private RunningJob submitJob(Split... splits) {

@@ -141,7 +141,7 @@ final class SimulatedWorker implements Connection {
     }
     outbox.add(
         new WorkerMessage.Heartbeat(
-            0, 0, 0, 0, ClassUsage.NONE, running.size(), false, stalled, List.of()));
+            0, 0, 0, 0, ClassUsage.NONE, running.size(), false, stalled, List.of(), List.of()));
   }
 
   long countRunningAttempts(String jobId) {

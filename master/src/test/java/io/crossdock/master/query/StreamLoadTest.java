@@ -40,6 +40,7 @@ class StreamLoadTest {
               0,
               false,
               List.of(),
+              List.of(),
               List.of()));
     }
     return load.isBusy();
