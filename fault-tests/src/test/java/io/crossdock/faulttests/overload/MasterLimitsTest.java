@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements that exceed the heap, the stack or the processors of a small master. */
 @Timeout(600)
@@ -55,6 +57,23 @@ class MasterLimitsTest {
     cluster.executeSql("CREATE JOB expanded AS CREATE TABLE expanded AS " + query);
     assertThat(executeForSqlState("WAIT FOR JOB expanded")).isEqualTo("53200");
     cluster.executeSql("DROP JOB expanded");
+  }
+
+  /** Each result takes at least 200 MB. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lpad('x', 60000000, chr(128512))",
+        "jsonb_pretty((repeat('[', 200) || repeat('1,', 300000) || '1' || repeat(']', 200))::jsonb)",
+        "('[' || repeat('1e1999,', 110000) || '1]')::jsonb::text"
+      })
+  void jobWhoseConstantExpandsBeyondTheHeapFailsAlone(String expression) throws SQLException {
+    cluster.executeSql("DROP JOB IF EXISTS constant");
+    assertThat(
+            executeForSqlState(
+                "CREATE JOB constant AS SELECT length(%s); COMMIT; WAIT FOR JOB constant"
+                    .formatted(expression)))
+        .isIn("53200", "54000");
   }
 
   @Test

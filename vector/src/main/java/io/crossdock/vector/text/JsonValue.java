@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -67,6 +68,7 @@ public record JsonValue(byte[] data, int start, int end) {
 
   /** Returns an object in the output form of jsonb. */
   public static String formatObject(Map<String, String> members) {
+    checkJoinedSize(members.values());
     return members.keySet().stream()
         .sorted(KEY_ORDER)
         .map(key -> quoteString(key) + ": " + members.get(key))
@@ -74,7 +76,17 @@ public record JsonValue(byte[] data, int start, int end) {
   }
 
   public static String formatArray(List<String> elements) {
+    checkJoinedSize(elements);
     return "[" + String.join(", ", elements) + "]";
+  }
+
+  /** A normalized number can be hundreds of times longer than its input. */
+  private static void checkJoinedSize(Collection<String> parts) {
+    long length = 0;
+    for (String part : parts) {
+      length += part.length();
+    }
+    HeapGuard.checkAllocation(2 * length);
   }
 
   public boolean isObject() {
@@ -171,6 +183,7 @@ public record JsonValue(byte[] data, int start, int end) {
               SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
               "a JSON number has more than " + MAX_NUMBER_DIGITS + " digits");
         }
+        HeapGuard.checkAllocation(Math.abs(number.scale()));
         yield number.toPlainString();
       }
       default -> toString();

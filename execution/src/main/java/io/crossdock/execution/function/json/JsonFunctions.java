@@ -17,6 +17,7 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.JsonValue;
 import io.crossdock.vector.text.NumberText;
+import io.crossdock.vector.text.TextBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -523,21 +524,29 @@ public final class JsonFunctions {
   }
 
   private static String indentValue(JsonValue value, String lineBreak) {
+    TextBuffer output = new TextBuffer();
+    appendIndented(value, lineBreak, output);
+    return output.toString();
+  }
+
+  private static void appendIndented(JsonValue value, String lineBreak, TextBuffer output) {
     if (!value.isObject() && !value.isArray()) {
-      return value.toString();
+      output.appendString(value.toString());
+      return;
     }
     String inner = lineBreak + "    ";
-    Stream<String> lines =
-        value.isArray()
-            ? value.getElements().stream().map(element -> inner + indentValue(element, inner))
-            : value.getMembers().stream()
-                .map(member ->
-                    inner
-                        + JsonValue.quoteString(member.key())
-                        + ": "
-                        + indentValue(member.value(), inner));
-    return lines.collect(
-        Collectors.joining(
-            ",", value.isArray() ? "[" : "{", lineBreak + (value.isArray() ? "]" : "}")));
+    String separator = "";
+    output.appendString(value.isArray() ? "[" : "{");
+    for (JsonValue element : value.getElements()) {
+      output.appendString(separator + inner);
+      appendIndented(element, inner, output);
+      separator = ",";
+    }
+    for (JsonValue.Member member : value.getMembers()) {
+      output.appendString(separator + inner + JsonValue.quoteString(member.key()) + ": ");
+      appendIndented(member.value(), inner, output);
+      separator = ",";
+    }
+    output.appendString(lineBreak + (value.isArray() ? "]" : "}"));
   }
 }

@@ -11,11 +11,13 @@ import io.crossdock.execution.function.kernel.Kernels;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.memory.HeapGuard;
 import io.crossdock.vector.text.TextBuffer;
 import io.crossdock.vector.text.Utf8;
 import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.ZoneOffset;
@@ -70,7 +72,7 @@ public final class TextUtilityFunctions {
             "text, bigint -> text",
             row -> {
               int count = Math.clamp(row.getLong(1), 0, Integer.MAX_VALUE);
-              TextBuffer.checkValueSize((long) count * row.getLength(0));
+              checkResultSize((long) count * row.getLength(0));
               return row.getString(0).repeat(count);
             });
     table
@@ -176,6 +178,12 @@ public final class TextUtilityFunctions {
     return count.toPlainString() + " " + units.get(unit);
   }
 
+  /** Precedes the construction of a string that can be much larger than the arguments. */
+  private static void checkResultSize(long byteCount) {
+    TextBuffer.checkValueSize(byteCount);
+    HeapGuard.checkAllocation(byteCount);
+  }
+
   private static String padText(String text, long length, String fill, boolean padsLeft) {
     TextBuffer.checkValueSize(length);
     int missingCount = (int) Math.max(length, 0) - text.codePointCount(0, text.length());
@@ -183,6 +191,9 @@ public final class TextUtilityFunctions {
       return text.substring(0, text.offsetByCodePoints(text.length(), Math.min(missingCount, 0)));
     }
     int fillLength = fill.codePointCount(0, fill.length());
+    checkResultSize(
+        text.length()
+            + (long) (missingCount / fillLength) * fill.getBytes(StandardCharsets.UTF_8).length);
     String padding =
         fill.repeat(missingCount / fillLength)
             + fill.substring(0, fill.offsetByCodePoints(0, missingCount % fillLength));
@@ -308,9 +319,9 @@ public final class TextUtilityFunctions {
           Base64.getMimeEncoder(76, new byte[] {'\n'}).encodeToString(bytes)
               + (bytes.length > 0 && bytes.length % 57 == 0 ? "\n" : "");
       case "escape" -> {
-        StringBuilder output = new StringBuilder();
+        TextBuffer output = new TextBuffer();
         for (byte value : bytes) {
-          output.append(
+          output.appendString(
               value <= 0
                   ? "\\%03o".formatted(value)
                   : value == '\\' ? "\\\\" : Character.toString(value));
