@@ -10,10 +10,12 @@ latest run, a run's error can appear above an earlier run's stages, and the filt
 **Cause.** By reading: only the reports of ended attempts reach a running job's counters; a run registers its query as a second
 job; a worker does not report the end of its drain; end offsets are not compared by topic id; and the parser took one identifier.
 
-**Fix.** `PAUSE JOB` and `RESUME JOB` take a qualified name, and a worker reports the end of its drain with a new message. The
-others are open, and no fix was tried.
+**Fix.** `PAUSE JOB` and `RESUME JOB` take a qualified name, and a worker reports the end of its drain with a new message. Heartbeats
+carry the counters of running tasks, which count if their job fails or is cancelled. The queries of a run are reported as that run. Only
+the stage whose task ended the job is `failed`. The job page reads `system.job_runs` for its failure count and for the run whose stages
+it shows, and a scheduled job has `next due at ...` as its `queue_reason`.
 
 **Test.** `SourceFaultTest.pausesAndResumesViewByQualifiedName` and
-`WorkerLimitsTest.workerThatIsKilledWhileItDrainsIsNotDrained`. The expected failures are
-`SourceFaultTest.recreatedTopicHasNoNegativeBacklog`, and `cancelledJobKeepsCpuTimeOfItsTasks` and `failedRunCountsAsOneJob` of
-`WorkerLimitsTest`. The last four faults have no test.
+`WorkerLimitsTest.workerThatIsKilledWhileItDrainsIsNotDrained`. Also `cancelledJobKeepsCpuTimeOfItsTasks`,
+`failedRunCountsAsOneJob` and `onlyTheStageWithTheErrorIsFailed` of `WorkerLimitsTest`, `HttpEndpointsTest.jobPageDescribesAllRunsOfScheduledJob`
+and `SourceFaultTest.recreatedTopicHasNoNegativeBacklog`.

@@ -100,6 +100,20 @@ class StreamSafeguardsTest {
   }
 
   @Test
+  void outputOfAnotherRoleDoesNotBlockReplacementOfView() throws Exception {
+    fixture.createSource("published", 1, "v INTEGER");
+    fixture.executeSql("GRANT SELECT ON published TO ana");
+    executeAsUser("CREATE VIEW published_view AS SELECT v FROM published");
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW subscriber AS SELECT v, count(*) FROM published_view GROUP BY v");
+    executeAsUser("CREATE OR REPLACE VIEW published_view AS SELECT v FROM published WHERE v < 0");
+    sendValues("published", 0, 1);
+    assertThat(fixture.waitForFailure("subscriber"))
+        .contains("published_view was dropped or replaced");
+    fixture.assertRows("SELECT count(*) FROM subscriber", "0");
+  }
+
+  @Test
   void stopsOutputWhoseOwnerLostAPrivilege() throws Exception {
     fixture.createSource("revoked", 1, "v INTEGER");
     fixture.executeSql(

@@ -79,13 +79,21 @@ public final class AccessControl {
     return hasPrivilege(relation.ownerName(), relation.id(), Privilege.SELECT);
   }
 
+  public boolean canReadDefinition(Relation relation) {
+    return canSelect(relation) && hasSchemaPrivilege(relation.schemaName(), Privilege.USAGE);
+  }
+
+  private boolean hasSchemaPrivilege(String schemaName, Privilege privilege) {
+    return isSuperuser
+        || view.get(Relations.SCHEMAS, schemaName)
+            .map(schema ->
+                hasPrivilege(schema.ownerName(), Grants.buildSchemaKey(schemaName), privilege))
+            .orElse(true);
+  }
+
   /** Accepts a missing schema, which the statement itself reports. */
   public void checkSchema(String schemaName, Privilege privilege) {
-    if (!isSuperuser
-        && view.get(Relations.SCHEMAS, schemaName)
-            .filter(schema ->
-                !hasPrivilege(schema.ownerName(), Grants.buildSchemaKey(schemaName), privilege))
-            .isPresent()) {
+    if (!hasSchemaPrivilege(schemaName, privilege)) {
       throw createDenied(
           "permission denied for schema \"%s\": %s is required".formatted(schemaName, privilege));
     }
@@ -96,17 +104,27 @@ public final class AccessControl {
    * than temporary ones.
    */
   public void checkAnyPrivilege(String action) {
-    if (!canCreatePermanentTables()
-        && view.list(Relations.KEYSPACE).values().stream()
-            .filter(relation -> !TemporarySchema.isTemporaryName(relation.schemaName()))
-            .noneMatch(relation ->
-                Stream.of(Privilege.values())
-                    .anyMatch(privilege ->
-                        hasPrivilege(relation.ownerName(), relation.id(), privilege)))) {
+    if (!hasAnyPrivilege(false)) {
       throw createDenied(
           "permission denied to %s: a privilege on a relation, or CREATE on a schema, is required"
               .formatted(action));
     }
+  }
+
+  /** Returns false if the role can neither use nor create any relation. */
+  public boolean canUseWarehouse() {
+    return hasPrivilege(null, Grants.DATABASE_KEY, Privilege.TEMPORARY) || hasAnyPrivilege(true);
+  }
+
+  private boolean hasAnyPrivilege(boolean includesTemporaryTables) {
+    return canCreatePermanentTables()
+        || view.list(Relations.KEYSPACE).values().stream()
+            .filter(relation ->
+                includesTemporaryTables || !TemporarySchema.isTemporaryName(relation.schemaName()))
+            .anyMatch(relation ->
+                Stream.of(Privilege.values())
+                    .anyMatch(
+                        privilege -> hasPrivilege(relation.ownerName(), relation.id(), privilege)));
   }
 
   /** Temporary tables use the warehouse's space, so a role needs a grant that allows it to. */

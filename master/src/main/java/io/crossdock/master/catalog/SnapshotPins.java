@@ -2,10 +2,14 @@ package io.crossdock.master.catalog;
 
 import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.storage.Defence;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks what this master's statements still read, so that none of its files is deleted.
@@ -37,7 +41,11 @@ public final class SnapshotPins {
     private final Set<String> metadataLocations = new HashSet<>();
     private long index = log.getLocalSnapshot().getIndex();
 
-    private Pin() {}
+    private final @Nullable String roleName;
+
+    private Pin(@Nullable String roleName) {
+      this.roleName = roleName;
+    }
 
     /**
      * Protects only the given table versions from now on, so that a long statement does not delay
@@ -72,18 +80,42 @@ public final class SnapshotPins {
   }
 
   /** Call this before reading the snapshot to protect. */
-  public synchronized Pin acquirePin() {
-    Pin pin = new Pin();
+  public Pin acquirePin() {
+    return acquirePin(null);
+  }
+
+  /**
+   * Like {@link #acquirePin()}. While {@code roleName} can use no relation, the pin protects only
+   * the versions of {@link Pin#narrowTo}, so such a role cannot stop the deletion of files.
+   */
+  public synchronized Pin acquirePin(@Nullable String roleName) {
+    Pin pin = new Pin(roleName);
     pins.add(pin);
     return pin;
   }
 
   /** Returns what the current and future statements of this master read. */
-  public synchronized PinnedFiles getPinnedFiles() {
-    return new PinnedFiles(
-        pins.stream()
-            .mapToLong(pin -> pin.index)
-            .reduce(log.getLocalSnapshot().getIndex(), Math::min),
-        pins.stream().flatMap(pin -> pin.metadataLocations.stream()).distinct().toList());
+  public PinnedFiles getPinnedFiles() {
+    MetadataSnapshot snapshot = log.getLocalSnapshot();
+    long oldestIndex = snapshot.getIndex();
+    Map<String, Long> indexesByRole = new HashMap<>();
+    List<String> locations;
+    synchronized (this) {
+      for (Pin pin : pins) {
+        if (pin.roleName == null) {
+          oldestIndex = Math.min(oldestIndex, pin.index);
+        } else {
+          indexesByRole.merge(pin.roleName, pin.index, Math::min);
+        }
+      }
+      locations = pins.stream().flatMap(pin -> pin.metadataLocations.stream()).distinct().toList();
+    }
+    for (Map.Entry<String, Long> entry : indexesByRole.entrySet()) {
+      if (entry.getValue() < oldestIndex
+          && new AccessControl(snapshot, entry.getKey()).canUseWarehouse()) {
+        oldestIndex = entry.getValue();
+      }
+    }
+    return new PinnedFiles(oldestIndex, locations);
   }
 }

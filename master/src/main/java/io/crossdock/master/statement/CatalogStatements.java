@@ -161,7 +161,8 @@ final class CatalogStatements {
 
     replaced.ifPresent(existing -> {
       existing.checkKind(Relation.Kind.VIEW);
-      DependencyChecks.checkViewReplaceable(scope.transaction(), existing, create.query().sql());
+      DependencyChecks.checkViewReplaceable(
+          scope.getAccessControl(), scope.transaction(), existing, create.query().sql());
       scope
           .transaction()
           .get(Grants.KEYSPACE, existing.id())

@@ -195,8 +195,12 @@ public final class SqlTransaction {
    * Returns the pin of the next statement, which the caller closes after that statement's result.
    */
   public SnapshotPins.Pin acquireStatementPin() {
-    statementPin = pins.acquirePin();
+    statementPin = acquireUserPin();
     return statementPin;
+  }
+
+  private SnapshotPins.Pin acquireUserPin() {
+    return pins.acquirePin(user == null ? null : user.name());
   }
 
   public SnapshotPins.Pin getStatementPin() {
@@ -212,7 +216,7 @@ public final class SqlTransaction {
         currentStatement != null && accessesRows(currentStatement), changedTableId);
     changedTableId = null;
     if (isRepeatableRead && fixedSnapshot == null && !(statement instanceof Statement.WaitForJob)) {
-      fixedSnapshot = new FixedSnapshot(pins.acquirePin(), log.getLocalSnapshot());
+      fixedSnapshot = new FixedSnapshot(acquireUserPin(), log.getLocalSnapshot());
     }
     bindChanges();
     // The execution of a query can reuse the plan of its description.

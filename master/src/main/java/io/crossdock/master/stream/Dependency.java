@@ -18,6 +18,10 @@ public record Dependency(
     String roleName,
     Privilege privilege,
     @Nullable String viewSql) {
+  Dependency withRoleName(String newRoleName) {
+    return new Dependency(relationId, qualifiedName, kind, newRoleName, privilege, viewSql);
+  }
+
   static Dependency of(Relation relation, String roleName, Privilege privilege) {
     return new Dependency(
         relation.id(),

@@ -52,11 +52,14 @@ public final class DependencyChecks {
 
   /**
    * Throws 2BP01 if a running output has planned {@code view} with a query other than {@code
-   * newSql}.
+   * newSql}, and the user can pause it. The output of another role must not block the owner of the
+   * view, so it fails instead.
    */
-  public static void checkViewReplaceable(MetadataView metadata, Relation view, String newSql) {
+  public static void checkViewReplaceable(
+      AccessControl access, MetadataView metadata, Relation view, String newSql) {
     for (StreamOutput output : metadata.list(StreamCatalog.OUTPUTS).values()) {
       if (output.isRunning()
+          && access.canActAs(output.ownerName())
           && output.dependencies().stream()
               .anyMatch(dependency ->
                   (dependency.relationId().equals(view.id())
@@ -93,6 +96,27 @@ public final class DependencyChecks {
       } catch (QueryException e) {
         throw new OutputFailedException(output.getId(), e.getMessage());
       }
+    }
+  }
+
+  /** Throws 42501 unless the owner of {@code output} has the privileges that it needs. */
+  static void checkOwnerPrivileges(MetadataTransaction transaction, StreamOutput output) {
+    RelationIndex relations = new RelationIndex(transaction.getSnapshot());
+    AccessControl access = new AccessControl(transaction, output.ownerName());
+    try {
+      for (Dependency dependency : output.dependencies()) {
+        if (dependency.roleName().equals(output.ownerName())) {
+          relations
+              .findRelation(dependency)
+              .ifPresent(relation -> access.checkRelation(relation, dependency.privilege()));
+        }
+      }
+    } catch (QueryException e) {
+      throw new QueryException(
+          e.getSqlState(),
+          "%s of role \"%s\", which becomes the owner of the view"
+              .formatted(e.getMessage(), output.ownerName()),
+          e);
     }
   }
 

@@ -79,6 +79,29 @@ public record StreamOutput(
         error);
   }
 
+  /** The new owner needs each privilege that the previous one needed. */
+  StreamOutput withOwnerName(String newOwnerName) {
+    List<Dependency> newDependencies =
+        dependencies.stream()
+            .map(dependency ->
+                dependency.roleName().equals(ownerName)
+                    ? dependency.withRoleName(newOwnerName)
+                    : dependency)
+            .toList();
+    return new StreamOutput(
+        spec,
+        sinkName,
+        tableId,
+        errorTableId,
+        joinedTableIds,
+        newDependencies,
+        newOwnerName,
+        sql,
+        createdMillis,
+        status,
+        error);
+  }
+
   StreamOutput withSinkName(QualifiedName name) {
     return new StreamOutput(
         spec,

@@ -177,7 +177,7 @@ public final class SystemTableReader {
               .isPresent();
       case "tables" ->
           Relations.findRelation(metadata, row.getText("schema_name"), row.getText("name"))
-              .filter(access::canSelect)
+              .filter(access::canReadDefinition)
               .isPresent();
       default -> PUBLIC_TABLES.contains(tableName);
     };

@@ -379,6 +379,58 @@ class PrivilegeTest {
   }
 
   @Test
+  void definitionOfViewRequiresUsageOfSchema() {
+    runSql(
+        admin,
+        "CREATE SCHEMA closed; CREATE VIEW closed.limits AS SELECT 4711 AS n; GRANT SELECT ON closed.limits TO "
+            + userName);
+    String sql =
+        "SELECT definition FROM system.tables WHERE definition LIKE '%4711%' UNION ALL SELECT view_definition FROM information_schema.views WHERE view_definition LIKE '%4711%'";
+    assertThat(runSql(user, sql)).isEmpty();
+    runSql(admin, "GRANT USAGE ON SCHEMA closed TO " + userName);
+    assertThat(runSql(user, sql)).hasSize(2);
+  }
+
+  @Test
+  void swapKeepsOwnerOfEachName() {
+    runSql(
+        admin,
+        "CREATE SCHEMA mart AUTHORIZATION %1$s; GRANT SELECT ON s TO %1$s".formatted(userName));
+    runSql(
+        user,
+        "CREATE MATERIALIZED VIEW mart.deployed AS SELECT count(*) FROM s; PAUSE JOB mart.deployed");
+    runSql(
+        admin,
+        "CREATE MATERIALIZED VIEW mart.candidate AS SELECT max(id) FROM s JOIN t USING (id); PAUSE JOB mart.candidate");
+    String swap = "ALTER MATERIALIZED VIEW mart.deployed SWAP WITH mart.candidate FORCE";
+    assertSqlState(admin, swap, "42501");
+    runSql(admin, "GRANT SELECT ON t TO %s; %s".formatted(userName, swap));
+    runSql(user, "SELECT max FROM mart.deployed; TABLE mart.deployed_errors");
+    assertSqlState(user, "TABLE mart.candidate", "42501");
+    runSql(user, "DROP MATERIALIZED VIEW mart.deployed");
+    runSql(admin, "DROP MATERIALIZED VIEW mart.candidate");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1",
+        "BEGIN; DECLARE c CURSOR FOR SELECT 1"
+      })
+  void roleWithoutGrantsCannotStopDeletionOfFiles(String sql) {
+    runSql(admin, "CREATE TABLE erased AS SELECT 1 AS id");
+    Path metadataFile =
+        Path.of(
+            runSql(admin, "SELECT metadata_location FROM system.tables WHERE name = 'erased'")
+                .getFirst()
+                .replaceFirst("^file:", ""));
+    runSql(user, sql);
+    assertThat(metadataFile).exists();
+    runSql(admin, "DROP TABLE erased");
+    waitUntil(() -> !Files.exists(metadataFile));
+  }
+
+  @Test
   void droppedRoleCannotFetch() {
     runSql(user, "BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 9); FETCH c");
     runSql(admin, "DROP ROLE " + userName);
