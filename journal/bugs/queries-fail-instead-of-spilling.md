@@ -13,7 +13,8 @@ function kept its whole frame.
 - A percentile is selected in memory only if an upper bound of its input fits. So one over a large join, a set-returning function or a
   filter of a large table now sorts, at about 930 ns a row in an [earlier measurement](../untuned-queries.md). The row count of text
   files remains an estimate.
-- `BlockLayout` ends a block at 1,024 rows or 4 MiB, and the read-ahead doubles bytes.
+- `BlockLayout` ends a block at 1,024 rows or 512 KiB, and the read-ahead doubles bytes. That alone failed the test: the partition
+  waited for memory that its own sort held. It now takes the memory of four blocks and one batch without waiting.
 - The first pass records the range of the offsets. `lag`, `lead` and `nth_value` keep only the rows within it, and `nth_value` from the
   partition's start keeps a copy of the first values.
 

@@ -11,6 +11,7 @@ import java.util.Arrays;
  */
 final class BlockLayout {
   private static final int MAX_BLOCK_ROW_COUNT = 1024;
+  private static final int MAX_BLOCK_BYTES = RowBatch.MAX_BYTES / 8;
 
   // By block, the count and the size of the rows before it.
   private final LongVector startPositions = new LongVector(DataType.BIGINT);
@@ -22,7 +23,7 @@ final class BlockLayout {
     int lastBlock = getBlockCount() - 1;
     if (lastBlock < 0
         || rowCount - startPositions.getLong(lastBlock) == MAX_BLOCK_ROW_COUNT
-        || byteCount + rowBytes - startOffsets.getLong(lastBlock) > RowBatch.MAX_BYTES) {
+        || byteCount + rowBytes - startOffsets.getLong(lastBlock) > MAX_BLOCK_BYTES) {
       startPositions.appendLong(rowCount);
       startOffsets.appendLong(byteCount);
     }

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * only those that the calls still need.
  */
 final class SpilledPartition implements SourceOperator {
+  /** The blocks around the current row, and as many of read-ahead. Every call can need them. */
+  private static final int MIN_RETAINED_BLOCK_COUNT = 4;
+
   /** The rows in memory are evaluated and dropped in whole blocks, like the summaries. */
   private final BlockLayout layout = new BlockLayout();
 
@@ -113,10 +116,19 @@ final class SpilledPartition implements SourceOperator {
     if (batch == null) {
       return;
     }
+    int retainedBlockCount =
+        layout.findBlock(droppedRowCount + rows.getRowCount()) - layout.findBlock(droppedRowCount);
     rows.appendBatch(batch);
-    memory.requireBytes(
+    long requiredBytes =
         rows.getRequiredBytes()
-            + calls.evaluators.stream().mapToLong(WindowEvaluator::getRetainedBytes).sum());
+            + calls.evaluators.stream().mapToLong(WindowEvaluator::getRetainedBytes).sum();
+    if (retainedBlockCount <= MIN_RETAINED_BLOCK_COUNT) {
+      // A wait could deadlock on the memory of this task's sort.
+      memory.forceReserve(requiredBytes);
+    } else {
+      memory.requireBytes(requiredBytes);
+    }
+
     boolean isComplete = droppedRowCount + rows.getRowCount() == totalRowCount;
     int count = findBlockStart(rows.getRowCount());
     if (!isComplete && countWholeBlockBytes() <= nextEvaluationBytes) {
