@@ -352,6 +352,19 @@ final class StreamStatements {
     renameTables(view, otherName.name());
     swapGrants(view.tableId(), other.tableId());
     swapGrants(view.errorTableId(), other.errorTableId());
+    if (!view.ownerName().equals(other.ownerName())) {
+      changeOwner(view, other.ownerName());
+      changeOwner(other, view.ownerName());
+    }
+  }
+
+  private void changeOwner(StreamOutput output, String ownerName) {
+    StreamOutput changed = output.withOwnerName(ownerName);
+    DependencyChecks.checkOwnerPrivileges(transaction, changed);
+    putOutput(changed);
+    for (String tableId : List.of(output.tableId(), output.errorTableId())) {
+      Relations.putRelation(transaction, getTable(tableId).withOwnerName(ownerName));
+    }
   }
 
   /** Grants are stored by relation id, and the readers of each name must keep them. */
