@@ -14,7 +14,7 @@ function kept its whole frame.
   filter of a large table now sorts, at about 930 ns a row in an [earlier measurement](../untuned-queries.md). The row count of text
   files remains an estimate.
 - `BlockLayout` ends a block at 1,024 rows or 512 KiB, and the read-ahead doubles bytes. That alone failed the test: the partition
-  waited for memory that its own sort held. It now takes the memory of four blocks and one batch without waiting.
+  waited for memory that its own sort held. It now takes the memory of up to 16 blocks and one batch without waiting.
 - The first pass records the range of the offsets. `lag`, `lead` and `nth_value` keep only the rows within it, and `nth_value` from the
   partition's start keeps a copy of the first values.
 

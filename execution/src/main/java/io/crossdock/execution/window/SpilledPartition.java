@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * only those that the calls still need.
  */
 final class SpilledPartition implements SourceOperator {
-  /** The blocks around the current row, and as many of read-ahead. Every call can need them. */
-  private static final int MIN_RETAINED_BLOCK_COUNT = 4;
+  /** The blocks around the current row, and the read-ahead. Every call can need them. */
+  private static final int MIN_RETAINED_BLOCK_COUNT = 16;
 
   /** The rows in memory are evaluated and dropped in whole blocks, like the summaries. */
   private final BlockLayout layout = new BlockLayout();
