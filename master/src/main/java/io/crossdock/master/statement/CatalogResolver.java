@@ -232,7 +232,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
   @Override
   public boolean canReadDefinition(QualifiedName name) {
     return Relations.findRelation(scope.transaction(), scope.resolveSchema(name), name.name())
-        .filter(new AccessControl(scope.transaction(), sessionUserName)::canSelect)
+        .filter(new AccessControl(scope.transaction(), sessionUserName)::canReadDefinition)
         .isPresent();
   }
 
