@@ -92,6 +92,9 @@ public interface BlobStore extends AutoCloseable {
     return List.of();
   }
 
+  /** Discards one upload, unless it has ended; see {@link BlobWriter#setUploadListener}. */
+  void abortUpload(String location, String uploadId) throws IOException;
+
   @Override
   void close();
 }

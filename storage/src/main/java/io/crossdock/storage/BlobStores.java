@@ -89,6 +89,11 @@ public final class BlobStores {
     }
 
     @Override
+    public void abortUpload(String location, String uploadId) throws IOException {
+      selectStore(location).abortUpload(location, uploadId);
+    }
+
+    @Override
     public byte[] readAll(String location) throws IOException {
       return selectStore(location).readAll(location);
     }

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -179,6 +180,11 @@ final class DirectoryBlobStore implements BlobStore {
   }
 
   @Override
+  public void abortUpload(String location, String uploadId) throws IOException {
+    Files.deleteIfExists(toPath(location).resolveSibling(uploadId));
+  }
+
+  @Override
   public byte[] readAll(String location) throws IOException {
     return Files.readAllBytes(toPath(location));
   }
@@ -214,6 +220,11 @@ final class DirectoryBlobStore implements BlobStore {
           }
         }
       }
+    }
+
+    @Override
+    public void setUploadListener(Consumer<String> listener) {
+      listener.accept(temporaryFile.getFileName().toString());
     }
 
     @Override

@@ -19,6 +19,7 @@ import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
@@ -88,6 +89,11 @@ final class S3BlobStore implements BlobStore {
   }
 
   @Override
+  public void abortUpload(String location, String uploadId) throws IOException {
+    S3Upload.abortUpload(requests, S3ObjectName.parse(location), uploadId);
+  }
+
+  @Override
   public byte[] readAll(String location) throws IOException {
     S3ObjectName name = S3ObjectName.parse(location);
     return requests.sendRead(
@@ -124,7 +130,11 @@ final class S3BlobStore implements BlobStore {
               client -> {
                 ListObjectsV2Response reply =
                     client.listObjectsV2(request ->
-                        request.bucket(name.bucket()).prefix(name.key()).continuationToken(token));
+                        request
+                            .bucket(name.bucket())
+                            .prefix(name.key())
+                            .encodingType(EncodingType.URL)
+                            .continuationToken(token));
                 if (requireInReply(reply.isTruncated(), "IsTruncated")) {
                   requireInReply(reply.nextContinuationToken(), "NextContinuationToken");
                 }

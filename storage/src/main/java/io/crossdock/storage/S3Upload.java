@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -52,6 +53,7 @@ final class S3Upload extends BlobWriter {
   private int partBytes = MIN_PART_BYTES;
   private long position;
   private @Nullable String uploadId;
+  private Consumer<String> uploadListener = _ -> {};
 
   /**
    * With {@code isReplacing}, a small object is a multipart upload too. That completes at most
@@ -74,6 +76,11 @@ final class S3Upload extends BlobWriter {
         position / 1024 / UploadBuffer.PAGE_BYTES * UploadBuffer.PAGE_BYTES,
         MIN_PART_BYTES,
         MAX_PART_BYTES);
+  }
+
+  @Override
+  public void setUploadListener(Consumer<String> listener) {
+    uploadListener = listener;
   }
 
   @Override
@@ -110,6 +117,7 @@ final class S3Upload extends BlobWriter {
                                   .metadata(Map.of(WRITE_TOKEN_KEY, writeToken)))
                           .uploadId(),
                       "UploadId"));
+      uploadListener.accept(uploadId);
     }
     while (!runningParts.isEmpty() && runningParts.element().result().isDone()) {
       awaitOldestPart();

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -162,19 +163,25 @@ final class FakeS3Server implements AutoCloseable {
         objects.tailMap(query.getOrDefault("continuation-token", "")).keySet().stream()
             .filter(key -> key.startsWith(query.get("prefix")))
             .toList();
+    boolean isEncoded = query.containsKey("encoding-type");
     String contents =
         keys.stream()
             .limit(2)
             .map(key ->
                 "<Contents><Key>%s</Key><Size>%d</Size><LastModified>2026-01-01T00:00:00Z</LastModified><ETag>%d</ETag></Contents>"
-                    .formatted(key, objects.get(key).length, Arrays.hashCode(objects.get(key))))
+                    .formatted(
+                        isEncoded ? URLEncoder.encode(key, StandardCharsets.UTF_8) : key,
+                        objects.get(key).length,
+                        Arrays.hashCode(objects.get(key))))
             .collect(Collectors.joining());
     String next =
         keys.size() > 2
             ? "<IsTruncated>true</IsTruncated><NextContinuationToken>%s</NextContinuationToken>"
                 .formatted(keys.get(2))
             : "<IsTruncated>false</IsTruncated>";
-    sendXml(exchange, 200, "<ListBucketResult>" + contents + next + "</ListBucketResult>");
+    String encoding = isEncoded ? "<EncodingType>url</EncodingType>" : "";
+    sendXml(
+        exchange, 200, "<ListBucketResult>" + encoding + contents + next + "</ListBucketResult>");
   }
 
   /** Refuses the key "protected" in a reply with status 200. */

@@ -232,6 +232,14 @@ class S3BlobStoreTest {
   }
 
   @Test
+  void listsKeysThatXmlCannotRepresent() throws IOException {
+    server.objects.put("d/a\rb +%41", new byte[1]);
+    assertThat(store.list("s3://bucket/d"))
+        .extracting(BlobInfo::location)
+        .containsExactly("s3://bucket/d/a\rb +%41");
+  }
+
+  @Test
   void throttledUploadBlocksNoOtherWorkAndFinallySucceeds() throws Exception {
     server.throttledKeys.add("large");
     try (IoScheduler scheduler = new IoScheduler(1)) {

@@ -121,6 +121,7 @@ public final class GarbageCollector implements AutoCloseable {
       abortOrphanedWrites();
       log.update(TemporarySchema::dropOrphanedSchemas);
       deleteGarbage();
+      ExportUpload.abortOrphanedUploads(log, blobStore);
     }
   }
 

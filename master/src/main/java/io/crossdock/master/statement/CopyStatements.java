@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.crossdock.execution.text.RowFormatter;
 import io.crossdock.execution.text.TextInput;
 import io.crossdock.master.MasterContext;
+import io.crossdock.master.catalog.ExportUpload;
 import io.crossdock.master.catalog.WriteIntent;
+import io.crossdock.master.metadata.BackgroundUpdates;
+import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.session.CopyChannel;
 import io.crossdock.master.session.ResultColumn;
 import io.crossdock.master.session.StatementResult;
@@ -28,6 +31,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.zip.GZIPOutputStream;
 
@@ -149,12 +153,34 @@ final class CopyStatements {
         return rowCount;
       }
       Procedures.checkOutsideWarehouse(copy.path(), scope);
-      try (BlobWriter writer =
-              scope.services().context().blobStore().createReplacingWriter(copy.path());
-          GZIPOutputStream gzip =
-              TextInput.hasGzipSuffix(copy.path())
-                  ? new GZIPOutputStream(writer, BUFFER_BYTES)
-                  : null) {
+      return writeFile(copy.path(), result, formatter, hasHeader, scope.services());
+    } catch (IOException failure) {
+      throw createIoError(failure);
+    }
+  }
+
+  /** Returns the row count. Logs the upload, which the leader aborts if this master fails. */
+  private static long writeFile(
+      String location,
+      StatementResult result,
+      RowFormatter formatter,
+      boolean hasHeader,
+      StatementServices services)
+      throws IOException {
+    MetadataLog log = services.context().log();
+    String uploadKey = UUID.randomUUID().toString();
+    try (BlobWriter writer = services.context().blobStore().createReplacingWriter(location)) {
+      writer.setUploadListener(uploadId -> {
+        ExportUpload upload =
+            new ExportUpload(
+                location,
+                uploadId,
+                services.masters().getLocalName(),
+                services.masters().getIncarnation());
+        log.update(transaction -> transaction.put(ExportUpload.KEYSPACE, uploadKey, upload));
+      });
+      try (GZIPOutputStream gzip =
+          TextInput.hasGzipSuffix(location) ? new GZIPOutputStream(writer, BUFFER_BYTES) : null) {
         OutputStream output = new BufferedOutputStream(gzip == null ? writer : gzip, BUFFER_BYTES);
         long rowCount = writeLines(result, formatter, hasHeader, output::write);
         output.flush();
@@ -164,8 +190,9 @@ final class CopyStatements {
         writer.commit();
         return rowCount;
       }
-    } catch (IOException failure) {
-      throw createIoError(failure);
+    } finally {
+      BackgroundUpdates.startUpdates(
+          log, List.of(transaction -> transaction.remove(ExportUpload.KEYSPACE, uploadKey)));
     }
   }
 

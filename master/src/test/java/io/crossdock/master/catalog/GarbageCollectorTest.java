@@ -14,6 +14,7 @@ import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
+import io.crossdock.storage.BlobWriter;
 import io.crossdock.vector.DataType;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -151,6 +152,29 @@ class GarbageCollectorTest {
     assertThat(committed).exists();
     assertThat(stray).doesNotExist();
     assertThat(partial).doesNotExist();
+  }
+
+  @Test
+  void abortsOnlyTheExportOfAFailedMaster() throws IOException {
+    String location = directory.resolve("export.csv").toString();
+    try (BlobWriter _ = startExport(location, 1);
+        BlobWriter running = startExport(location, 2)) {
+      collector.runRound();
+      running.commit();
+      assertThat(blobStore.listTemporaryFiles(directory.toString())).isEmpty();
+      assertThat(log.readSnapshot().list(ExportUpload.KEYSPACE)).hasSize(1);
+    }
+  }
+
+  private BlobWriter startExport(String location, long masterIncarnation) throws IOException {
+    BlobWriter writer = blobStore.createReplacingWriter(location);
+    writer.setUploadListener(id ->
+        log.update(transaction ->
+            transaction.put(
+                ExportUpload.KEYSPACE,
+                id,
+                new ExportUpload(location, id, "master", masterIncarnation))));
+    return writer;
   }
 
   private Path createFile(String name) throws IOException {
