@@ -1,4 +1,4 @@
-# PyIceberg finds no row in a UUID partition (open)
+# PyIceberg finds no row in a UUID partition
 
 **Who found it.** An independent model-run test of clients and the Iceberg catalog at 39e6f95.
 
@@ -12,7 +12,10 @@ compares as unsigned bytes. And PyIceberg's `UUIDReader` decodes a partition val
 **Fix.** The first is fixed: `PortableBounds` omits a manifest's partition ranges, which the specification makes optional, if
 it has several UUIDs. Such a manifest is no longer pruned or clustered by its other partition fields. The query still
 returned no row, which showed the second cause. PyIceberg would read `bytes` only from a manifest without Avro's logical type
-`uuid`, but Iceberg's Java reader then returns a buffer where its callers need a UUID. So the fix belongs in PyIceberg.
-`bucket(tenant_id, n)` is read correctly.
+`uuid`, but Iceberg's Java reader then returns a buffer where its callers need a UUID.
 
-**Test.** `PortableBoundsTest`, and the expected failure `IcebergCatalogTest.pyIcebergFindsTheRowOfAUuidPartition`.
+A table need not use the identity transform, though. `partitioning = 'tenant_id'` now creates `bucket(tenant_id, 1073741824)`
+for a UUID column, which both readers prune correctly, also for Spark's `>`. Two values rarely share a partition, which changes no
+result. The cost is that ranges of UUIDs prune nothing. A table of an earlier release keeps its identity partition until it is created again.
+
+**Test.** `PortableBoundsTest` and `IcebergCatalogTest.pyIcebergFindsTheRowOfAUuidPartition`.

@@ -81,6 +81,12 @@ final class TableOptions {
           TableProperties.METADATA_PREVIOUS_VERSIONS_MAX,
           "1");
 
+  /**
+   * PyIceberg and Spark omit rows when they filter an identity partition of UUIDs. So many buckets
+   * also give nearly every value a partition of its own.
+   */
+  private static final int UUID_BUCKET_COUNT = 1 << 30;
+
   private TableOptions() {}
 
   static TableMetadata createMetadata(
@@ -146,7 +152,9 @@ final class TableOptions {
             .filter(field -> !field.transform().isVoid())
             .map(field ->
                 formatPartitionTerm(
-                    field.transform().toString(), quoteColumn(metadata, field.sourceId())))
+                    field.transform().toString(),
+                    metadata.schema().findType(field.sourceId()),
+                    quoteColumn(metadata, field.sourceId())))
             .collect(Collectors.joining(", ")));
     options.put(
         "sorted_by",
@@ -172,7 +180,11 @@ final class TableOptions {
     return options;
   }
 
-  private static String formatPartitionTerm(String transform, String column) {
+  private static String formatPartitionTerm(String transform, Type type, String column) {
+    if (type.typeId() == Type.TypeID.UUID
+        && transform.equals("bucket[" + UUID_BUCKET_COUNT + "]")) {
+      return column;
+    }
     Matcher name = TRANSFORM_NAME.matcher(transform);
     if (name.matches() && name.group(2) != null) {
       return "%s(%s, %s)".formatted(name.group(1), column, name.group(2));
@@ -223,7 +235,13 @@ final class TableOptions {
               PartitionNames.findUnusedName(
                   field.name() + suffix, name -> schema.findField(name) != null);
       switch (transform) {
-        case "identity" -> builder.identity(field.name());
+        case "identity" -> {
+          if (field.type().typeId() == Type.TypeID.UUID) {
+            builder.bucket(field.name(), UUID_BUCKET_COUNT, createName.apply("_hash"));
+          } else {
+            builder.identity(field.name());
+          }
+        }
         case "year", "years" -> builder.year(field.name(), createName.apply("_year"));
         case "month", "months" -> builder.month(field.name(), createName.apply("_month"));
         case "day", "days" -> builder.day(field.name(), createName.apply("_day"));

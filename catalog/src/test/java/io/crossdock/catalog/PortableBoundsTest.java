@@ -7,9 +7,16 @@ import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,12 +33,24 @@ class PortableBoundsTest {
   }
 
   @Test
-  void omitsUuidRangeThatDependsOnTheOrder() {
-    String location =
-        store.createTable(
-            directory.toString(),
+  void omitsUuidRangeThatDependsOnTheOrder() throws IOException {
+    // Only registered tables and those of earlier releases have such a partition field.
+    Schema schema =
+        IcebergTypes.createSchema(
             List.of(TableColumn.of("hub", DataType.INTEGER), TableColumn.of("id", DataType.UUID)),
-            Map.of("partitioning", "hub, id"));
+            new HashMap<>());
+    TableMetadata metadata =
+        TableMetadata.newTableMetadata(
+            schema,
+            PartitionSpec.builderFor(schema).identity("hub").identity("id").build(),
+            directory.toString(),
+            Map.of());
+    String location =
+        store.registerTable(
+            directory.toString(),
+            Files.writeString(
+                    directory.resolve("v1.metadata.json"), TableMetadataParser.toJson(metadata))
+                .toString());
     for (List<WrittenFile> files :
         List.of(List.of(createFile(1), createFile(-1)), List.of(createFile(-1)))) {
       location =
