@@ -10,8 +10,14 @@ without a precision.
 stores times in microseconds, and has no unsigned, 16-bit floating-point or 12-byte interval type. A partition value has the
 fixed scale 20, and no place for the scale of each value.
 
-**Fix.** All of these are 42804, and the message says how to copy the rows. Converting the directory value would have changed
-1.50 to another text, and a file's decimal column is refused for that reason too. Files that were added earlier stay
-readable. INT96, which Spark writes by default, is still accepted, although PyIceberg fails on it.
+**Fix.** The first fix refused all of these with 42804. That was wrong for timestamps, which pandas and PyArrow ordinarily write
+in those units. The call now adopts every file, and in the same transaction rewrites those that `PortableFiles` finds: other
+units and representations, INT96 (on which PyIceberg fails), Spark's legacy calendar, and UUID columns (whose row group bounds
+Spark compares as signed numbers). Metadata alone cannot do it, because an Iceberg column has one unit for all its files. Adopting first
+keeps the checks of `add_files` and its record of duplicates. The cost is a batch job and a copy of those files.
 
-**Test.** `AddedFileTypeTest`.
+JSON for a `JSONB` column and the `NUMERIC` directory stay 42804. Converting the directory value would have changed 1.50 to another
+text, and a file's decimal column is refused for that reason too. Files that were added earlier stay as they are:
+an upgrade that copied a whole data lake without a request could fill the warehouse.
+
+**Test.** `AddedFileTypeTest`, and the table `imported` of `IcebergCatalogTest`, which Spark and PyIceberg read.

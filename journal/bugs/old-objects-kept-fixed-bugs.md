@@ -12,8 +12,13 @@ Spark missed rows when it filtered a `UUID` column.
 schema first until it reads the relations of the stored plan; otherwise its owner needs `SELECT` on those. A view with `DISTINCT` of an interval fails once, with
 the reason, and `RESUME JOB` accepts it.
 
-Three parts remain. The time zone in which a plain view was created was never stored; assuming UTC would change the results of readers who share the
-creator's zone, so it keeps the reader's. An explicit `TIME ZONE 'UTC'` was stored like no zone. The UUID bounds that Iceberg's Java library misreads are
-in the row groups of the data files as well as in the manifests, so only `INSERT OVERWRITE` removes them; rewriting whole tables at a start was not attempted.
+The UUID bounds that Iceberg's Java library misreads are in the row groups of the data files as well as in the manifests. `UuidFileUpgrade`
+therefore rewrites those files in the background, 1,000 per commit. It waits for row changes and durable jobs that use the table. The cost is one copy of
+the files, which doubles their storage until the snapshot retention ends, and possibly 40001 for a concurrent transaction that overwrites what it has read.
+It omits materialized views, which only their streams write. One with aggregation is rewritten by its first checkpoint; one without must be created again.
 
-**Test.** `UpgradedStreamTest`. `letsIcebergFilterTheUuidsOfTheFirstRelease` is expected to fail.
+Two parts cannot be fixed, because the information does not exist. The time zone in which a plain view was created was never stored: the same statement under
+two zones gave the same record, and assuming UTC would change the results of readers who share the creator's zone. It keeps the reader's zone, as in the
+release that created it. An explicit `TIME ZONE 'UTC'` of a job was stored like no zone.
+
+**Test.** `UpgradedStreamTest`.

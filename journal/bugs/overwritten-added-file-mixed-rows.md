@@ -12,8 +12,9 @@ fails with 58030 if the size differs from the manifest's, or the footer's checks
 `column_sizes`. Requiring the store's version of the import was rejected, because `chmod` or a restore would make the table
 unreadable.
 
-The cost is a lookup per selected file: for each scan of a local file, and every 10 minutes for an S3 object. Registered tables
-without a name mapping are exempt, because Iceberg's writers never reuse a name. An entry without a checksum, from another program
-or an earlier release, accepts a new file of the same size, and prunes it by the old bounds.
+The cost is a lookup per selected file and scan. Registered tables
+without a name mapping are exempt, because Iceberg's writers never reuse a name. An entry from another program or an earlier release
+has no checksum. `FooterComparison` refuses its file if the footer has another row count, or values outside the entry's bounds, by which
+a filter would omit rows. That costs each master one read of the footer.
 
-**Test.** `ImportedFileTest.refusesOverwrittenAddedFileUntilItIsRestored`.
+**Test.** `ImportedFileTest.refusesOverwrittenAddedFileUntilItIsRestored` and `refusesOverwrittenFileWithoutChecksumThatExceedsItsBounds`.

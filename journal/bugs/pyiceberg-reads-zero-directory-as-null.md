@@ -1,4 +1,4 @@
-# PyIceberg reads the directory value 0 as NULL (open)
+# PyIceberg reads the directory value 0 as NULL
 
 **Who found it.** An independent model-run test of clients and the Iceberg catalog at 39e6f95.
 
@@ -9,8 +9,8 @@ return 0.
 `_get_column_projection_values` and `ArrowProjectionVisitor` of PyIceberg test that value for truth instead of for `None`,
 and so lose 0, false and the empty string.
 
-**Fix.** None is possible in valid metadata. PyIceberg's only other source is the column's `initial-default`. That has
-another meaning, and PyIceberg would then return 0 for NULL directories too. Rows that are copied with `INSERT` and
-`read_parquet` are read correctly.
+**Fix.** No valid metadata helps. PyIceberg's only other source is the column's `initial-default`. That has
+another meaning, and PyIceberg would then return 0 for NULL directories too. So `add_files` rewrites the files below such a
+directory, which stores the column in them, at the cost of a copy.
 
-**Test.** The expected failure `IcebergCatalogTest.pyIcebergReadsTheDirectoryValueZero`.
+**Test.** `IcebergCatalogTest.pyIcebergReadsTheDirectoryValueZero`.

@@ -5,11 +5,11 @@
 **How it showed.** A multipart upload replaced an added object with the same bytes. Each scan that missed the caches then
 failed with 58030.
 
-**Cause.** The master caches an object's entity tag for 10 minutes, and readers refuse any other. The tag also depends on how
+**Cause.** The master cached an object's entity tag for 10 minutes, and readers refuse any other. The tag also depends on how
 the object was uploaded.
 
-**Fix.** A statement that fails with 58030 makes its master discard the cached tags, so the next scan compares the size and
-the footer. The first scan still fails. Avoiding that would cost a request per file and scan. A stream that loads such a
-joined table restarts until the tag is discarded or expires.
+**Fix.** The first fix discarded the cached tags after a failure, so one statement per master still failed. Each scan now looks up its
+added objects, and compares the size and the footer if the tag is new. That also ends the 10 minutes in which caches hid an
+overwrite. The cost is a request per selected object and scan, 16 at a time, or one listing for a directory with 200 of them.
 
 **Test.** `AddedObjectTest`.

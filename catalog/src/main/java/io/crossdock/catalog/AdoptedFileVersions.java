@@ -2,6 +2,8 @@ package io.crossdock.catalog;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.parquet.format.ParquetFormatException;
 import io.crossdock.storage.BlobInfo;
@@ -11,17 +13,18 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the content versions with which workers read and cache a table's files. Another program can
@@ -36,18 +39,15 @@ final class AdoptedFileVersions {
 
   private static final int FOOTER_CHECKSUM_ID = CONTENT_VERSION_ID + 1;
   private static final int MAX_CACHED_FILE_COUNT = 100_000;
-  private static final Duration CACHE_TIMEOUT = Duration.ofMinutes(10);
+  private static final int MIN_LISTED_FILE_COUNT = 200;
 
   private record ImportedFile(String location, long importVersion) {}
 
   private final BlobStore blobStore;
 
-  /** With an outdated version, a worker returns the imported rows from its cache, or fails. */
+  /** The content versions whose footers need not be read again. */
   private final Cache<ImportedFile, Long> verifiedVersions =
-      Caffeine.newBuilder()
-          .maximumSize(MAX_CACHED_FILE_COUNT)
-          .expireAfterWrite(CACHE_TIMEOUT)
-          .build();
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_FILE_COUNT).build();
 
   AdoptedFileVersions(BlobStore blobStore) {
     this.blobStore = blobStore;
@@ -83,60 +83,96 @@ final class AdoptedFileVersions {
    * Returns the version of each of {@code files}. Throws 58030 if one has changed since its import.
    */
   long[] findVersions(IcebergTable table, List<DataFile> files) {
-    long[] versions = new long[files.size()];
-    List<Integer> unknownIndexes = new ArrayList<>();
-    for (int i = 0; i < versions.length; i++) {
-      Long version = findKnownVersion(table, files.get(i));
-      if (version == null) {
-        unknownIndexes.add(i);
-      } else {
-        versions[i] = version;
-      }
-    }
-    List<Long> verified =
-        ConcurrentCalls.mapAll(unknownIndexes, index -> verifyFile(table, files.get(index)));
-    for (int i = 0; i < verified.size(); i++) {
-      versions[unknownIndexes.get(i)] = verified.get(i);
-    }
-    return versions;
-  }
-
-  void invalidateVersions() {
-    verifiedVersions.invalidateAll();
-  }
-
-  private @Nullable Long findKnownVersion(IcebergTable table, DataFile file) {
     // Iceberg's writers never reuse the name of a file.
-    if (file.location().startsWith(table.getRootDirectory())
-        || !mayHaveAddedFiles(table.getMetadata())) {
-      return table.getCacheVersion(file);
-    }
-    return BlobStores.isRemote(file.location())
-        ? verifiedVersions.getIfPresent(
-            new ImportedFile(file.location(), table.getCacheVersion(file)))
-        : null;
+    Map<String, BlobInfo> blobs =
+        mayHaveAddedFiles(table.getMetadata())
+            ? verifyFiles(
+                table,
+                files.stream()
+                    .filter(file -> !file.location().startsWith(table.getRootDirectory()))
+                    .toList())
+            : Map.of();
+    return files.stream()
+        .mapToLong(file -> {
+          BlobInfo blob = blobs.get(file.location());
+          return blob == null ? table.getCacheVersion(file) : blob.contentVersion();
+        })
+        .toArray();
   }
 
   /** A copy or a restore changes the store's version too, so the size and the footer decide. */
-  private long verifyFile(IcebergTable table, DataFile file) {
-    String location = file.location();
-    BlobInfo info;
+  private Map<String, BlobInfo> verifyFiles(IcebergTable table, List<DataFile> files) {
+    Map<String, BlobInfo> listedBlobs = listLargeDirectories(files);
+    Map<String, BlobInfo> uncomparedBlobs = new ConcurrentHashMap<>();
+    Map<ImportedFile, Long> newVersions = new ConcurrentHashMap<>();
+    List<BlobInfo> blobs =
+        ConcurrentCalls.mapAll(
+            files,
+            file -> {
+              BlobInfo blob =
+                  Objects.requireNonNullElseGet(
+                      listedBlobs.get(file.location()), () -> getInfo(file.location()));
+              ImportedFile key = new ImportedFile(file.location(), table.getCacheVersion(file));
+              if (!Objects.equals(verifiedVersions.getIfPresent(key), blob.contentVersion())) {
+                if (blob.sizeBytes() != file.fileSizeInBytes() || !matchesFingerprint(file, blob)) {
+                  throw createChangeFailure(file.location());
+                } else if (!hasFingerprint(file)) {
+                  uncomparedBlobs.put(file.location(), blob);
+                }
+                newVersions.put(key, blob.contentVersion());
+              }
+              return blob;
+            });
+    if (!uncomparedBlobs.isEmpty()) {
+      Optional<String> changedLocation =
+          new FooterComparison(table, blobStore).findChangedFile(uncomparedBlobs);
+      if (changedLocation.isPresent()) {
+        throw createChangeFailure(changedLocation.get());
+      }
+    }
+    verifiedVersions.putAll(newVersions);
+    return blobs.stream()
+        .collect(Collectors.toMap(BlobInfo::location, blob -> blob, (first, _) -> first));
+  }
+
+  /** Lists the S3 directories with many of {@code files}, because a request lists 1,000 objects. */
+  private Map<String, BlobInfo> listLargeDirectories(List<DataFile> files) {
+    Multiset<String> directories =
+        files.stream()
+            .map(DataFile::location)
+            .filter(BlobStores::isRemote)
+            .map(location -> location.substring(0, location.lastIndexOf('/') + 1))
+            .collect(ImmutableMultiset.toImmutableMultiset());
+    Map<String, BlobInfo> blobs = new HashMap<>();
+    ConcurrentCalls.mapAll(
+            directories.elementSet().stream()
+                .filter(directory -> directories.count(directory) >= MIN_LISTED_FILE_COUNT)
+                .toList(),
+            directory -> {
+              try {
+                return blobStore.list(directory);
+              } catch (IOException failure) {
+                // The credentials may permit reads only. Any other failure recurs in the lookups.
+                return List.<BlobInfo>of();
+              }
+            })
+        .forEach(listing -> listing.forEach(blob -> blobs.put(blob.location(), blob)));
+    return blobs;
+  }
+
+  private BlobInfo getInfo(String location) {
     try {
-      info = blobStore.findInfo(location).orElseThrow(() -> new NoSuchFileException(location));
+      return blobStore.findInfo(location).orElseThrow(() -> new NoSuchFileException(location));
     } catch (IOException failure) {
       throw ParquetFormatException.describeFailure(location, failure);
     }
-    ImportedFile key = new ImportedFile(location, table.getCacheVersion(file));
-    if (!Objects.equals(verifiedVersions.getIfPresent(key), info.contentVersion())) {
-      if (info.sizeBytes() != file.fileSizeInBytes() || !matchesFingerprint(file, info)) {
-        throw new QueryException(
-            SqlState.IO_ERROR,
-            "file %s has changed since it was added to the table; restore it, or TRUNCATE the table and add its files again"
-                .formatted(location));
-      }
-      verifiedVersions.put(key, info.contentVersion());
-    }
-    return info.contentVersion();
+  }
+
+  private static QueryException createChangeFailure(String location) {
+    return new QueryException(
+        SqlState.IO_ERROR,
+        "file %s has changed since it was added to the table; restore it, or TRUNCATE the table and add its files again"
+            .formatted(location));
   }
 
   private boolean matchesFingerprint(DataFile file, BlobInfo info) {

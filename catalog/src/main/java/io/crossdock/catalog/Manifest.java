@@ -221,6 +221,11 @@ final class Manifest {
     return summaries;
   }
 
+  /** Passes each data file with at least the metrics of {@code fields}, which are primitive. */
+  void visitFilesWithMetrics(Collection<NestedField> fields, Consumer<DataFile> visitor) {
+    readDataFiles(fields, visitor, (_, _) -> {});
+  }
+
   /** Returns the summaries of {@code fields}, which are distinct, and caches them. */
   private Map<NestedField, ColumnSummary> readDataFiles(
       Collection<NestedField> fields,

@@ -10,11 +10,8 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.parquet.format.Type;
 
 /** Compares the types that several files, or a file and a table, have for one column. */
@@ -104,28 +101,11 @@ final class ParquetTypes {
   }
 
   /**
-   * Like {@link #isReadableAs}, but requires the same row fields, the representation that Iceberg
-   * specifies, and one of its type promotions.
+   * Like {@link #isReadableAs}, but requires the same row fields, and one of Iceberg's type
+   * promotions.
    */
   static boolean isImportableAs(ParquetField field, TableColumn column) {
     return isCompatible(field, column, true);
-  }
-
-  /** Returns the type of {@code field}, followed by its nonstandard representations. */
-  static String describeStoredType(ParquetField field) {
-    return field.type()
-        + streamRepresentations(field)
-            .filter(representation -> representation != Representation.STANDARD)
-            .distinct()
-            .map(representation ->
-                " (" + representation.name().toLowerCase(Locale.ROOT).replace('_', ' ') + ")")
-            .collect(Collectors.joining());
-  }
-
-  private static Stream<Representation> streamRepresentations(ParquetField field) {
-    return field.leaf() != null
-        ? Stream.of(field.leaf().representation())
-        : field.children().stream().flatMap(ParquetTypes::streamRepresentations);
   }
 
   private static boolean isCompatible(ParquetField field, TableColumn column, boolean isImport) {
@@ -152,9 +132,7 @@ final class ParquetTypes {
 
   private static boolean isCompatibleLeaf(LeafColumn leaf, DataType target, boolean isImport) {
     DataType source = leaf.type();
-    if (isImport && leaf.representation() != Representation.STANDARD) {
-      return false;
-    } else if (source.equals(target)
+    if (source.equals(target)
         || (source.isJson() && target.isJson() && !isImport)
         || leaf.representation() == Representation.ALWAYS_NULL) {
       return true;

@@ -22,7 +22,10 @@ public sealed interface TableEdit {
 
   record WriteFiles(TableChange change) implements TableEdit {}
 
-  /** Appends Parquet files that stay where they are. */
+  /**
+   * Appends Parquet files that stay where they are. Before its commit, the caller rewrites those of
+   * {@link PortableFiles#findNonportableFiles}.
+   */
   record AddFiles(ParquetFileSet files) implements TableEdit {}
 
   /** Restores the rows of {@code target}. Unless forced, fails if a stream has added rows since. */

@@ -247,7 +247,7 @@ final class TableImporter {
           file,
           column,
           "has type %s, which Iceberg does not promote to %s"
-              .formatted(ParquetTypes.describeStoredType(field), column.type()));
+              .formatted(field.type(), column.type()));
     }
   }
 

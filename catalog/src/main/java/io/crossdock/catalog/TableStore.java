@@ -231,11 +231,6 @@ public final class TableStore implements ScanPlanner {
         });
   }
 
-  /** Makes the next scans look up their adopted files again. Never blocks. */
-  public void invalidateAdoptedFileVersions() {
-    adoptedFileVersions.invalidateVersions();
-  }
-
   BlobStore getBlobStore() {
     return blobStore;
   }

@@ -32,7 +32,7 @@ class AddedObjectTest {
   }
 
   @Test
-  void verifiesTheObjectAgainAfterAFailedScan() throws Exception {
+  void verifiesTheObjectBeforeEachScan() throws Exception {
     Prerequisites.requireGarage();
     try (TestCluster cluster =
         TestCluster.start("added-object", "--blob-store=garage", "--masters=1", "--workers=1")) {
@@ -43,9 +43,7 @@ class AddedObjectTest {
       assertThat(cluster.queryRows("SELECT sum(id) FROM parcels")).containsExactly("20000100000");
 
       uploadFile(cluster, 300_000);
-      String query = "SELECT sum(length(code)) FROM parcels";
-      assertThatThrownBy(() -> cluster.queryRows(query)).hasMessageContaining(LOCATION);
-      assertThatThrownBy(() -> cluster.queryRows(query))
+      assertThatThrownBy(() -> cluster.queryRows("SELECT sum(length(code)) FROM parcels"))
           .hasMessageContaining("has changed since it was added");
     }
   }

@@ -36,6 +36,7 @@ import io.crossdock.master.statement.CatalogUpgrade;
 import io.crossdock.master.statement.SnapshotExpirer;
 import io.crossdock.master.statement.StatementServices;
 import io.crossdock.master.statement.StreamService;
+import io.crossdock.master.statement.UuidFileUpgrade;
 import io.crossdock.master.stream.StreamManager;
 import io.crossdock.master.system.ClusterTables;
 import io.crossdock.master.system.SystemCatalog;
@@ -190,6 +191,7 @@ public final class MasterServer implements AutoCloseable {
 
     OverloadController overload = new OverloadController(masters, streams, admission, scheduler);
     WarehouseOwnership warehouse = new WarehouseOwnership(config, log, blobStore);
+    UuidFileUpgrade uuidUpgrade = new UuidFileUpgrade(services);
     PeriodicTask warehouseClaim = new PeriodicTask();
     PeriodicTask supervisor = new PeriodicTask();
     PeriodicTask initializer = new PeriodicTask();
@@ -201,6 +203,7 @@ public final class MasterServer implements AutoCloseable {
             supervisor,
             initializer,
             schedulerTimer,
+            uuidUpgrade,
             overload,
             durableJobs,
             streams,
@@ -250,6 +253,7 @@ public final class MasterServer implements AutoCloseable {
           if (masters.getFirstRegistration().isDone()) {
             initializeCatalog();
             initializer.close();
+            uuidUpgrade.start();
           }
         });
     masters.getFirstRegistration().thenRun(initializer::requestRun);

@@ -3,6 +3,9 @@ package io.crossdock.connectors.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossdock.catalog.IcebergTable;
+import io.crossdock.catalog.ParquetFileSet;
+import io.crossdock.catalog.PortableFiles;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.table.TableColumn;
@@ -36,13 +39,17 @@ class AddedFileTypeTest {
     return store.openParquetFiles(fileDirectory.toString()).getColumns();
   }
 
-  /** Returns the row count of the new table. */
-  private long addFiles(List<TableColumn> columns) {
+  /** Adds one row to a new table, and returns the files that must be rewritten. */
+  private List<String> addFiles(List<TableColumn> columns) {
     String emptyLocation = store.createTable(tableDirectory.toString(), columns, Map.of());
-    TableEdit edit = new TableEdit.AddFiles(store.openParquetFiles(fileDirectory.toString()));
-    return store
-        .loadTable(store.prepareEdit(emptyLocation, edit, true).metadataLocation())
-        .countRows();
+    ParquetFileSet files = store.openParquetFiles(fileDirectory.toString());
+    IcebergTable table =
+        store.loadTable(
+            store
+                .prepareEdit(emptyLocation, new TableEdit.AddFiles(files), true)
+                .metadataLocation());
+    assertThat(table.countRows()).isOne();
+    return PortableFiles.findNonportableFiles(files, table);
   }
 
   private void assertRefused(List<TableColumn> columns) {
@@ -63,17 +70,19 @@ class AddedFileTypeTest {
         "1::USMALLINT",
         "1::UINTEGER",
         "1::UBIGINT",
+        "uuid()",
         "INTERVAL 1 DAY"
       })
-  void refusesRepresentationThatIcebergLacks(String expression) throws SQLException {
-    assertRefused(writeValue(expression));
+  void requiresRewriteOfRepresentationThatOtherReadersMisread(String expression)
+      throws SQLException {
+    assertThat(addFiles(writeValue(expression))).containsExactly(fileDirectory + "/a.parquet");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {"TIMESTAMP '2026-01-01'", "[TIME '10:00:00']", "1::TINYINT", "'{}'::JSON"})
   void acceptsRepresentationOfIceberg(String expression) throws SQLException {
-    assertThat(addFiles(writeValue(expression))).isOne();
+    assertThat(addFiles(writeValue(expression))).isEmpty();
   }
 
   @Test
@@ -89,6 +98,6 @@ class AddedFileTypeTest {
             .formatted(fileDirectory));
     TableColumn id = TableColumn.of("id", DataType.INTEGER);
     assertRefused(List.of(id, TableColumn.of("value", DataType.NUMERIC)));
-    assertThat(addFiles(List.of(id, TableColumn.of("value", DataType.ofNumeric(5, 2))))).isOne();
+    assertThat(addFiles(List.of(id, TableColumn.of("value", DataType.ofNumeric(5, 2))))).isEmpty();
   }
 }

@@ -202,13 +202,34 @@ class ImportedFileTest {
   /** Registers a table with the column net_price, whose file also has the column price. */
   private String registerTableWithUnusedFileColumn(String nameMapping) throws Exception {
     Path file = writeFile("a.parquet", "SELECT 119 AS price, 100 AS net_price");
+    return registerFile(file, List.of(), nameMapping);
+  }
+
+  @Test
+  void refusesOverwrittenFileWithoutChecksumThatExceedsItsBounds() throws Exception {
+    Path file = writeFile("a.parquet", "SELECT 1 AS net_price");
+    long sizeBytes = Files.size(file);
+    LongValue bound = new LongValue(1);
+    String location =
+        registerFile(
+            file,
+            List.of(new WrittenFile.ColumnMetrics(1, 4, 0, 0, bound, bound, new byte[0])),
+            "[{'field-id': 1, 'names': ['net_price']}]");
+    assertThat(readTable(location)).containsExactly(List.of(bound));
+
+    assertThat(writeFile("a.parquet", "SELECT 2 AS net_price")).hasSize(sizeBytes);
+    assertThatThrownBy(() -> readTable(location)).hasMessageContaining("has changed");
+  }
+
+  private String registerFile(
+      Path file, List<WrittenFile.ColumnMetrics> metrics, String nameMapping) throws Exception {
     String foreign =
         store.prepareCommit(
             createTable("net_price"),
             TableChange.ofAppend(
                 List.of(
                     new WrittenFile(
-                        file.toString(), Files.size(file), 1, List.of(), List.of(), List.of()))));
+                        file.toString(), Files.size(file), 1, List.of(), List.of(), metrics))));
     TableMetadata metadata =
         TableMetadata.buildFrom(TableMetadataParser.fromJson(Files.readString(Path.of(foreign))))
             .setProperties(

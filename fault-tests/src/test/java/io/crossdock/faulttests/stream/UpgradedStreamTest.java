@@ -4,7 +4,6 @@ import static io.crossdock.faulttests.stream.ReleaseArchives.checkArchive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.query.SqlClient;
-import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import io.crossdock.faulttests.statements.IcebergPruning;
 import java.math.BigDecimal;
@@ -72,14 +71,6 @@ class UpgradedStreamTest {
                 call -> !call.matches("approx_count_distinct.(raw|document|ARRAY.raw.).")));
   }
 
-  @Test
-  @ExpectedFailure("UUIDs whose file is pruned")
-  void letsIcebergFilterTheUuidsOfTheFirstRelease() throws Throwable {
-    checkArchive(
-        "1-functions",
-        fixture -> assertThat(findPrunedUuids(fixture)).as("UUIDs whose file is pruned").isEmpty());
-  }
-
   /** The first release planned each any_value as a minimum. */
   private static String replaceAnyValue(String query) {
     return query.replace("any_value(", "min(");
@@ -123,8 +114,9 @@ class UpgradedStreamTest {
     checkJobs(fixture);
     checkPlainView(fixture);
     checkDependencies(fixture);
-    fixture.executeSql("INSERT OVERWRITE parcels SELECT * FROM parcels");
-    assertThat(findPrunedUuids(fixture)).isEmpty();
+    TestCluster.waitUntil(
+        "Iceberg prunes no file with a matching UUID", () -> findPrunedUuids(fixture).isEmpty());
+    fixture.assertRows("SELECT count(*), count(DISTINCT key) FROM parcels", "10|10");
   }
 
   private static void checkViews(

@@ -153,7 +153,7 @@ public final class CatalogUpgrade {
   }
 
   /** Returns a superuser's scope, because what a name refers to does not depend on privileges. */
-  private StatementScope createScope(MetadataTransaction transaction, List<String> searchPath) {
+  StatementScope createScope(MetadataTransaction transaction, List<String> searchPath) {
     Role superuser =
         transaction.list(Role.KEYSPACE).values().stream()
             .filter(Role::isSuperuser)

@@ -4,6 +4,7 @@ import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 
 import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.ParquetFileSet;
+import io.crossdock.catalog.PortableFiles;
 import io.crossdock.catalog.RestorePoint;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
@@ -71,7 +72,9 @@ final class Procedures {
     return Optional.of(SqlParser.parseStatements(sql).getFirst());
   }
 
-  static void stageCall(Statement.Call call, StatementScope scope, SqlTransaction transaction) {
+  /** Returns the rewrite that the statement must also execute, if any. */
+  static Optional<FileRewrite> stageCall(
+      Statement.Call call, StatementScope scope, SqlTransaction transaction) {
     List<String> arguments = call.arguments();
     String name = call.name().toString();
     if (name.equals("system.register_table") && arguments.size() == 3) {
@@ -81,7 +84,7 @@ final class Procedures {
           scope,
           transaction);
     } else if (name.equals("system.add_files") && arguments.size() == 2) {
-      addFiles(SqlParser.parseName(arguments.get(0)), arguments.get(1), scope, transaction);
+      return addFiles(SqlParser.parseName(arguments.get(0)), arguments.get(1), scope, transaction);
     } else if (name.equals(ROLLBACK) && (arguments.size() == 2 || arguments.size() == 3)) {
       boolean isForced =
           arguments.size() == 3
@@ -106,6 +109,7 @@ final class Procedures {
           "procedure %s with %d arguments does not exist; the procedures are system.register_table(schema, table, location), system.add_files(table, location), system.rollback_to_snapshot(table, snapshot_id [, force]) and system.expire_snapshots(table [, older_than])"
               .formatted(name, arguments.size()));
     }
+    return Optional.empty();
   }
 
   private static void registerTable(
@@ -128,12 +132,21 @@ final class Procedures {
     CatalogStatements.stageTable(table, false, scope, transaction);
   }
 
-  private static void addFiles(
+  private static Optional<FileRewrite> addFiles(
       QualifiedName name, String pattern, StatementScope scope, SqlTransaction transaction) {
     TableStore store = scope.services().context().tableStore();
     ParquetFileSet files = store.openParquetFiles(pattern);
     files.listLocations().forEach(location -> checkOutsideWarehouse(location, scope));
     TableCommit.stageEdit(name, new TableEdit.AddFiles(files), scope, transaction);
+    List<String> locations =
+        PortableFiles.findNonportableFiles(files, scope.loadTable(scope.getWritableTable(name)));
+    if (locations.isEmpty()) {
+      return Optional.empty();
+    }
+    scope.addNotice(
+        "copying %d of the files into the warehouse, because other Iceberg readers would misread them; the first is %s"
+            .formatted(locations.size(), locations.getFirst()));
+    return Optional.of(new FileRewrite(name, locations));
   }
 
   private static void rollBackTable(

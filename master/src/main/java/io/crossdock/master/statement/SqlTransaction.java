@@ -8,7 +8,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
-import io.crossdock.catalog.TableStore;
 import io.crossdock.master.MasterContext;
 import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.Relation;
@@ -93,7 +92,6 @@ public final class SqlTransaction {
   private final MetadataLog log;
   private final SnapshotPins pins;
   private final BlobStore blobStore;
-  private final TableStore tableStore;
 
   private final CommitQueue commitQueue;
   private final Instant startTime;
@@ -140,7 +138,6 @@ public final class SqlTransaction {
     log = context.log();
     pins = context.pins();
     blobStore = context.blobStore();
-    tableStore = context.tableStore();
     reads = new TransactionReads(context.tableStore());
     fileWrites = new FileWrites(this, context.tableStore());
     commitQueue =
@@ -514,10 +511,6 @@ public final class SqlTransaction {
 
   /** Discards the changes after {@code mark}. What their statements read still causes conflicts. */
   public void rollBackTo(Mark mark, QueryException reason) {
-    if (reason.getSqlState() == SqlState.IO_ERROR) {
-      // A scan fails if an adopted object has a new entity tag, even with the same content.
-      tableStore.invalidateAdoptedFileVersions();
-    }
     removeTail(jobs, mark.jobCount()).forEach(job -> job.finish(reason));
     changes.subList(mark.changeCount(), changes.size()).clear();
     bindChanges();

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.TableEdit;
@@ -154,7 +155,7 @@ public final class StatementExecutor {
         transaction.stageChange(view ->
             StatementAuthorizer.authorizeStatement(
                 parsed.statement(), scope.withTransaction(view)));
-        yield MaterializedResult.ofCommand(stageCommand(parsed, scope));
+        yield MaterializedResult.ofCommand(stageCommand(parsed, scope, cancellation));
       }
     };
   }
@@ -306,6 +307,21 @@ public final class StatementExecutor {
         copiedTables::addScans);
   }
 
+  /** Runs and stages {@code rewrite}, as a job whose statement is shown as {@code sql}. */
+  void rewriteFiles(
+      String sql, FileRewrite rewrite, StatementScope scope, Cancellation cancellation) {
+    WritePlan plan =
+        rewrite.planWrite(services.context().ownership().generateJobId(), scope, cancellation);
+    long expectedRowCount = rewrite.countRows(scope);
+    long rowCount =
+        runWrite(sql, plan, plan.job(), scope, cancellation)
+            .getCompletion()
+            .join()
+            .changedRowCount();
+    checkState(
+        rowCount == expectedRowCount, "a rewrite copied %s of %s rows", rowCount, expectedRowCount);
+  }
+
   /** Writes the files and stages their commit. */
   private RunningJob runWrite(
       String sql,
@@ -424,8 +440,9 @@ public final class StatementExecutor {
         "EXPLAIN");
   }
 
-  /** Stages a statement that changes only metadata, and returns its command tag. */
-  private String stageCommand(ParsedStatement parsed, StatementScope scope) {
+  /** Stages a statement that has no query, and returns its command tag. */
+  private String stageCommand(
+      ParsedStatement parsed, StatementScope scope, Cancellation cancellation) {
     if (parsed.statement() instanceof Statement.Drop drop && ViewDependencies.affectsViews(drop)) {
       stageChange("DROP VIEW", scope, view -> ViewDependencies.dropDependentViews(drop, view));
     }
@@ -520,7 +537,8 @@ public final class StatementExecutor {
         yield requireNonNull(commandTag.get());
       }
       case Statement.Call call -> {
-        Procedures.stageCall(call, scope, transaction);
+        Procedures.stageCall(call, scope, transaction)
+            .ifPresent(rewrite -> rewriteFiles(parsed.sql(), rewrite, scope, cancellation));
         yield "CALL";
       }
       default ->

@@ -228,6 +228,27 @@ public record WritePlan(
         job);
   }
 
+  /**
+   * Returns a write whose commit removes {@code locations}, of which {@code copyJob} writes all
+   * rows.
+   */
+  WritePlan withReplacedFiles(List<String> locations, JobPlan copyJob) {
+    return new WritePlan(
+        formatVersion,
+        writeId,
+        mode,
+        table,
+        fileDirectory,
+        readsTable,
+        hasAllScans,
+        replacedLocation,
+        locations,
+        lastRewrite,
+        commandTag,
+        rowCommand,
+        copyJob);
+  }
+
   boolean createsTable() {
     return mode == Mode.CREATE
         || mode == Mode.CREATE_IF_NOT_EXISTS

@@ -1,0 +1,141 @@
+package io.crossdock.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.parquet.format.ColumnBounds;
+import io.crossdock.parquet.format.ParquetField;
+import io.crossdock.parquet.format.ParquetFooter;
+import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
+import io.crossdock.parquet.read.StatisticsDecoder;
+import io.crossdock.plan.table.FileProjection;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.BlobInfo;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.ValueOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.parquet.format.ColumnMetaData;
+
+/**
+ * Detects an overwritten file whose manifest entry has no checksum, if the entry's metrics would
+ * prune rows that the file now has.
+ */
+final class FooterComparison {
+  /** Writers truncate the bounds of footers and manifests to different lengths beyond this. */
+  private static final int COMPARED_PREFIX_BYTES = 12;
+
+  private final IcebergTable table;
+  private final BlobStore blobStore;
+  private final List<FileProjection.FieldMapping> nameMapping;
+  private final List<NestedField> fields;
+
+  FooterComparison(IcebergTable table, BlobStore blobStore) {
+    this.table = table;
+    this.blobStore = blobStore;
+    nameMapping = NameMappings.createScanMapping(table.getMetadata());
+    fields =
+        table.getMetadata().schema().columns().stream()
+            .filter(field -> field.type().isPrimitiveType())
+            .toList();
+  }
+
+  /** Returns the location of a file whose footer contradicts its manifest entry. */
+  Optional<String> findChangedFile(Map<String, BlobInfo> blobsByLocation) {
+    for (Manifest manifest : table.getDataManifests()) {
+      List<DataFile> files = new ArrayList<>();
+      if (manifest.loadEntries(List.of()).dataFiles().stream()
+          .anyMatch(file -> blobsByLocation.containsKey(file.location()))) {
+        manifest.visitFilesWithMetrics(
+            fields,
+            file -> {
+              if (blobsByLocation.containsKey(file.location())) {
+                files.add(file.copy());
+              }
+            });
+      }
+      int changedIndex =
+          ConcurrentCalls.mapAll(
+                  files,
+                  file -> hasChanged(file, requireNonNull(blobsByLocation.get(file.location()))))
+              .indexOf(true);
+      if (changedIndex >= 0) {
+        return Optional.of(files.get(changedIndex).location());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean hasChanged(DataFile file, BlobInfo blob) {
+    ParquetFooter footer = ParquetFooter.readFooter(blobStore, blob);
+    List<ParquetField> storedFields =
+        nameMapping.isEmpty()
+            ? footer.fields()
+            : ParquetField.applyMapping(footer.fields(), nameMapping);
+    for (NestedField field : fields) {
+      TableColumn column = table.findColumn(field.name()).orElseThrow();
+      // A scan reports a column to which several fields map, if it reads that column.
+      List<ParquetField> matches =
+          storedFields.stream()
+              .filter(stored -> ParquetFooter.findField(List.of(stored), column) != null)
+              .toList();
+      if (matches.size() == 1
+          && hasComparableBounds(matches.getFirst(), column)
+          && exceedsBounds(
+              footer,
+              matches.getFirst(),
+              column.type(),
+              ColumnSummary.decodeMetrics(file, field).bounds())) {
+        return true;
+      }
+    }
+    return footer.rowGroups().stream().mapToLong(RowGroupMetadata::rowCount).sum()
+        != file.recordCount();
+  }
+
+  private static boolean hasComparableBounds(ParquetField stored, TableColumn column) {
+    return ParquetTypes.isImportableAs(stored, column)
+        && PortableFiles.isPortable(stored.requireLeaf())
+        && !column.type().isJson()
+        && !column.type().isUnconstrainedNumeric();
+  }
+
+  private static boolean exceedsBounds(
+      ParquetFooter footer, ParquetField stored, DataType type, ColumnBounds recorded) {
+    StatisticsDecoder decoder =
+        new StatisticsDecoder(stored.requireLeaf(), type, footer.hasColumnOrders());
+    for (RowGroupMetadata rowGroup : footer.rowGroups()) {
+      ColumnMetaData chunk = rowGroup.getChunk(stored.requireLeaf());
+      ColumnBounds bounds = decoder.decodeChunkBounds(chunk);
+      if (isLess(type, bounds.min(), recorded.min())
+          || isLess(type, recorded.max(), bounds.max())
+          || (!recorded.mayHaveValues() && !bounds.min().isNull())
+          || (!recorded.mayHaveNulls()
+              && chunk.statistics != null
+              && chunk.statistics.null_count > 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns false if a bound is unknown. */
+  private static boolean isLess(DataType type, ScalarValue first, ScalarValue second) {
+    return !first.isNull()
+        && !second.isNull()
+        && ValueOrder.compareValues(type, truncateBound(first), truncateBound(second)) < 0;
+  }
+
+  private static ScalarValue truncateBound(ScalarValue bound) {
+    return bound instanceof ScalarValue.BytesValue(byte[] bytes)
+            && bytes.length > COMPARED_PREFIX_BYTES
+        ? new ScalarValue.BytesValue(Arrays.copyOf(bytes, COMPARED_PREFIX_BYTES))
+        : bound;
+  }
+}
