@@ -105,6 +105,11 @@ final class BlockFetcher {
     return block;
   }
 
+  /** Returns the bytes of the blocks that are ready or requested; a page has at least one block. */
+  synchronized long estimatePrefetchedBytes(int blockBytes) {
+    return readyBytes + (requestedBytes == 0 ? 0 : Math.max(requestedBytes, blockBytes));
+  }
+
   synchronized boolean hasFailedCopy() {
     return hasFailedCopy;
   }

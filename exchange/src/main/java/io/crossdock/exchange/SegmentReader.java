@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentReader implements AutoCloseable {
   private final BlockFetcher fetcher;
   private final BlockDecoder decoder;
+  private int lastBlockBytes;
 
   SegmentReader(BlockFetcher fetcher, List<DataType> types) {
     this.fetcher = fetcher;
@@ -30,8 +31,15 @@ public final class SegmentReader implements AutoCloseable {
     if (block == null) {
       return null;
     }
-
+    lastBlockBytes = block.length();
     return decoder.decode(block.bytes(), block.offset());
+  }
+
+  /** Estimates the memory of the reader, in addition to that of its last batch. */
+  public long estimateBufferBytes() {
+    return lastBlockBytes
+        + decoder.getBufferBytes()
+        + fetcher.estimatePrefetchedBytes(lastBlockBytes);
   }
 
   public boolean isFinished() {

@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
 
 /** Infers the columns of a file from its first rows. A later value of another type is an error. */
@@ -173,7 +174,7 @@ final class ColumnInference {
         break;
       }
       byteCount += object.length;
-      for (Map.Entry<String, JsonNode> member : JsonRecords.MAPPER.readTree(object).properties()) {
+      for (Map.Entry<String, JsonNode> member : readMembers(object).entrySet()) {
         String name = member.getKey().toLowerCase(Locale.ROOT);
         JsonNode value = member.getValue();
         if (!nameFilter.test(name)) {
@@ -207,6 +208,23 @@ final class ColumnInference {
       }
     });
     return types;
+  }
+
+  /** Returns an empty array for each container, whose tree is many times its text. */
+  private static Map<String, JsonNode> readMembers(byte[] object) {
+    Map<String, JsonNode> members = new LinkedHashMap<>();
+    try (JsonParser parser = JsonRecords.MAPPER.createParser(object)) {
+      parser.nextToken();
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        if (parser.nextToken().isStructStart()) {
+          parser.skipChildren();
+          members.put(name, JsonRecords.MAPPER.createArrayNode());
+        } else {
+          members.put(name, parser.readValueAsTree());
+        }
+      }
+    }
+    return members;
   }
 
   private static DataType mergeJsonTypes(DataType first, DataType second) {

@@ -12,7 +12,6 @@ import io.crossdock.vector.text.ValueText;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /** Formats the lines of COPY TO, as PostgreSQL does. Not thread-safe. */
 public final class RowFormatter {
@@ -20,17 +19,20 @@ public final class RowFormatter {
   static final String ESCAPE_LETTERS = "bfnrtv";
 
   /** A reader removes this character from the start of a file, unless it is quoted or escaped. */
-  private static final String BYTE_ORDER_MARK = "\uFEFF";
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+
+  private static final byte[] END_MARKER = RecordParser.END_MARKER.getBytes(UTF_8);
 
   private final TextFormat format;
-  private final String delimiter;
   private final ZoneId zone;
   private final byte[] delimiterBytes;
+  private final byte[] quoteBytes;
+  private final byte[] escapeBytes;
   private final byte[] nullBytes;
   private final TextBuffer field = new TextBuffer();
   private final ByteSink line = new ByteSink();
 
-  /** True for each byte that can make {@link #escapeField} change a field. */
+  /** True for each byte that can make {@link #appendField} change a field. */
   private final boolean[] isSpecialByte = new boolean[256];
 
   public RowFormatter(TextFormat format, ZoneId zone) {
@@ -43,21 +45,29 @@ public final class RowFormatter {
           "COPY TO with the format json, decimal_separator, date_order, a space after the delimiter or an encoding other than UTF8");
     }
     this.format = format;
-    this.delimiter = format.getDelimiterOrDefault();
+    String delimiter = format.getDelimiterOrDefault();
     this.zone = zone;
     delimiterBytes = delimiter.getBytes(UTF_8);
+    quoteBytes = format.quote().getBytes(UTF_8);
+    escapeBytes = format.escape().getBytes(UTF_8);
     nullBytes = format.nullText().getBytes(UTF_8);
     for (byte special : (ESCAPED_CHARACTERS + '\\' + delimiter + format.quote()).getBytes(UTF_8)) {
       isSpecialByte[Byte.toUnsignedInt(special)] = true;
     }
-    isSpecialByte[Byte.toUnsignedInt(BYTE_ORDER_MARK.getBytes(UTF_8)[0])] = true;
+    isSpecialByte[Byte.toUnsignedInt(BYTE_ORDER_MARK[0])] = true;
   }
 
   public byte[] formatHeader(List<String> names) {
-    return names.stream()
-        .map(this::escapeField)
-        .collect(Collectors.joining(delimiter, "", "\n"))
-        .getBytes(UTF_8);
+    line.clear();
+    for (int i = 0; i < names.size(); i++) {
+      if (i > 0) {
+        line.write(delimiterBytes);
+      }
+      byte[] name = names.get(i).getBytes(UTF_8);
+      appendField(name, name.length);
+    }
+    line.write('\n');
+    return line.toByteArray();
   }
 
   public byte[] formatRow(RowBatch batch, int row, int columnCount) {
@@ -73,14 +83,23 @@ public final class RowFormatter {
       }
       field.clear();
       ValueText.appendText(column, row, zone, field);
-      if (mayNeedEscaping(field.getData(), field.getSize())) {
-        line.write(escapeField(field.toString()).getBytes(UTF_8));
-      } else {
-        line.write(field.getData(), 0, field.getSize());
-      }
+      appendField(field.getData(), field.getSize());
     }
     line.write('\n');
     return line.toByteArray();
+  }
+
+  /** Escapes the UTF-8 bytes without copying them, since a value can take much of the heap. */
+  private void appendField(byte[] text, int length) {
+    if (!mayNeedEscaping(text, length)) {
+      line.write(text, 0, length);
+    } else if (format.kind() != TextFormat.Kind.CSV) {
+      appendEscapedField(text, length);
+    } else if (needsQuotes(text, length)) {
+      appendQuotedField(text, length);
+    } else {
+      line.write(text, 0, length);
+    }
   }
 
   private boolean mayNeedEscaping(byte[] text, int length) {
@@ -88,39 +107,55 @@ public final class RowFormatter {
     for (int i = 0; i < length; i++) {
       hasSpecialByte |= isSpecialByte[Byte.toUnsignedInt(text[i])];
     }
-    return hasSpecialByte || Arrays.equals(text, 0, length, nullBytes, 0, nullBytes.length);
+    return hasSpecialByte || equalsBytes(text, length, nullBytes);
   }
 
-  private String escapeField(String text) {
-    if (format.kind() == TextFormat.Kind.CSV) {
-      String quote = format.quote();
-      boolean needsQuotes =
-          text.equals(format.nullText())
-              || text.equals(RecordParser.END_MARKER)
-              || text.startsWith(BYTE_ORDER_MARK)
-              || text.contains(delimiter)
-              || text.contains(quote)
-              || text.contains("\n")
-              || text.contains("\r");
-      if (!needsQuotes) {
-        return text;
+  private boolean needsQuotes(byte[] text, int length) {
+    for (int i = 0; i < length; i++) {
+      if (text[i] == '\n'
+          || text[i] == '\r'
+          || hasBytesAt(text, length, i, delimiterBytes)
+          || hasBytesAt(text, length, i, quoteBytes)) {
+        return true;
       }
-      String escape = format.escape();
-      String content = escape.equals(quote) ? text : text.replace(escape, escape + escape);
-      return quote + content.replace(quote, escape + quote) + quote;
     }
-    StringBuilder escaped = new StringBuilder(text.length());
-    if (text.startsWith(BYTE_ORDER_MARK)) {
-      escaped.append('\\');
-    }
-    for (int i = 0; i < text.length(); i++) {
-      char character = text.charAt(i);
-      int index = ESCAPED_CHARACTERS.indexOf(character);
-      if (index >= 0 || character == '\\' || character == delimiter.charAt(0)) {
-        escaped.append('\\');
+    return equalsBytes(text, length, nullBytes)
+        || equalsBytes(text, length, END_MARKER)
+        || hasBytesAt(text, length, 0, BYTE_ORDER_MARK);
+  }
+
+  private void appendQuotedField(byte[] text, int length) {
+    line.write(quoteBytes);
+    for (int i = 0; i < length; i++) {
+      if (hasBytesAt(text, length, i, quoteBytes) || hasBytesAt(text, length, i, escapeBytes)) {
+        line.write(escapeBytes);
       }
-      escaped.append(index >= 0 ? ESCAPE_LETTERS.charAt(index) : character);
+      line.write(text[i]);
     }
-    return escaped.toString();
+    line.write(quoteBytes);
+  }
+
+  private void appendEscapedField(byte[] text, int length) {
+    if (hasBytesAt(text, length, 0, BYTE_ORDER_MARK)) {
+      line.write('\\');
+    }
+    for (int i = 0; i < length; i++) {
+      int index = ESCAPED_CHARACTERS.indexOf(text[i]);
+      if (index >= 0 || text[i] == '\\' || hasBytesAt(text, length, i, delimiterBytes)) {
+        line.write('\\');
+      }
+      line.write(index >= 0 ? ESCAPE_LETTERS.charAt(index) : text[i]);
+    }
+  }
+
+  private static boolean equalsBytes(byte[] text, int length, byte[] expected) {
+    return Arrays.equals(text, 0, length, expected, 0, expected.length);
+  }
+
+  private static boolean hasBytesAt(byte[] text, int length, int offset, byte[] expected) {
+    int end = offset + expected.length;
+    return end <= length
+        && text[offset] == expected[0]
+        && Arrays.equals(text, offset, end, expected, 0, expected.length);
   }
 }

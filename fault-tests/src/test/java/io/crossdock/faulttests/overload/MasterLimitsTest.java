@@ -2,8 +2,11 @@ package io.crossdock.faulttests.overload;
 
 import static io.crossdock.faulttests.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.faulttests.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +34,7 @@ class MasterLimitsTest {
   private static final String SUCCESS = "00000";
 
   @AutoClose private static TestCluster cluster;
+  @TempDir private Path directory;
 
   @BeforeAll
   static void startCluster() throws Exception {
@@ -109,6 +114,30 @@ class MasterLimitsTest {
     assertThat(executeConcurrently("SELECT length('" + "x".repeat(6_000_000) + "')", 60))
         .contains(SUCCESS)
         .isSubsetOf(SUCCESS, "53200");
+  }
+
+  @Test
+  void cursorsBeyondTheResultMemoryAreRefused() throws SQLException {
+    cluster.executeSql(
+        "CREATE TABLE documents AS SELECT repeat(md5(i::text), 30) AS body FROM generate_series(1, 8000) g(i)");
+    String declaration = "DECLARE c%1$d CURSOR FOR TABLE documents; FETCH c%1$d";
+    try (Connection connection = cluster.openConnection();
+        Statement statement = connection.createStatement()) {
+      assertThatThrownBy(
+              () -> statement.execute("BEGIN;" + joinItems(150, ";", declaration::formatted)))
+          .hasMessageContaining("the open results of this master");
+      statement.execute("ROLLBACK");
+      statement.execute("BEGIN;" + joinItems(30, ";", (declaration + "; CLOSE c%1$d")::formatted));
+    }
+  }
+
+  @Test
+  void columnsOfALargeJsonObjectAreInferredWithoutItsTree() throws Exception {
+    Path file = directory.resolve("routes.json");
+    Files.writeString(
+        file, "{\"legs\": [%s]}".formatted(joinItems(1_800_000, ",", _ -> "{\"a\":1}")));
+    assertThat(executeForSqlState("EXPLAIN SELECT * FROM read_json('%s')".formatted(file)))
+        .isEqualTo(SUCCESS);
   }
 
   @Test

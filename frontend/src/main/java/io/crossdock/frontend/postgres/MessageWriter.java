@@ -3,6 +3,7 @@ package io.crossdock.frontend.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.memory.HeapGuard;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -136,6 +137,7 @@ final class MessageWriter {
   private ByteBuffer ensureRemaining(int length) {
     if (buffer.remaining() < length) {
       int capacity = Math.max(2 * buffer.capacity(), Math.addExact(buffer.position(), length));
+      HeapGuard.checkAllocation(capacity);
       buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
     }
     return buffer;

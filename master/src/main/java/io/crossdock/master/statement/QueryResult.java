@@ -13,6 +13,7 @@ import io.crossdock.master.session.ResultColumn;
 import io.crossdock.master.session.StatementResult;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.storage.IoClass;
+import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
@@ -33,6 +34,7 @@ final class QueryResult implements StatementResult {
   private final RunningJob job;
   private final SegmentClient segments;
   private final Cancellation cancellation;
+  private final ResultMemory memory = new ResultMemory();
   private @Nullable SegmentReader reader;
   private @Nullable SegmentLostException segmentFailure;
   private long readerBatchCount;
@@ -124,6 +126,7 @@ final class QueryResult implements StatementResult {
       }
       return null;
     } catch (RuntimeException e) {
+      closeReader();
       tracked.finish(QueryException.from(e));
       throw e;
     }
@@ -135,6 +138,9 @@ final class QueryResult implements StatementResult {
       while (!current.isFinished()) {
         RowBatch batch = current.pollBatch();
         if (batch != null && ++readerBatchCount > returnedBatchCount) {
+          memory.setUsedBytes(
+              current.estimateBufferBytes()
+                  + batch.columns().stream().mapToLong(ColumnVector::getRetainedBytes).sum());
           returnedBatchCount++;
           return batch;
         }
@@ -179,6 +185,7 @@ final class QueryResult implements StatementResult {
     if (reader != null) {
       reader.close();
       reader = null;
+      memory.setUsedBytes(0);
     }
   }
 

@@ -20,6 +20,11 @@ public final class BlockDecoder {
     return (int) ByteSink.INTS.get(bytes, offset + 1);
   }
 
+  /** Returns the size of the decompression buffers, which a batch does not count. */
+  public long getBufferBytes() {
+    return decompressor.getRetainedBytes();
+  }
+
   /** Returns a batch that is valid until the next call and while {@code bytes} is unchanged. */
   public RowBatch decode(byte[] bytes, int offset) {
     if (bytes[offset] == BlockCompressor.FORMAT_VERSION) {

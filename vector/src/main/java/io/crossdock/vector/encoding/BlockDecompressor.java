@@ -46,6 +46,10 @@ final class BlockDecompressor {
     }
   }
 
+  long getRetainedBytes() {
+    return block.getBytes().length + (long) values.length * Long.BYTES;
+  }
+
   /** Also makes room for that many {@link #values}. */
   private int readValueCount(ByteBuffer input) {
     int count = input.getInt();
