@@ -8,4 +8,4 @@
 
 **Fix.** Listings request `encoding-type=url`. A key with `//` still fails with 58030 on Garage, which rejects the signature of the request. It omits no rows silently.
 
-**Test.** `S3BlobStoreTest.listsKeysThatXmlCannotRepresent`.
+**Test.** `S3BlobStoreTest.listsKeysThatXmlCannotRepresent`, and the expected failure `AddedObjectTest.exportsToAKeyWithAnEmptySegment`.

@@ -18,4 +18,5 @@ A table need not use the identity transform, though. `partitioning = 'tenant_id'
 for a UUID column, which both readers prune correctly, also for Spark's `>`. Two values rarely share a partition, which changes no
 result. The cost is that ranges of UUIDs prune nothing. A table of an earlier release keeps its identity partition until it is created again.
 
-**Test.** `PortableBoundsTest` and `IcebergCatalogTest.pyIcebergFindsTheRowOfAUuidPartition`.
+**Test.** `PortableBoundsTest` and `IcebergCatalogTest.pyIcebergFindsTheRowOfAUuidPartition`. Its
+`pyIcebergFindsTheRowOfAnExistingIdentityPartitionOfUuids` is expected to fail.

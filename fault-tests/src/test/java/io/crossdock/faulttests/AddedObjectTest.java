@@ -9,19 +9,23 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An S3 object that is written again after add_files. */
+/** S3 objects outside the warehouse. */
 @Timeout(600)
 class AddedObjectTest {
   private static final String LOCATION = "s3://crossdock/lake";
 
+  @AutoClose private static TestCluster cluster;
+
   @TempDir Path directory;
 
   /** The columns span many cache pages, so a scan of one does not cache the other. */
-  private void uploadFile(TestCluster cluster, int rowCount) throws Exception {
+  private void uploadFile(int rowCount) throws Exception {
     try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = duckDb.createStatement()) {
       statement.execute(
@@ -31,20 +35,31 @@ class AddedObjectTest {
     DatasetUploader.uploadFiles(directory, LOCATION, cluster.getEnvironment(), Shard.ALL);
   }
 
+  @BeforeAll
+  static void startCluster() throws Exception {
+    Prerequisites.requireGarage();
+    cluster =
+        TestCluster.start("added-object", "--blob-store=garage", "--masters=1", "--workers=1");
+  }
+
+  @Test
+  @ExpectedFailure("Invalid signature")
+  void exportsToAKeyWithAnEmptySegment() throws Exception {
+    cluster.executeSql("COPY (SELECT 7 AS id) TO 's3://crossdock/out//a.csv' (FORMAT csv, HEADER)");
+    assertThat(cluster.queryRows("SELECT * FROM read_csv('s3://crossdock/out')"))
+        .containsExactly("7");
+  }
+
   @Test
   void verifiesTheObjectBeforeEachScan() throws Exception {
-    Prerequisites.requireGarage();
-    try (TestCluster cluster =
-        TestCluster.start("added-object", "--blob-store=garage", "--masters=1", "--workers=1")) {
-      uploadFile(cluster, 200_000);
-      cluster.executeSql(
-          "CREATE TABLE parcels (id bigint, code text)",
-          "CALL system.add_files('parcels', '%s')".formatted(LOCATION));
-      assertThat(cluster.queryRows("SELECT sum(id) FROM parcels")).containsExactly("20000100000");
+    uploadFile(200_000);
+    cluster.executeSql(
+        "CREATE TABLE parcels (id bigint, code text)",
+        "CALL system.add_files('parcels', '%s')".formatted(LOCATION));
+    assertThat(cluster.queryRows("SELECT sum(id) FROM parcels")).containsExactly("20000100000");
 
-      uploadFile(cluster, 300_000);
-      assertThatThrownBy(() -> cluster.queryRows("SELECT sum(length(code)) FROM parcels"))
-          .hasMessageContaining("has changed since it was added");
-    }
+    uploadFile(300_000);
+    assertThatThrownBy(() -> cluster.queryRows("SELECT sum(length(code)) FROM parcels"))
+        .hasMessageContaining("has changed since it was added");
   }
 }

@@ -4,6 +4,7 @@ import static io.crossdock.faulttests.statements.StatementCluster.assertSqlState
 import static io.crossdock.faulttests.statements.StatementCluster.executeSql;
 import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.faulttests.TestCluster;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -335,5 +337,28 @@ class ExistingDataTest {
       dropAndWaitForDeletion(connection, "merged");
     }
     assertThat(listFiles()).isEqualTo(foreignFiles);
+  }
+
+  @Test
+  void parameterizedInsertFailsAtOnceForNullInARequiredElement(@TempDir Path tableDirectory)
+      throws Exception {
+    Schema schema =
+        new Schema(
+            Types.NestedField.optional(
+                1, "stops", Types.ListType.ofRequired(2, Types.IntegerType.get())));
+    EmptyTables.registerTable(
+        CLUSTER.getCluster(),
+        "required_stops",
+        PartitionSpec.builderFor(schema).build(),
+        tableDirectory);
+    try (Connection connection = DriverManager.getConnection(CLUSTER.getCluster().getJdbcUrl());
+        PreparedStatement insert =
+            connection.prepareStatement("INSERT INTO required_stops VALUES (?::int[])")) {
+      connection.setAutoCommit(false);
+      insert.setString(1, "{1,2}");
+      assertThat(insert.executeUpdate()).isOne();
+      insert.setString(1, "{1,NULL}");
+      assertThatThrownBy(insert::executeUpdate).hasMessageContaining("not-null constraint");
+    }
   }
 }

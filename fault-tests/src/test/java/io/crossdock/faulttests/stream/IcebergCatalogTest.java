@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.data.SqlResources;
+import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.Prerequisites;
+import io.crossdock.faulttests.statements.EmptyTables;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -16,6 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -236,5 +241,21 @@ class IcebergCatalogTest {
         "CREATE TABLE hours (id int, value int)",
         "CALL system.add_files('hours', '%s')".formatted(directory));
     assertThat(readWithPyIceberg("public.hours", "true")).containsExactly("0");
+  }
+
+  @Test
+  @ExpectedFailure("Expecting actual:\\s+\\[\\]")
+  void pyIcebergFindsTheRowOfAnExistingIdentityPartitionOfUuids(@TempDir Path directory)
+      throws Exception {
+    String value = "079c3e09-677c-4bbd-a479-3f349cb785e7";
+    Schema schema = new Schema(Types.NestedField.optional(1, "value", Types.UUIDType.get()));
+    EmptyTables.registerTable(
+        fixture.getCluster(),
+        "old_tenants",
+        PartitionSpec.builderFor(schema).identity("value").build(),
+        directory);
+    fixture.executeSql("INSERT INTO old_tenants VALUES ('%s')".formatted(value));
+    assertThat(readWithPyIceberg("public.old_tenants", "value = '%s'".formatted(value)))
+        .containsExactly(value);
   }
 }

@@ -68,7 +68,7 @@ final class InsertBuffer {
       StatementScope scope) {
     if (!hasSameTarget(insert, scope)
         || !getRowTypes(query).equals(getRowTypes(firstQuery))
-        || newRows.stream().anyMatch(this::violatesNotNull)) {
+        || newRows.stream().anyMatch(row -> violatesNotNull(columns, row))) {
       return false;
     }
     RowBuffer statementRows = new RowBuffer(getRowTypes(query));
@@ -142,9 +142,26 @@ final class InsertBuffer {
         "could not serialize access: another transaction %s \"%s\"".formatted(action, name));
   }
 
-  private boolean violatesNotNull(List<ScalarValue> row) {
-    return IntStream.range(0, columns.size())
-        .anyMatch(i -> !columns.get(i).nullable() && row.get(i).equals(ScalarValue.ofNull()));
+  private static boolean violatesNotNull(List<TableColumn> fields, List<ScalarValue> row) {
+    return IntStream.range(0, fields.size())
+        .anyMatch(i -> violatesNotNull(fields.get(i), row.get(i)));
+  }
+
+  private static boolean violatesNotNull(TableColumn field, ScalarValue value) {
+    if (!(value instanceof ScalarValue.ListValue(List<ScalarValue> values))) {
+      return !field.nullable() && value.isNull();
+    }
+    List<TableColumn> children = field.children();
+    return switch (field.type().kind()) {
+      case ARRAY ->
+          values.stream().anyMatch(element -> violatesNotNull(children.getFirst(), element));
+      case MAP ->
+          values.stream()
+              .anyMatch(entry ->
+                  entry instanceof ScalarValue.ListValue(List<ScalarValue> pair)
+                      && violatesNotNull(children, pair));
+      default -> violatesNotNull(children, values);
+    };
   }
 
   private boolean hasSameTarget(ParsedStatement insert, StatementScope scope) {
