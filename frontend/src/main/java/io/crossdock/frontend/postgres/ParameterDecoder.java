@@ -13,6 +13,7 @@ import io.crossdock.vector.ScalarValue.ListValue;
 import io.crossdock.vector.ScalarValue.LongValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.Dates;
 import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
 import java.nio.BufferUnderflowException;
@@ -28,6 +29,9 @@ import java.util.UUID;
  * round a numeric parameter, so its literal has the precision and scale that the value needs.
  */
 final class ParameterDecoder {
+  /** Identifies the type {@code oid}, which is held as BIGINT but sent in 4 bytes. */
+  static final int OID_TYPE_OID = 26;
+
   private static final int MAX_NUMERIC_TEXT_LENGTH = 400;
 
   private ParameterDecoder() {}
@@ -41,6 +45,15 @@ final class ParameterDecoder {
     } catch (BufferUnderflowException | IndexOutOfBoundsException exception) {
       throw createFormatError(type);
     }
+  }
+
+  static Literal decodeBinaryOid(byte[] bytes) {
+    if (bytes.length != Integer.BYTES) {
+      throw new QueryException(
+          SqlState.INVALID_BINARY_REPRESENTATION,
+          "a binary parameter of type oid has %d bytes instead of 4".formatted(bytes.length));
+    }
+    return Literal.ofLong(DataType.BIGINT, Integer.toUnsignedLong(ByteBuffer.wrap(bytes).getInt()));
   }
 
   private static String decodeString(byte[] bytes) {
@@ -120,9 +133,13 @@ final class ParameterDecoder {
       case BIGINT -> new LongValue(input.getLong());
       case REAL -> new DoubleValue(input.getFloat());
       case DOUBLE -> new DoubleValue(input.getDouble());
-      case DATE -> new LongValue(shiftEpoch(input.getInt(), PostgresEpoch.DAYS, Integer.MAX_VALUE));
+      case DATE ->
+          new LongValue(
+              Dates.checkDate(shiftEpoch(input.getInt(), PostgresEpoch.DAYS, Integer.MAX_VALUE)));
       case TIMESTAMP, TIMESTAMPTZ ->
-          new LongValue(shiftEpoch(input.getLong(), PostgresEpoch.MICROS, Long.MAX_VALUE));
+          new LongValue(
+              Dates.checkTimestamp(
+                  shiftEpoch(input.getLong(), PostgresEpoch.MICROS, Long.MAX_VALUE)));
       case TIME -> {
         long micros = input.getLong();
         if (micros < 0 || micros > Intervals.MICROS_PER_DAY) {

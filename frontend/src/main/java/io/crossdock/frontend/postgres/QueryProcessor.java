@@ -191,7 +191,7 @@ final class QueryProcessor {
       throw new QueryException(SqlState.DUPLICATE_CURSOR, "portal \"" + name + "\" already exists");
     }
     checkLimit(portals.size(), MAX_PORTAL_COUNT, "portals");
-    List<Literal> parameters = readParameters(message, statement.getParameterTypes());
+    List<Literal> parameters = readParameters(message, statement);
     portals.put(
         name,
         new Portal(
@@ -199,7 +199,8 @@ final class QueryProcessor {
     writer.writeEmptyMessage('2');
   }
 
-  private List<Literal> readParameters(Message message, List<DataType> types) {
+  private List<Literal> readParameters(Message message, ClientStatement statement) {
+    List<DataType> types = statement.getParameterTypes();
     FormatCodes formats = FormatCodes.readFrom(message);
     int valueCount = message.readUnsignedShort();
     if (valueCount != types.size()) {
@@ -212,14 +213,17 @@ final class QueryProcessor {
     List<Literal> parameters = new ArrayList<>();
     for (DataType type : types) {
       int length = message.readInt();
-      parameters.add(
-          length == -1
-              ? new Literal(type, ScalarValue.ofNull())
-              : ParameterDecoder.decodeParameter(
-                  type,
-                  message.readBytes(length),
-                  formats.isBinary(parameters.size()),
-                  session.getTimeZone()));
+      boolean isBinary = formats.isBinary(parameters.size());
+      if (length == -1) {
+        parameters.add(new Literal(type, ScalarValue.ofNull()));
+      } else if (isBinary
+          && statement.getParameterOid(parameters.size()) == ParameterDecoder.OID_TYPE_OID) {
+        parameters.add(ParameterDecoder.decodeBinaryOid(message.readBytes(length)));
+      } else {
+        parameters.add(
+            ParameterDecoder.decodeParameter(
+                type, message.readBytes(length), isBinary, session.getTimeZone()));
+      }
     }
     return parameters;
   }

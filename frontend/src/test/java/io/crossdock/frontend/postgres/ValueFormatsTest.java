@@ -58,6 +58,23 @@ class ValueFormatsTest {
   }
 
   @Test
+  void readsBinaryOidAsUnsignedInteger() {
+    assertThat(ParameterDecoder.decodeBinaryOid(new byte[] {-1, -1, -1, -1}))
+        .isEqualTo(Literal.ofLong(DataType.BIGINT, 4_294_967_295L));
+    assertSqlState(
+        () -> ParameterDecoder.decodeBinaryOid(new byte[8]),
+        SqlState.INVALID_BINARY_REPRESENTATION);
+  }
+
+  @Test
+  void refusesBinaryDatesOutOfRange() {
+    assertSqlState(() -> decodeBinary(DataType.DATE, "90000000"), SqlState.DATETIME_FIELD_OVERFLOW);
+    assertSqlState(
+        () -> decodeBinary(DataType.TIMESTAMP, "9000000000000000"),
+        SqlState.DATETIME_FIELD_OVERFLOW);
+  }
+
+  @Test
   void refusesMalformedBinaryParameters() {
     assertSqlState(
         () -> decodeBinary(DataType.INTEGER, "000001"), SqlState.INVALID_BINARY_REPRESENTATION);
