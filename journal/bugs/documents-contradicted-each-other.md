@@ -20,7 +20,7 @@
 | File deletion | It also waits for `REPEATABLE READ` transactions and reader leases |
 | Time travel | It covers 3 days, within 100 snapshots |
 | `NUMERIC` | It has 38 integer digits, or 18 in a table column without a precision |
-| `now()` | It is the transaction's start time. So is `statement_timestamp()`, which is [an open bug](statement-timestamp-does-not-advance.md) |
+| `now()` | It is the transaction's start time. So was `statement_timestamp()`, which was [a bug](statement-timestamp-does-not-advance.md) |
 | `copy-on-write` | It writes no deletion vectors, but the format version is still 3 |
 | Cluster size | One master works, and the workers of the only failure domain replicate to each other |
 | Resources of streams | The disks limit the updated state, and `parallelism` does not. CPU priority has bounded exceptions |

@@ -6,6 +6,9 @@
 
 **Cause.** Each subquery was attached by an inner join, which the next one's domain had to copy, so each doubled the plan.
 
-**Fix.** A subquery of one row is attached by a left join, which a domain skips. Nested subqueries, and those in successive conditions of `WHERE`, still copy the plan before them.
+**Fix.** A subquery of one row is attached by a left join, which a domain skips. Above 40 plan nodes, the domain of a later condition of `WHERE` reads the source of an earlier domain, and so includes
+outer rows that the conditions between them drop.
 
-**Test.** The last record of `subquery_guards.slt`. `SqlFileTest.plansManyCorrelatedConditions` is an expected failure.
+**Still open.** Such rows could make a partial function fail. Subqueries that have one, and nested subqueries, still copy the plan before them.
+
+**Test.** The last record of `subquery_guards.slt`. `SqlFileTest.plansManyCorrelatedConditions`; `plansManyCorrelatedConditionsThatCanFail` is an expected failure.

@@ -1,13 +1,12 @@
-# statement_timestamp() does not advance within a transaction
+# statement_timestamp() did not advance within a transaction
 
 **Who found it.** A model-run comparison of the manual with the source code at 9342cb8.
 
-**How it showed.** By reading; it was not reproduced. Every statement of a transaction gets the transaction's start time from
-`statement_timestamp()`. PostgreSQL returns the start time of the statement.
+**How it showed.** Every statement of a transaction got the transaction's start time. The manual called that "the start time of the job".
 
-**Cause.** `DateTimeFunctions` defines the function as an alias of `now()`, and `EvaluationContext` has no time of the statement.
-The generated description of both, "The start time of the job", is accurate only for a durable job or a single statement.
+**Cause.** The function was an alias of `now()`.
 
-**Fix.** Open, and no fix was tried. `clock_timestamp()` advances.
+**Fix.** The planner replaces the call by the time of the statement's scope, and the plan is not reused. A field in `EvaluationContext`
+would have changed the format of stored plans. Outside a transaction block the time equals `now()`.
 
-**Test.** None.
+**Test.** `statement_time.slt`.

@@ -8,6 +8,9 @@
 
 **Fix.** A subquery with a partial function, such as a division or a cast of text, is joined to a domain of only the outer rows that reach it. That reads the outer input twice. A common conjunct that can fail stays behind its guards, unless it is a join key.
 
-**Still open.** The optimizer moves a condition on the subquery's table alone into its scan, and an uncorrelated subquery runs even if no row reaches it. The domain is not used against numeric overflow, in streams, or above an outer plan of 200 nodes, where the copies could exceed the plan's size limit.
+In a scalar or lateral subquery, a barrier keeps a partial function above the correlation that precedes it. PostgreSQL does not do so for `EXISTS`, where it failed the same query.
+The scans of a guarded uncorrelated subquery are joined to a domain that has one row if any outer row reaches the subquery.
 
-**Test.** `subquery_guards.slt`. The expected failures of `SqlFileTest` show open forms.
+**Still open.** A possible join key, such as `v::int = outer_v`, and a volatile uncorrelated subquery are computed for all rows. The domain is not used against numeric overflow, in streams, or above an outer plan of 200 nodes, where the copies could exceed the plan's size limit.
+
+**Test.** `subquery_guards.slt`. `SqlFileTest` has two further forms, and the expected failure `correlationGuardsLaterJoinKey`.

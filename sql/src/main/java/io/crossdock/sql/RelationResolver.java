@@ -4,6 +4,7 @@ import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +17,18 @@ public interface RelationResolver {
 
   /** Returns whether the statement is a materialized view or sink, whose plan outlives it. */
   default boolean isStreaming() {
+    return false;
+  }
+
+  /**
+   * Returns the result of {@code statement_timestamp()}, or nothing if it is that of {@code now()}.
+   */
+  default Optional<Instant> findStatementTime() {
+    return Optional.empty();
+  }
+
+  /** Returns whether names resolve with the privileges of a role that the reader cannot act as. */
+  default boolean hasOtherPrivileges() {
     return false;
   }
 

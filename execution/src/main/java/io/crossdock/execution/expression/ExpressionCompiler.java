@@ -18,6 +18,7 @@ import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.TypeKind;
@@ -33,6 +34,9 @@ import java.util.Set;
  * result reads only the columns that its expression uses, and accepts batches of any row count.
  */
 public final class ExpressionCompiler {
+  /** The function that returns its argument, and replaces the message of its data errors. */
+  public static final String REDACT_ERRORS = "redact_errors";
+
   private final Map<Integer, Integer> indexesByColumnId;
   private final EvaluationContext context;
   // False below an expression that is already evaluated per dictionary entry.
@@ -78,6 +82,8 @@ public final class ExpressionCompiler {
                 type.equals(DataType.UNKNOWN) && !value.isNull() ? DataType.TEXT : type, value, 0);
         yield (_, _, count) -> constant.resize(count);
       }
+      case Expression.Call call when call.name().equals(REDACT_ERRORS) ->
+          redactErrors(createEvaluator(call.arguments().getFirst()));
       case Expression.Call call ->
           createKernelEvaluator(call, FunctionRegistry.bindKernel(call, context));
       case Expression.Cast(Expression operand, DataType type) when operand.type().equals(type) ->
@@ -133,6 +139,21 @@ public final class ExpressionCompiler {
               createEvaluator(conditional.defaultResult()),
               conditional.type());
       case Expression.Coalesce coalesce -> createCoalesceEvaluator(coalesce);
+    };
+  }
+
+  private static Evaluator redactErrors(Evaluator evaluator) {
+    return (batch, rows, count) -> {
+      try {
+        return evaluator.evaluate(batch, rows, count);
+      } catch (QueryException e) {
+        // Errors of resources and cancellation, whose codes begin with 5, quote no value.
+        throw e.getSqlState().getCode().startsWith("5")
+            ? e
+            : new QueryException(
+                e.getSqlState(),
+                "an expression of a view failed; the view's owner gets the full message");
+      }
     };
   }
 

@@ -45,6 +45,12 @@ final class GeneralFunctions {
             _ -> GeneralFunctions::checkSingleRow,
             ACCEPTS_NULL);
     table
+        .define("redact_errors", "Internal: the argument, whose errors quote no value.")
+        .add(
+            "anyelement -> anyelement",
+            _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount),
+            INFALLIBLE);
+    table
         .define(
             "check_row_count",
             "Internal: the row count of the clause `'LIMIT'` or `'OFFSET'`, or error 2201W or 2201X if it is negative.")

@@ -2,11 +2,13 @@ package io.crossdock.faulttests.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.crossdock.faulttests.TestCluster;
 import io.crossdock.faulttests.sql.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FunctionDifferentialTest {
   private static final Path CASES = Path.of("src", "test", "resources", "differential");
   private static final int SAMPLE_COUNT = 10;
+  private static final String ACCEPTED = "accepted";
   private static PostgresServer postgres;
   private static TestCluster cluster;
   private static DatabasePair pair;
@@ -74,6 +78,39 @@ class FunctionDifferentialTest {
       }
     }
     assertThat(String.join("\n", differences)).isEmpty();
+  }
+
+  /**
+   * The first line of the file creates the tables. After a statement, {@code ==>} precedes
+   * Crossdock's outcome if that is not PostgreSQL's SQLSTATE.
+   */
+  @Test
+  void rejectsWhatPostgresRejects() throws IOException, SQLException {
+    List<String> lines = Files.readAllLines(CASES.resolve("rejected.txt"));
+    pair.executeSql(lines.getFirst());
+    List<String> differences = new ArrayList<>();
+    for (String line : lines.subList(1, lines.size())) {
+      for (String testCase :
+          Splitter.on(" ;; ").omitEmptyStrings().split(line.startsWith("--") ? "" : line)) {
+        List<String> parts = Splitter.on(" ==> ").splitToList(testCase);
+        String postgresState = runAndRollBack(pair.postgres(), parts.getFirst());
+        String state = runAndRollBack(pair.crossdock(), parts.getFirst());
+        if (postgresState.equals(ACCEPTED)
+            || !state.equals(parts.size() == 1 ? postgresState : parts.getLast())) {
+          differences.add(
+              "%s: PostgreSQL %s, Crossdock %s".formatted(testCase, postgresState, state));
+        }
+      }
+    }
+    assertThat(String.join("\n", differences)).isEmpty();
+  }
+
+  /** Returns the SQLSTATE of the statement's error, or {@link #ACCEPTED}. */
+  private static String runAndRollBack(Connection connection, String sql) throws SQLException {
+    DatabasePair.executeSql(connection, "BEGIN");
+    Outcome outcome = Outcome.runQuery(connection, sql);
+    DatabasePair.executeSql(connection, "ROLLBACK");
+    return outcome.isError() ? outcome.sqlState() : ACCEPTED;
   }
 
   private static String compareExpression(String expression, boolean isApproximate) {

@@ -20,8 +20,10 @@ import org.postgresql.jdbc.PgResultSet;
  */
 record Outcome(List<String> typeNames, List<List<String>> rows, String sqlState, String message) {
   private static final Set<String> INEXACT_TYPES = Set.of("FLOAT4", "FLOAT8");
+
+  /** Crossdock describes all character types as text. */
   private static final Map<Integer, Integer> TYPE_ALIASES =
-      Map.of(Oid.JSONB, Oid.JSON, Oid.VARCHAR, Oid.TEXT);
+      Map.of(Oid.BPCHAR, Oid.TEXT, Oid.VARCHAR, Oid.TEXT);
 
   static Outcome runQuery(Connection connection, String sql) {
     try (Statement statement = connection.createStatement()) {

@@ -52,6 +52,9 @@ class RandomQueryDifferentialTest {
   private static final List<Integer> MEMORY_LIMITS_KB = List.of(0, 1, 0, 16);
   private static final int MAX_RESULT_ROWS = 50_000;
 
+  /** PostgreSQL lacks some valid FULL JOIN conditions, and times out on a few queries. */
+  private static final List<String> POSTGRES_LIMIT_STATES = List.of("0A000", "57014");
+
   /**
    * In a frame without the current row, EXCLUDE TIES equals EXCLUDE GROUP. With the first,
    * PostgreSQL 15 can return NULL for last_value of a frame that is not empty.
@@ -64,6 +67,7 @@ class RandomQueryDifferentialTest {
   private final AtomicLong nextScriptSeed = new AtomicLong(FIRST_SEED);
   private final ScriptComparison scripts = new ScriptComparison();
   private final AtomicInteger comparedCount = new AtomicInteger();
+  private final AtomicInteger rejectedCount = new AtomicInteger();
   private final Multiset<Pattern> rewriteCounts = ConcurrentHashMultiset.create();
   private final Queue<String> differences = new ConcurrentLinkedQueue<>();
 
@@ -102,8 +106,8 @@ class RandomQueryDifferentialTest {
                   """));
     }
     System.out.printf(
-        "Compared %d of %d random queries; %d differ; rewrites: %s%n",
-        comparedCount.get(), QUERY_COUNT, differences.size(), rewriteCounts);
+        "Compared %d results and %d errors of %d random queries; %d differ; rewrites: %s%n",
+        comparedCount.get(), rejectedCount.get(), QUERY_COUNT, differences.size(), rewriteCounts);
     System.out.println(scripts.formatCounts());
     assertThat(
             differences.stream()
@@ -168,9 +172,8 @@ class RandomQueryDifferentialTest {
       Outcome expected =
           Outcome.runQuery(
               pair.postgres(), TIES_OUTSIDE_FRAME.matcher(sql).replaceAll("$1 EXCLUDE GROUP"));
-      // PostgreSQL refuses some FULL JOIN conditions, and times out on a few queries.
-      if (!expected.isError()) {
-        comparedCount.incrementAndGet();
+      if (!expected.isError() || !POSTGRES_LIMIT_STATES.contains(expected.sqlState())) {
+        (expected.isError() ? rejectedCount : comparedCount).incrementAndGet();
         // Small tables get the partitioned plans and the task counts of larger ones.
         int sizeFactor =
             (targetsRewrites ? REWRITE_SIZE_FACTORS : SIZE_FACTORS)

@@ -53,13 +53,10 @@ final class ScriptComparison {
   private Optional<String> compareStatements(DatabasePair pair, ScriptGrammar grammar, long seed) {
     Multiset<Result> results = resultsByGrammar.get(grammar);
     List<String> statements = grammar.createScript(seed);
+    boolean hasRejectedStatement = false;
     for (int i = 0; i < statements.size(); i++) {
       Outcome expected = Outcome.runQuery(pair.postgres(), statements.get(i));
-      if (expected.isError()) {
-        results.add(Result.POSTGRES_ERROR);
-        System.out.printf("PostgreSQL fails script %d: %s%n", seed, expected.message());
-        return Optional.empty();
-      }
+
       Outcome actual = Outcome.runQuery(pair.crossdock(), statements.get(i));
       String difference = expected.findDifference(actual, true);
       if (difference != null) {
@@ -71,8 +68,9 @@ final class ScriptComparison {
                     difference,
                     String.join(";\n  ", statements.subList(0, i + 1))));
       }
+      hasRejectedStatement |= expected.isError();
     }
-    results.add(Result.EQUAL);
+    results.add(hasRejectedStatement ? Result.POSTGRES_ERROR : Result.EQUAL);
     return Optional.empty();
   }
 

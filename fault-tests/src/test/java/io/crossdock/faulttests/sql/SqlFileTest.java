@@ -53,25 +53,51 @@ class SqlFileTest {
   }
 
   @Test
-  @ExpectedFailure("22P02")
   void correlationGuardsLaterConditionOfSubquery() throws SQLException {
     assertReturnsOne(
         "SELECT (SELECT count(*) FROM attributes WHERE k = o AND v::int > 0) FROM generate_series(1, 1) o");
   }
 
   @Test
-  @ExpectedFailure("22P02")
   void skipsUncorrelatedSubqueryThatNoRowReaches() throws SQLException {
     assertReturnsOne(
         "SELECT min(CASE WHEN k < 0 THEN (SELECT max(v::int) FROM attributes) ELSE 1 END) FROM attributes");
   }
 
   @Test
-  @ExpectedFailure("54001")
   void plansManyCorrelatedConditions() throws SQLException {
     assertReturnsOne(
         "SELECT k FROM attributes a WHERE k = 1"
             + " AND (SELECT count(*) FROM attributes b WHERE b.k > a.k) > 0".repeat(16));
+  }
+
+  @Test
+  @ExpectedFailure("unpadded")
+  void padsCharValuesInArrays() throws SQLException {
+    assertReturnsOne(
+        "SELECT CASE WHEN array_agg(v::char(3))::text LIKE '%10 %' THEN '1' ELSE 'unpadded' END FROM attributes");
+  }
+
+  @Test
+  @ExpectedFailure("1\\.00")
+  void sumOfConditionalExpressionHasScaleOfItsTerms() throws SQLException {
+    assertReturnsOne(
+        "SELECT sum(CASE WHEN k > 1 THEN 2.50 ELSE 1 END) FROM attributes WHERE k = 1");
+  }
+
+  @Test
+  @ExpectedFailure("22P02")
+  void correlationGuardsLaterJoinKey() throws SQLException {
+    assertReturnsOne(
+        "SELECT (SELECT count(*) FROM attributes WHERE k = o AND v::int = o * 10) FROM generate_series(1, 1) o");
+  }
+
+  @Test
+  @ExpectedFailure("54001")
+  void plansManyCorrelatedConditionsThatCanFail() throws SQLException {
+    assertReturnsOne(
+        "SELECT k FROM attributes a WHERE k = 1"
+            + " AND (SELECT count(1 / b.k) FROM attributes b WHERE b.k > a.k) > 0".repeat(16));
   }
 
   private static void assertReturnsOne(String query) throws SQLException {

@@ -115,7 +115,7 @@ class SqlLogicCorpusTest {
     // Nine files of the corpus have no query that counts.
     assertThat(countedQueryCount > 0 || FILES.equals("all")).isTrue();
     assertThat(wrongAnswers).isEmpty();
-    assertThat(errors).hasSizeLessThanOrEqualTo(countedQueryCount / 100);
+    assertThat(errors).isEmpty();
   }
 
   /**

@@ -6,7 +6,6 @@ import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -182,7 +181,6 @@ CREATE TABLE allowed AS SELECT generate_series(-5000, 6) AS id
   }
 
   @Test
-  @ExpectedFailure("invalid input syntax for type integer: \"hidden\"")
   void conditionOfViewSkipsRowsThatPrecedingSubqueryHides() throws SQLException {
     try (Connection admin = CLUSTER.connectAdmin();
         Connection user = createUser(admin, "account_reader")) {
@@ -196,6 +194,32 @@ CREATE VIEW open_accounts AS SELECT id FROM accounts a
 GRANT SELECT ON open_accounts TO account_reader
 """);
       assertThat(queryRows(user, "TABLE open_accounts")).containsExactly("2");
+    }
+  }
+
+  @Test
+  void errorOfViewExpressionQuotesNoValueToReader() throws SQLException {
+    try (Connection admin = CLUSTER.connectAdmin();
+        Connection user = createUser(admin, "redaction_reader")) {
+      executeSql(
+          admin,
+          "CREATE TABLE raw_codes (id, code) AS VALUES (1, 'hidden'), (2, '7'); CREATE TABLE visible_ids AS SELECT 2 AS id");
+      for (String query :
+          List.of(
+              "SELECT id FROM raw_codes WHERE code::int > 0 AND length(code) = 1",
+              "SELECT v.id FROM raw_codes c JOIN visible_ids v ON c.code::int = v.id",
+              "SELECT id FROM raw_codes GROUP BY id HAVING sum(code::int) > 0")) {
+        executeSql(
+            admin,
+            "CREATE OR REPLACE VIEW valid_codes AS "
+                + query
+                + "; GRANT SELECT ON valid_codes TO redaction_reader");
+        assertThatThrownBy(() -> queryRows(admin, "TABLE valid_codes"))
+            .hasMessageContaining("hidden");
+        assertThatThrownBy(() -> queryRows(user, "TABLE valid_codes"))
+            .hasMessageContaining("an expression of a view failed")
+            .hasMessageNotContaining("hidden");
+      }
     }
   }
 

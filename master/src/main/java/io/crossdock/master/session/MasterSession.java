@@ -474,7 +474,8 @@ final class MasterSession implements Session {
             changes.getStartTime(),
             changes.getStartTime(),
             notices::add);
-    return temporaryTables.extendScope(scope, statement);
+    return temporaryTables.extendScope(
+        changes.isExplicit() ? scope.withStatementTime(Instant.now()) : scope, statement);
   }
 
   private void setVariable(Statement.SetVariable set) {

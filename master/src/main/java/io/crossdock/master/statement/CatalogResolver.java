@@ -28,6 +28,7 @@ import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -212,6 +213,18 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
   @Override
   public boolean isStreaming() {
     return readListener != null;
+  }
+
+  @Override
+  public Optional<Instant> findStatementTime() {
+    hasUnversionedInput = true;
+    return isStreaming() ? Optional.empty() : Optional.of(scope.statementTime());
+  }
+
+  @Override
+  public boolean hasOtherPrivileges() {
+    return !isStreaming()
+        && !new AccessControl(scope.transaction(), sessionUserName).canActAs(scope.userName());
   }
 
   /** A stream would keep the rows that the input has when it is planned. */

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one statement sees: its user, settings and times, and one view of the metadata.
  *
+ * @param statementTime the result of {@code statement_timestamp()}
  * @param scheduledTime the result of {@code scheduled_time()}
  * @param planEvaluator null if the planner must refuse a construct that needs a query's rows
  * @param temporaryAccess null without temporary tables, and within a view
@@ -39,6 +40,7 @@ public record StatementScope(
     String userName,
     SessionSettings settings,
     Instant startTime,
+    Instant statementTime,
     Instant scheduledTime,
     Consumer<String> noticeSink,
     @Nullable PlanEvaluator planEvaluator,
@@ -63,11 +65,27 @@ public record StatementScope(
         userName,
         settings,
         startTime,
+        startTime,
         scheduledTime,
         noticeSink,
         null,
         null,
         new FileListings(services.context().tableStore()));
+  }
+
+  public StatementScope withStatementTime(Instant time) {
+    return new StatementScope(
+        services,
+        transaction,
+        userName,
+        settings,
+        startTime,
+        time,
+        scheduledTime,
+        noticeSink,
+        planEvaluator,
+        temporaryAccess,
+        fileListings);
   }
 
   StatementScope withPlanEvaluator(PlanEvaluator evaluator) {
@@ -77,6 +95,7 @@ public record StatementScope(
         userName,
         settings,
         startTime,
+        statementTime,
         scheduledTime,
         noticeSink,
         evaluator,
@@ -91,6 +110,7 @@ public record StatementScope(
         userName,
         settings,
         startTime,
+        statementTime,
         scheduledTime,
         noticeSink,
         planEvaluator,
@@ -103,6 +123,7 @@ public record StatementScope(
     return view == transaction
         ? this
         : new StatementScope(services, view, userName, settings, startTime, scheduledTime, _ -> {})
+            .withStatementTime(statementTime)
             .withTemporaryAccess(temporaryAccess);
   }
 
@@ -113,6 +134,7 @@ public record StatementScope(
         userName,
         settings.withValue(name, value),
         startTime,
+        statementTime,
         scheduledTime,
         noticeSink,
         null,
@@ -128,6 +150,7 @@ public record StatementScope(
         view.ownerName(),
         settings.withValue("search_path", requireNonNull(view.searchPath())),
         startTime,
+        statementTime,
         scheduledTime,
         noticeSink,
         planEvaluator,

@@ -1,17 +1,19 @@
 package io.crossdock.sql.conversion;
 
 import io.crossdock.execution.function.FunctionRegistry;
-import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
+import io.crossdock.plan.table.TypeModifier;
+import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Restores the trailing spaces of CHAR(n) values, which are not stored, for pattern matching. */
+/**
+ * Restores the trailing spaces of CHAR(n) values, which are not stored, for output and patterns.
+ */
 final class CharPadding {
   private static final Set<String> LIKE_OPERATORS = Set.of("like", "ilike");
   private static final Set<String> REGEX_OPERATORS = Set.of("similar_to", "~", "~*", "!~", "!~*");
@@ -19,30 +21,36 @@ final class CharPadding {
   /** The end of a LIKE pattern for which trailing spaces make no difference. */
   private static final Pattern OPEN_END = Pattern.compile("[^ _%\\\\]%+\\z");
 
-  /** A type has no length, and literals of different lengths can be equal. */
-  private final IdentityHashMap<Expression, Integer> lengths = new IdentityHashMap<>();
+  private final DeclaredModifiers modifiers;
 
-  void recordLength(Expression value, int length) {
-    if (value.type().isChar()) {
-      lengths.put(value, length);
-    }
+  CharPadding(DeclaredModifiers modifiers) {
+    this.modifiers = modifiers;
   }
 
-  void copyLength(Expression value, Column column) {
-    Integer length = lengths.get(value);
+  /** Pads {@code value} as far as its length is known. The result must not be compared. */
+  Expression padValue(Expression value) {
+    if (!value.type().isChar()) {
+      return value;
+    }
+    TypeModifier length = modifiers.findModifier(value);
     if (length != null) {
-      lengths.put(column, length);
+      return length.typeName().equals(TypeName.SINGLE_BYTE_CHAR)
+          ? value
+          : new Expression.Call(
+              FunctionRegistry.getPlannedName("rpad"),
+              List.of(value, Expression.Literal.ofLong(DataType.BIGINT, length.value())),
+              value.type());
     }
+    return value instanceof Expression.Case || value instanceof Expression.Coalesce
+        ? value.mapChildren(this::padValue)
+        : value;
   }
 
-  void copyLengths(List<Column> originals, List<Column> copies) {
-    for (int i = 0; i < originals.size(); i++) {
-      copyLength(originals.get(i), copies.get(i));
-    }
-  }
-
-  /** Returns the arguments of a call, with the first padded if {@code name} matches a pattern. */
+  /** Returns the arguments of a call, padded if {@code name} prints them or matches a pattern. */
   List<Expression> padArguments(String name, List<Expression> arguments) {
+    if (Coercions.TEXT_OUTPUT_FUNCTIONS.contains(name)) {
+      return arguments.stream().map(this::padValue).toList();
+    }
     boolean isLike = LIKE_OPERATORS.contains(name);
     if (!(isLike || REGEX_OPERATORS.contains(name))
         || arguments.size() < 2
@@ -53,17 +61,12 @@ final class CharPadding {
             && (pattern.value().isNull() || OPEN_END.matcher(pattern.value().toString()).find()))) {
       return arguments;
     }
-    Integer length = lengths.get(arguments.getFirst());
-    if (length == null) {
+    if (modifiers.findModifier(arguments.getFirst()) == null) {
       throw QueryException.createUnsupported(
           "pattern matching on a CHAR value without a declared length; cast it to char(n) or text");
     }
     List<Expression> padded = new ArrayList<>(arguments);
-    padded.set(
-        0,
-        FunctionRegistry.createCall(
-            "rpad",
-            List.of(arguments.getFirst(), Expression.Literal.ofLong(DataType.BIGINT, length))));
+    padded.set(0, padValue(arguments.getFirst()));
     return padded;
   }
 }

@@ -42,6 +42,20 @@ import org.jspecify.annotations.Nullable;
 final class Coercions {
   static final Set<String> EXTREME_FUNCTIONS = Set.of("greatest", "least");
 
+  /** The functions whose result shows the trailing zeros and spaces of their arguments. */
+  static final Set<String> TEXT_OUTPUT_FUNCTIONS =
+      Set.of(
+          "concat",
+          "concat_ws",
+          "format",
+          "octet_length",
+          "to_json",
+          "to_jsonb",
+          "json_build_array",
+          "jsonb_build_array",
+          "json_build_object",
+          "jsonb_build_object");
+
   /** PostgreSQL rounds a tie away from 2000-01-01. */
   private static final long ROUNDING_ORIGIN_DAYS = 10_957;
 
@@ -53,7 +67,8 @@ final class Coercions {
   private final EvaluationContext context;
   private final List<Literal> parameters;
   final ParameterTypes parameterTypes;
-  final CharPadding charPadding = new CharPadding();
+  final DeclaredModifiers modifiers = new DeclaredModifiers();
+  final CharPadding charPadding = new CharPadding(modifiers);
 
   Coercions(EvaluationContext context, List<Literal> parameters) {
 
@@ -215,10 +230,12 @@ final class Coercions {
     }
     arguments = charPadding.padArguments(name, arguments);
     ResolvedFunction function = FunctionRegistry.resolveFunction(name, arguments);
-    return new Expression.Call(
-        FunctionRegistry.getPlannedName(name),
-        convertTypes(arguments, function.argumentTypes()),
-        function.resultType());
+    arguments = convertTypes(arguments, function.argumentTypes());
+    return modifiers.recordCall(
+        name,
+        arguments,
+        new Expression.Call(
+            FunctionRegistry.getPlannedName(name), arguments, function.resultType()));
   }
 
   List<Expression> convertTypes(List<Expression> expressions, List<DataType> types) {
@@ -228,16 +245,16 @@ final class Coercions {
   }
 
   Expression castExplicitly(Expression operand, TypeName typeName) {
+    return modifiers.recordCast(applyCast(operand, typeName), typeName);
+  }
+
+  private Expression applyCast(Expression operand, TypeName typeName) {
     DataType type = typeName.type();
     if (type.kind() == TypeKind.TEXT) {
       if (typeName.name().equals(TypeName.SINGLE_BYTE_CHAR) && operand.type().isNumber()) {
         throw QueryException.createUnsupported("a cast of a number to type \"char\"");
       }
-      Expression text = castToText(operand, typeName);
-      if (typeName.hasModifier()) {
-        charPadding.recordLength(text, typeName.modifier());
-      }
-      return text;
+      return castToText(operand, typeName);
     } else if (!typeName.hasModifier()) {
       return type.kind() == TypeKind.NUMERIC
           ? castToAnyNumeric(operand, type)

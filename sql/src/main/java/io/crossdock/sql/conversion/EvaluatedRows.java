@@ -3,6 +3,7 @@ package io.crossdock.sql.conversion;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.sql.decorrelation.ElementOrder;
 import io.crossdock.sql.decorrelation.OuterColumns;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -11,6 +12,7 @@ import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Rows that are computed during planning and become constants of the plan. Their size is limited.
@@ -22,6 +24,7 @@ final class EvaluatedRows {
   private final List<DataType> types;
   private final String feature;
   private final List<List<ScalarValue>> rows = new ArrayList<>();
+  private final List<Integer> iterationEnds = new ArrayList<>();
   private long valueCount;
   private long textBytes;
 
@@ -74,6 +77,25 @@ final class EvaluatedRows {
   ConvertedPlan createPlan(QueryContext context) {
     List<Column> columns = types.stream().map(type -> context.createColumn("value", type)).toList();
     return new ConvertedPlan(new PlanNode.Values(columns, List.copyOf(rows)), columns);
+  }
+
+  void finishIteration() {
+    iterationEnds.add(rows.size());
+  }
+
+  /** Like {@link #createPlan}, with a further column for the iteration that added each row. */
+  ConvertedPlan createIterationPlan(QueryContext context) {
+    List<Column> fields = createPlan(context).fields();
+    List<Column> columns = new ArrayList<>(fields);
+    columns.add(context.createColumn(ElementOrder.ITERATION_COLUMN_NAME, DataType.INTEGER));
+    List<List<ScalarValue>> numberedRows = new ArrayList<>(rows.size());
+    for (int i = 0; i < iterationEnds.size(); i++) {
+      ScalarValue iteration = new ScalarValue.LongValue(i);
+      for (List<ScalarValue> row : rows.subList(numberedRows.size(), iterationEnds.get(i))) {
+        numberedRows.add(Stream.concat(row.stream(), Stream.of(iteration)).toList());
+      }
+    }
+    return new ConvertedPlan(new PlanNode.Values(columns, numberedRows), fields);
   }
 
   private void countValue(ScalarValue value) {

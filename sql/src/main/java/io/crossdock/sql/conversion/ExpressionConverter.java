@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * plan, and its value is a column of that plan.
  */
 final class ExpressionConverter {
+  /** The aggregates whose argument has one scale, because they are much faster with it. */
+  private static final Set<String> SUMMING_AGGREGATES = Set.of("sum", "avg", "count");
+
   private final QueryContext context;
   private final Coercions coercions;
   private final PlanBuilder builder;
@@ -84,6 +88,18 @@ final class ExpressionConverter {
   /** Returns a converter for operands that are evaluated before set-returning functions. */
   ExpressionConverter withoutMultiplier() {
     return new ExpressionConverter(context, builder, fields, null);
+  }
+
+  /** Returns a converter for the arguments of an aggregate or window function. */
+  ExpressionConverter createArgumentConverter(String functionName) {
+    return context.preservesScales && !SUMMING_AGGREGATES.contains(functionName)
+        ? withPreservedScales()
+        : this;
+  }
+
+  /** Returns a converter for operands whose trailing zeros show in the result. */
+  private ExpressionConverter withPreservedScales() {
+    return new ExpressionConverter(context, builder, fields, multiplier, true, guard);
   }
 
   /** Returns a converter for the operands of CASE and COALESCE. */
@@ -170,7 +186,11 @@ final class ExpressionConverter {
           predicates.applyOperator(
               name, convertTuple(operands.getFirst()), convertRightOperand(operands));
       case Construct.Operator(String name) ->
-          predicates.applyOperator(name, convertExpressions(operands));
+          predicates.applyOperator(
+              name,
+              name.equals("||")
+                  ? convertConcatenationOperands(operands)
+                  : convertExpressions(operands));
       case Construct.Function(String name) -> convertFunction(name, operands);
       case Construct.Cast(TypeName type) -> convertCast(operands.getFirst(), type);
       case Construct.Row row -> convertRow(row, convertExpressions(operands));
@@ -189,6 +209,15 @@ final class ExpressionConverter {
       default ->
           throw new IllegalStateException("unexpected construct in an expression: " + construct);
     };
+  }
+
+  /** An array constructor keeps its element type, which a stored result can have. */
+  private List<Expression> convertConcatenationOperands(List<RexNode> operands) {
+    return operands.stream()
+        .map(operand ->
+            (AlgebraNodes.findConstruct(operand) == Form.ARRAY ? this : withPreservedScales())
+                .convertExpression(operand))
+        .toList();
   }
 
   /** Converts an item of a value list other than an operand. */
@@ -230,10 +259,12 @@ final class ExpressionConverter {
                   coercions.resolveUntyped(
                       withoutMultiplier().convertExpression(operands.getFirst())),
                   operands.subList(1, operands.size()));
-      case COALESCE ->
-          new Expression.Coalesce(
-              coercions.convertPreservingScales(
-                  preserveScales(createBranchConverter().convertCoalesceOperands(operands))));
+      case COALESCE -> {
+        List<Expression> values =
+            coercions.convertPreservingScales(
+                preserveScales(createBranchConverter().convertCoalesceOperands(operands)));
+        yield coercions.modifiers.recordChoice(values, new Expression.Coalesce(values));
+      }
       case NULLIF ->
           convertNullIf(
               convertExpression(operands.getFirst()), convertExpression(operands.getLast()));
@@ -362,7 +393,9 @@ final class ExpressionConverter {
       throw new QueryException(
           SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
     }
-    List<Expression> arguments = convertExpressions(operands);
+    List<Expression> arguments =
+        (Coercions.TEXT_OUTPUT_FUNCTIONS.contains(name) ? withPreservedScales() : this)
+            .convertExpressions(operands);
     return SessionFunctions.createCall(
         context,
         name,
@@ -372,7 +405,9 @@ final class ExpressionConverter {
   /** The cast of an array constructor applies to its elements, which need no common type. */
   private Expression convertCast(RexNode operand, TypeName type) {
     if (AlgebraNodes.findConstruct(operand) != Form.ARRAY || type.type().kind() != TypeKind.ARRAY) {
-      return coercions.castExplicitly(convertExpression(operand), type);
+      ExpressionConverter converter =
+          type.type().kind() == TypeKind.TEXT ? withPreservedScales() : this;
+      return coercions.castExplicitly(converter.convertExpression(operand), type);
     }
     List<RexNode> elements = ((RexCall) operand).getOperands();
     TypeName elementType =
@@ -464,10 +499,12 @@ final class ExpressionConverter {
     }
     results.add(converter.convertExpression(operands.getLast()));
     List<Expression> typedResults = coercions.convertToCommonType(preserveScales(results));
-    return new Expression.Case(
-        IntStream.range(0, conditions.size())
-            .mapToObj(i -> new Expression.When(conditions.get(i), typedResults.get(i)))
-            .toList(),
-        typedResults.getLast());
+    return coercions.modifiers.recordChoice(
+        typedResults,
+        new Expression.Case(
+            IntStream.range(0, conditions.size())
+                .mapToObj(i -> new Expression.When(conditions.get(i), typedResults.get(i)))
+                .toList(),
+            typedResults.getLast()));
   }
 }

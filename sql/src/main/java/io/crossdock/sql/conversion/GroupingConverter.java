@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -51,6 +52,7 @@ final class GroupingConverter {
   private final PlanBuilder builder;
   private final ExpressionConverter converter;
   private final List<Column> keys = new ArrayList<>();
+  private final List<Expression> keyExpressions = new ArrayList<>();
 
   /**
    * For each of {@code keys}, the indexes of the input values that are that key, as g and g::int
@@ -88,14 +90,13 @@ final class GroupingConverter {
   ConvertedPlan convertGrouping() {
     RowMultiplier multiplier = new RowMultiplier(context, builder);
     List<Expression> keyValues =
-        new ExpressionConverter(context, builder, inputFields, multiplier)
+        new ExpressionConverter(context, builder, inputFields, multiplier, context.preservesScales)
             .convertExpressions(
                 grouping.getKeys().asList().stream().map(inputValues::get).toList());
     multiplier.addUnnest();
     List<Integer> keyIndexes =
         IntStream.range(0, keyValues.size())
-            .mapToObj(
-                i -> addKey(grouping.getKeys().nth(i), builder.computeColumn(keyValues.get(i))))
+            .mapToObj(i -> addKey(grouping.getKeys().nth(i), keyValues.get(i)))
             .toList();
     List<Column> results =
         grouping.getCalls().stream()
@@ -131,30 +132,30 @@ final class GroupingConverter {
 
   /**
    * Returns the index in {@code keys} of the input value {@code inputIndex}, which is {@code
-   * column}.
+   * value}.
    */
-  private int addKey(int inputIndex, Column column) {
-    DataType writtenType = getWrittenType(inputIndex, column);
+  private int addKey(int inputIndex, Expression value) {
+    Column column = builder.computeColumn(value);
     int keyIndex =
         IntStream.range(0, keys.size())
             .filter(i ->
-                keys.get(i).equals(column)
-                    && getWrittenType(keyInputs.get(i).nth(0), column).equals(writtenType))
+                keys.get(i).equals(column) && haveEqualDeclarations(keyExpressions.get(i), value))
             .findFirst()
             .orElse(keys.size());
     if (keyIndex == keys.size()) {
       keys.add(column);
+      keyExpressions.add(value);
       keyInputs.add(ImmutableBitSet.of());
     }
     keyInputs.set(keyIndex, keyInputs.get(keyIndex).set(inputIndex));
     return keyIndex;
   }
 
-  /** A cast that only removes the precision of a NUMERIC keeps its column, but is another key. */
-  private DataType getWrittenType(int inputIndex, Column column) {
-    return AlgebraNodes.findConstruct(inputValues.get(inputIndex)) instanceof Construct.Cast cast
-        ? cast.type().type()
-        : column.type();
+  /** A cast that only changes a modifier or a text type can keep its column, but is another key. */
+  private boolean haveEqualDeclarations(Expression left, Expression right) {
+    DeclaredModifiers modifiers = context.coercions.modifiers;
+    return left.type().textVariant() == right.type().textVariant()
+        && Objects.equals(modifiers.findModifier(left), modifiers.findModifier(right));
   }
 
   private static boolean isMergedColumn(RexNode value) {
@@ -188,16 +189,18 @@ final class GroupingConverter {
       groupingCalls.put(output, operandIndexes);
       return output;
     }
-    if (grouping.getGroupingSets().size() > 1) {
-      operandIndexes.forEach(index -> validateDirectArguments(inputValues.get(index), false));
-    }
+    operandIndexes.forEach(index -> validateDirectArguments(inputValues.get(index), false));
     // An argument that is also a sort key has one value, even if it is a subquery.
     Map<Integer, Expression> values = new HashMap<>();
     List<Expression> operands =
         operandIndexes.stream()
             .map(index ->
                 values.computeIfAbsent(
-                    index, _ -> converter.convertExpression(inputValues.get(index))))
+                    index,
+                    _ ->
+                        converter
+                            .createArgumentConverter(aggregate.name())
+                            .convertExpression(inputValues.get(index))))
             .toList();
     int sortEnd = aggregate.argumentCount() + aggregate.sortOrders().size();
     List<Expression> arguments =
@@ -225,6 +228,7 @@ final class GroupingConverter {
             : sortValues.stream().map(value -> builder.computeArgument(value, filter)).toList();
 
     Column output = context.createColumn(aggregate.name(), signature.resultType());
+    context.coercions.modifiers.recordCall(aggregate.name(), arguments, output);
     AggregateCall call =
         new AggregateCall(
             output,
@@ -273,8 +277,12 @@ final class GroupingConverter {
                   variableFields,
                   OuterColumns.findOuterColumns(
                       new RelationConverter(context).convertNode(subquery.rel).node())))) {
-        throw QueryException.createUnsupported(
-            "a direct argument of an ordered-set aggregate with a column that is not in every grouping set");
+        throw grouping.getGroupingSets().size() == 1
+            ? new QueryException(
+                SqlState.GROUPING_ERROR,
+                "a direct argument of an ordered-set aggregate must use only grouped columns")
+            : QueryException.createUnsupported(
+                "a direct argument of an ordered-set aggregate with a column that is not in every grouping set");
       }
     }
     if (value instanceof RexCall call) {

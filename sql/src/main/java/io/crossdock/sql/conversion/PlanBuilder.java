@@ -110,7 +110,7 @@ final class PlanBuilder {
                   ? call.name()
                   : "expression",
               typed.type());
-      context.coercions.charPadding.copyLength(typed, column);
+      context.coercions.modifiers.copyModifier(typed, column);
       pendingAssignments.add(new Assignment(column, typed));
       pendingColumns.add(column);
       if (FunctionRegistry.isDeterministic(typed)) {
@@ -135,7 +135,8 @@ final class PlanBuilder {
    * is true.
    */
   Expression computeArgument(Expression argument, @Nullable Expression filter) {
-    Expression folded = context.foldConstants(argument);
+    Expression folded =
+        context.coercions.modifiers.copyModifier(argument, context.foldConstants(argument));
     if (folded instanceof Expression.Literal) {
       return folded;
     }

@@ -76,6 +76,12 @@ final class QueryContext {
   /** False if only the types of the plan are used. */
   final boolean evaluatesRows;
 
+  /**
+   * True in a client's query, outside its views. Conditional expressions then keep the scale of
+   * each NUMERIC operand. In a stored result they have one scale.
+   */
+  boolean preservesScales;
+
   QueryContext(
       RelationResolver resolver,
       EvaluationContext evaluationContext,
@@ -157,7 +163,7 @@ final class QueryContext {
   }
 
   Column copyColumn(Column column) {
-    return createColumn(column.name(), column.type());
+    return coercions.modifiers.copyModifier(column, createColumn(column.name(), column.type()));
   }
 
   /** Returns a projection with a new column for each of {@code values}. */
@@ -167,8 +173,11 @@ final class QueryContext {
         values.stream()
             .map(value ->
                 new PlanNode.Assignment(
-                    createColumn(
-                        value instanceof Column column ? column.name() : "value", value.type()),
+                    coercions.modifiers.copyModifier(
+                        value,
+                        createColumn(
+                            value instanceof Column column ? column.name() : "value",
+                            value.type())),
                     value))
             .toList());
   }

@@ -7,16 +7,19 @@ import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Assignment;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.RelationResolver;
-import io.crossdock.sql.decorrelation.ElementOrder;
 import io.crossdock.sql.decorrelation.OuterColumns;
+import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.sql.validation.AnalyzedQuery;
 import io.crossdock.sql.validation.AnalyzedRowChange;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
@@ -39,8 +42,9 @@ public final class QueryConverter {
   }
 
   public LogicalPlan convertClientQuery(AnalyzedQuery query) {
+    context.preservesScales = true;
     ConvertedPlan plan = new RelationConverter(context).convertClientResult(query.root());
-    return createPlan(ElementOrder.orderResult(plan.node()), query.columnNames(), plan.fields());
+    return createPlan(plan.node(), query.columnNames(), plan.fields());
   }
 
   /** Returns the type of the only column of a query. */
@@ -83,12 +87,20 @@ public final class QueryConverter {
                 new Assignment(
                     context.createColumn(names.get(i), values.get(i).type()), values.get(i)))
             .toList();
+    Map<Integer, TypeModifier> modifiers = new HashMap<>();
+    for (int i = 0; i < names.size(); i++) {
+      TypeModifier modifier = context.coercions.modifiers.findModifier(values.get(i));
+      if (modifier != null && !modifier.typeName().equals(TypeName.SINGLE_BYTE_CHAR)) {
+        modifiers.put(i, modifier);
+      }
+    }
     return new LogicalPlan(
         new PlanNode.Project(context.withQueries.inlineEvaluatedRows(input), assignments),
         assignments.stream()
             .map(assignment ->
                 new DataType.Field(assignment.column().name(), assignment.column().type()))
             .toList(),
-        context.coercions.getParameterTypes());
+        context.coercions.getParameterTypes(),
+        modifiers);
   }
 }

@@ -79,6 +79,7 @@ final class RecursionEvaluator {
             newRows.addRow(row);
           }
         });
+    result.finishIteration();
     return newRows;
   }
 

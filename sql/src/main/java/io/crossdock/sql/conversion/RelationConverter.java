@@ -13,6 +13,7 @@ import io.crossdock.sql.decorrelation.Decorrelator;
 import io.crossdock.sql.decorrelation.ElementOrder;
 import io.crossdock.sql.decorrelation.LogicalNodes;
 import io.crossdock.sql.decorrelation.OuterColumns;
+import io.crossdock.sql.decorrelation.PartialFunctions;
 import io.crossdock.sql.decorrelation.PlanCopier;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.validation.AlgebraNodes;
@@ -25,7 +26,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.SetOp;
@@ -41,21 +41,38 @@ import org.apache.calcite.rex.RexNode;
 final class RelationConverter {
   private final QueryContext context;
 
+  /** The padded copy of each CHAR result whose length varies between rows. */
+  private final Map<Expression, Column> paddedColumns = new HashMap<>();
+
   RelationConverter(QueryContext context) {
     this.context = context;
   }
 
-  /**
-   * Like {@link #convertNode}, but the conditional expressions of the outermost select list keep
-   * the scale of each NUMERIC operand. Elsewhere they have one scale, which is faster to sum and
-   * store.
-   */
+  /** Like {@link #convertNode}, but CHAR fields have their trailing spaces. */
   ConvertedPlan convertClientResult(RelNode node) {
+    ConvertedPlan plan = convertOutermostNode(node);
+    PlanBuilder builder = new PlanBuilder(context, ElementOrder.orderResult(plan.node()));
+    List<Column> fields =
+        plan.fields().stream()
+            .map(field -> builder.computeColumn(padResult(field, builder)))
+            .toList();
+    return new ConvertedPlan(builder.getNode(), fields);
+  }
+
+  private Expression padResult(Expression value, PlanBuilder builder) {
+    Column padded = paddedColumns.get(value);
+    return padded != null && builder.isOutputColumn(padded)
+        ? padded
+        : context.coercions.charPadding.padValue(value);
+  }
+
+  private ConvertedPlan convertOutermostNode(RelNode node) {
     return switch (node) {
       case LogicalProject project when !ValuesConverter.isValues(project) ->
-          convertProject(project, convertClientResult(project.getInput()), true);
+          convertProject(project, convertOutermostNode(project.getInput()), true);
       case LogicalSort sort ->
-          new LimitConverter(context, sort).convertSort(convertClientResult(sort.getInput()), true);
+          new LimitConverter(context, sort)
+              .convertSort(convertOutermostNode(sort.getInput()), true);
       default -> convertNode(node);
     };
   }
@@ -73,7 +90,7 @@ final class RelationConverter {
         yield registerFromItem(item, plan);
       }
       case AlgebraNodes.RecursiveUnion union ->
-          context.evaluateRecursion(union).createPlan(context);
+          context.evaluateRecursion(union).createIterationPlan(context);
       case AlgebraNodes.WorkTableScan scan ->
           context.getWorkTableRows(scan.getWorkTable()).createPlan(context);
       case AlgebraNodes.Grouping grouping ->
@@ -116,11 +133,18 @@ final class RelationConverter {
     switch (resolved.relation()) {
       case Relation.View view -> {
         RelNode query = Objects.requireNonNull(resolved.viewQuery()).root();
+        boolean preservesScales = context.preservesScales;
+        context.preservesScales = false;
         ConvertedPlan plan =
             context.withQueries.convertView(
                 relationScan,
                 () -> context.coercions.runInTimeZone(view.timeZone(), () -> convertNode(query)));
-        return plan.withNode(new PlanNode.Barrier(plan.node()));
+        context.preservesScales = preservesScales;
+        return plan.withNode(
+            new PlanNode.Barrier(
+                view.resolver().hasOtherPrivileges()
+                    ? ErrorRedaction.redactPlan(plan.node())
+                    : plan.node()));
       }
       case Relation.Scan scan ->
           node =
@@ -141,18 +165,17 @@ final class RelationConverter {
 
   private PlanNode.ScanColumn createScanColumn(TableColumn source) {
     Column column = context.createColumn(source.name(), source.type());
-    if (source.modifier() != null) {
-      context.coercions.charPadding.recordLength(column, source.modifier().value());
-    }
+    context.coercions.modifiers.recordScanColumn(column, source);
     return new PlanNode.ScanColumn(column, source);
   }
 
   private ConvertedPlan convertProject(
-      LogicalProject project, ConvertedPlan input, boolean preservesScales) {
+      LogicalProject project, ConvertedPlan input, boolean isOutermost) {
     PlanBuilder builder = new PlanBuilder(context, input.node());
     RowMultiplier multiplier = new RowMultiplier(context, builder);
     ExpressionConverter converter =
-        new ExpressionConverter(context, builder, input.fields(), multiplier, preservesScales);
+        new ExpressionConverter(
+            context, builder, input.fields(), multiplier, context.preservesScales);
     List<Expression> expressions = converter.convertExpressions(project.getProjects());
     multiplier.addUnnest();
 
@@ -177,7 +200,14 @@ final class RelationConverter {
       } else {
         assignments.put(column, new Assignment(column, expression));
       }
-      context.coercions.charPadding.copyLength(expression, column);
+      context.coercions.modifiers.copyModifier(expression, column);
+      if (isOutermost
+          && column.type().isChar()
+          && context.coercions.modifiers.findModifier(column) == null) {
+        Column padded = context.copyColumn(column);
+        assignments.put(padded, new Assignment(padded, padResult(expression, builder)));
+        paddedColumns.put(column, padded);
+      }
       fields.add(column);
     }
     // Sort keys that are not select items stay available to an enclosing query.
@@ -192,26 +222,40 @@ final class RelationConverter {
         untypedLiterals);
   }
 
-  /** Applies the conjuncts without subqueries first, so that subqueries see the fewest rows. */
+  /**
+   * Applies the conjuncts without subqueries first, so that subqueries see the fewest rows. In a
+   * view, a partial function that is written after all subqueries sees only the rows that they
+   * keep.
+   */
   PlanNode applyCondition(
       PlanNode input, List<Column> fields, RexNode condition, String clauseName) {
-    Map<Boolean, List<RexNode>> conjuncts =
-        splitConjuncts(condition)
-            .collect(Collectors.partitioningBy(AlgebraNodes::containsSubquery));
     PlanBuilder builder = new PlanBuilder(context, input);
     ExpressionConverter converter = new ExpressionConverter(context, builder, fields, null);
-    List<Expression> predicates =
-        conjuncts.getOrDefault(false, List.of()).stream()
-            .map(conjunct -> converter.convertCondition(conjunct, clauseName))
-            .toList();
+    List<Expression> predicates = new ArrayList<>();
+    List<RexNode> subqueryConjuncts = new ArrayList<>();
+    int leadingCount = 0;
+    for (RexNode conjunct : splitConjuncts(condition).toList()) {
+      if (AlgebraNodes.containsSubquery(conjunct)) {
+        subqueryConjuncts.add(conjunct);
+        leadingCount = predicates.size();
+      } else {
+        predicates.add(converter.convertCondition(conjunct, clauseName));
+      }
+    }
+    List<Expression> deferred =
+        !subqueryConjuncts.isEmpty()
+                && context.withQueries.isInView()
+                && !context.resolver.isStreaming()
+            ? PartialFunctions.removeDeferrable(predicates.subList(leadingCount, predicates.size()))
+            : List.of();
     builder.setNode(LogicalNodes.addFilter(builder.getNode(), predicates));
-    for (RexNode conjunct : conjuncts.getOrDefault(true, List.of())) {
+    for (RexNode conjunct : subqueryConjuncts) {
       if (!new SubqueryConverter(context, builder, converter).tryFilteringJoin(conjunct)) {
         Expression predicate = converter.convertCondition(conjunct, clauseName);
         builder.setNode(new PlanNode.Filter(builder.getNode(), predicate));
       }
     }
-    return builder.getNode();
+    return PartialFunctions.addDeferredFilter(builder.getNode(), deferred);
   }
 
   private static Stream<RexNode> splitConjuncts(RexNode condition) {

@@ -53,7 +53,7 @@ final class RowChangeConverter {
     rewriter = new FileRewriter(context, (ScanSource.IcebergTable) table.source(), columns);
     assignments = new AssignmentConverter(context, columns);
     target = rewriter.createSearchScan();
-    context.coercions.charPadding.copyLengths(table.getOutputColumns(), target.values());
+    context.coercions.modifiers.copyModifiers(table.getOutputColumns(), target.values());
     clauses =
         Stream.of(MatchKind.values()).flatMap(match -> change.listClauses(match).stream()).toList();
   }
@@ -165,7 +165,7 @@ final class RowChangeConverter {
                           clauseIndex,
                           Literal.ofLong(DataType.INTEGER, index)))));
       List<Column> copiedFields = copier.getCopies(fields);
-      context.coercions.charPadding.copyLengths(fields, copiedFields);
+      context.coercions.modifiers.copyModifiers(fields, copiedFields);
       List<Expression> values = convertValues(clause, rows, copiedFields);
       RowAction action = clause.syntax().action();
       if (action == RowAction.INSERT) {

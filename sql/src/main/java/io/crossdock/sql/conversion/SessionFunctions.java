@@ -8,6 +8,8 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 
@@ -48,6 +50,14 @@ final class SessionFunctions {
       case "current_role/0", "session_user/0", "user/0" ->
           context.coercions.createCall("current_user", arguments);
       case "current_timestamp/0" -> context.coercions.createCall("now", arguments);
+      case "statement_timestamp/0" ->
+          context
+              .resolver
+              .findStatementTime()
+              .<Expression>map(time ->
+                  Literal.ofLong(
+                      DataType.TIMESTAMPTZ, ChronoUnit.MICROS.between(Instant.EPOCH, time)))
+              .orElseGet(() -> context.coercions.createCall(name, arguments));
       case "position/2" -> context.coercions.createCall("strpos", arguments);
       default -> context.coercions.createCall(name, arguments);
     };

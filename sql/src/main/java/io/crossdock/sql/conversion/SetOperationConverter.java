@@ -35,11 +35,11 @@ final class SetOperationConverter {
     List<Column> fields = new ArrayList<>();
     for (Column field : plans.getFirst().fields()) {
       int index = fields.size();
+      List<Expression> values = plans.stream().map(plan -> plan.getUntypedField(index)).toList();
       fields.add(
-          context.createColumn(
-              field.name(),
-              TypeCoercion.deriveScalePreservingType(
-                  plans.stream().map(plan -> plan.getUntypedField(index)).toList())));
+          context.coercions.modifiers.recordChoice(
+              values,
+              context.createColumn(field.name(), TypeCoercion.deriveScalePreservingType(values))));
     }
     List<PlanNode> inputs = plans.stream().map(plan -> convertOperand(plan, fields)).toList();
     if (operation.kind != SqlKind.UNION) {

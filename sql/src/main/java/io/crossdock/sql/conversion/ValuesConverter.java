@@ -59,6 +59,7 @@ final class ValuesConverter {
                   .toList();
       columnValues.add(values.stream().map(context::foldConstants).toList());
       fields.add(context.createColumn("column" + (fields.size() + 1), values.getFirst().type()));
+      context.coercions.modifiers.recordChoice(values, fields.getLast());
     }
 
     int fieldCount = fields.size();

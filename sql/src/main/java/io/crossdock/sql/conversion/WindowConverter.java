@@ -46,7 +46,9 @@ final class WindowConverter {
 
   Column convertCall(Construct.WindowFunction function, List<RexNode> operands) {
     List<Expression> arguments =
-        converter.convertExpressions(operands.subList(0, function.argumentCount()));
+        converter
+            .createArgumentConverter(function.name())
+            .convertExpressions(operands.subList(0, function.argumentCount()));
     Expression filter =
         function.hasFilter()
             ? converter.convertCondition(operands.get(function.argumentCount()), "FILTER")
@@ -80,6 +82,7 @@ final class WindowConverter {
                 windowOperands.subList(keyCount, windowOperands.size()));
 
     Column output = context.createColumn(function.name(), signature.resultType());
+    context.coercions.modifiers.recordCall(function.name(), arguments, output);
     List<SortKey> sortKeys = builder.computeSortKeys(sortValues, window.sortOrders());
     List<SortKey> inputOrder = builder.findWindowOrder();
     boolean areAllPeers =

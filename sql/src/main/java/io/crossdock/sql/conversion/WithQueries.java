@@ -54,6 +54,10 @@ final class WithQueries {
     return plan;
   }
 
+  boolean isInView() {
+    return !viewScans.isEmpty();
+  }
+
   /** Returns the plan of one reference to {@code query}. */
   ConvertedPlan convertReference(QueryContext context, WithQuery query, RelNode definition) {
     int workTableReadCount = context.getWorkTableReadCount();

@@ -1,5 +1,6 @@
 package io.crossdock.sql.decorrelation;
 
+import com.google.common.collect.Sets;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
@@ -7,6 +8,7 @@ import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.sql.decorrelation.PredicateLifter.LiftedPlan;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.HashSet;
@@ -23,6 +25,10 @@ public final class Decorrelator {
   /** Bounds the copies that only prevent errors, because each can double the plan. */
   private static final int MAX_COPIED_NODE_COUNT = 200;
 
+  /** Above this size, a domain ignores the conditions that follow an earlier domain's source. */
+  private static final int MAX_FILTERED_DOMAIN_NODE_COUNT = 40;
+
+  private final Set<PlanNode> domainSources = Sets.newIdentityHashSet();
   private final IdAllocator ids;
   private final Materializer materializer;
   private final VolatileCalls volatileCalls;
@@ -60,7 +66,22 @@ public final class Decorrelator {
       List<Expression> conjuncts,
       @Nullable Column markColumn,
       @Nullable Expression guard) {
+    // A stream cannot read its events a second time for a domain.
+    boolean preventsErrors =
+        !isStreaming
+            && PartialFunctions.occurInPlan(right)
+            && left.findNodes(PlanNode.class).size() <= MAX_COPIED_NODE_COUNT;
     Set<Column> outerColumns = OuterColumns.findOuterColumns(right);
+    if (outerColumns.isEmpty()
+        && preventsErrors
+        && guard != null
+        && !Repeatability.containsVolatileCall(right)) {
+      // The domain of a constant has one row if any row passes the guard, and otherwise none.
+      Column isReached = ids.createColumn("is_reached", DataType.BOOLEAN);
+      left = LogicalNodes.appendColumn(left, isReached, Expression.Literal.ofBoolean(true));
+      right = PartialFunctions.guardLeaves(right, isReached, false);
+      outerColumns = OuterColumns.findOuterColumns(right);
+    }
     if (!outerColumns.isEmpty()) {
       outerColumns.retainAll(new HashSet<>(left.getOutputColumns()));
     }
@@ -73,11 +94,10 @@ public final class Decorrelator {
           SqlState.INVALID_COLUMN_REFERENCE,
           "the join type must be INNER or LEFT for a LATERAL reference");
     }
-    // A stream cannot read its events a second time for a domain.
-    boolean preventsErrors =
-        !isStreaming
-            && PartialFunctions.occurInPlan(right)
-            && left.findNodes(PlanNode.class).size() <= MAX_COPIED_NODE_COUNT;
+    // PostgreSQL also plans EXISTS and IN as joins, in which the correlation guards nothing.
+    if (preventsErrors && (type == JoinType.INNER || type == JoinType.LEFT)) {
+      right = PartialFunctions.deferAfterCorrelation(right, outerColumns);
+    }
     boolean needsDomain =
         (preventsErrors && guard != null) || volatileCalls.hasUncorrelatedCall(right, outerColumns);
     boolean isVolatile = volatileCalls.hasRepeatedCall(right, outerColumns);
@@ -108,9 +128,14 @@ public final class Decorrelator {
               isVolatile,
               preventsErrors,
               preventsErrors ? guard : null,
+              PartialFunctions.occurInPlan(right)
+                      || left.findNodes(PlanNode.class).size() <= MAX_FILTERED_DOMAIN_NODE_COUNT
+                  ? Set.of()
+                  : domainSources,
               ids,
               materializer);
       left = outerRows.node();
+      domainSources.add(outerRows.domainSource());
       lifted = new DomainPusher(outerRows, ids, volatileCalls).joinDomain(right);
       // Each row has one match. The domain of a later subquery can skip a left join.
       type = isScalar ? JoinType.LEFT : type;

@@ -21,6 +21,9 @@ public final class ElementOrder {
   /** A sort reads all rows, so LIMIT takes any rows of a longer series that has a filter. */
   private static final long MAX_SORTED_SERIES_ROW_COUNT = 10_000_000;
 
+  /** The name of the last column of a recursive query's rows, which numbers their iterations. */
+  public static final String ITERATION_COLUMN_NAME = "$iteration";
+
   private ElementOrder() {}
 
   /** Returns the order for a window without ORDER BY, which would otherwise sort by value. */
@@ -52,7 +55,8 @@ public final class ElementOrder {
   }
 
   /**
-   * Returns keys that order the elements within each array, if {@code node} unnests many arrays.
+   * Returns keys that order the elements within each array, if {@code node} unnests many arrays, or
+   * the iterations of a recursive query.
    */
   private static List<SortKey> findOrderWithinArrays(PlanNode node) {
     return switch (node) {
@@ -69,6 +73,11 @@ public final class ElementOrder {
       case PlanNode.Project _, PlanNode.Filter _, PlanNode.Barrier _ ->
           retainIfAvailable(node, findOrderWithinArrays(node.getInputs().getFirst()));
       case PlanNode.Join join when followsLeftInput(join) -> findOrderWithinArrays(join.left());
+      case PlanNode.Values _ ->
+          node.getOutputColumns().stream()
+              .filter(column -> column.name().equals(ITERATION_COLUMN_NAME))
+              .map(SortKey::ofAscending)
+              .toList();
       default -> List.of();
     };
   }

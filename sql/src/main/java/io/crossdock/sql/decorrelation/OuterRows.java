@@ -31,6 +31,7 @@ record OuterRows(PlanNode node, PlanNode domainSource, List<Column> keys) {
    * @param isVolatile requires an evaluation of the subquery for each row
    * @param isExact excludes the rows that a limit or a volatile filter drops from the domain
    * @param guard a condition over {@code left} that the rows of the domain must satisfy
+   * @param earlierSources sources that this domain can share, although filters follow them
    */
   static OuterRows prepareRows(
       PlanNode left,
@@ -38,6 +39,7 @@ record OuterRows(PlanNode node, PlanNode domainSource, List<Column> keys) {
       boolean isVolatile,
       boolean isExact,
       @Nullable Expression guard,
+      Set<PlanNode> earlierSources,
       IdAllocator ids,
       Materializer materializer) {
     List<Column> keys = new ArrayList<>(outerColumns);
@@ -60,11 +62,28 @@ record OuterRows(PlanNode node, PlanNode domainSource, List<Column> keys) {
             node,
             LogicalNodes.concatenate(keys, Expressions.findColumns(guard)),
             isExact,
+            earlierSources,
             materializer);
     return guard == null
         ? rows
         : new OuterRows(
             rows.node(), applyGuard(rows.domainSource(), keys, guard, ids), List.copyOf(keys));
+  }
+
+  /**
+   * Returns true if each value of {@code keys} in {@code node} comes from one of {@code sources}.
+   */
+  private static boolean followsSource(PlanNode node, List<Column> keys, Set<PlanNode> sources) {
+    boolean keepsKeys =
+        node instanceof PlanNode.Project
+            || node instanceof PlanNode.Filter
+            || (node instanceof PlanNode.Join join && !join.type().tracksBuildMatches());
+    if (!keepsKeys || sources.isEmpty()) {
+      return false;
+    }
+    PlanNode input = node.getInputs().getFirst();
+    return input.getOutputColumns().containsAll(keys)
+        && (sources.contains(input) || followsSource(input, keys, sources));
   }
 
   /** The optimizer would move a plain filter to rows for which {@code guard} itself can fail. */
@@ -85,7 +104,11 @@ record OuterRows(PlanNode node, PlanNode domainSource, List<Column> keys) {
    * rows.
    */
   private static OuterRows findDomainSource(
-      PlanNode node, List<Column> keys, boolean isExact, Materializer materializer) {
+      PlanNode node,
+      List<Column> keys,
+      boolean isExact,
+      Set<PlanNode> earlierSources,
+      Materializer materializer) {
     boolean canSkip =
         switch (node) {
           case PlanNode.Project _, PlanNode.Sort _, PlanNode.Window _ -> true;
@@ -98,12 +121,14 @@ record OuterRows(PlanNode node, PlanNode domainSource, List<Column> keys) {
                   || (join.type() == JoinType.INNER && join.filter() == null);
           default -> false;
         };
-    if (!canSkip || !node.getInputs().getFirst().getOutputColumns().containsAll(keys)) {
+    if (!(canSkip || followsSource(node, keys, earlierSources))
+        || !node.getInputs().getFirst().getOutputColumns().containsAll(keys)) {
       PlanNode source = materializer.prepareForCopies(node);
       return new OuterRows(source, source, keys);
     }
     Deque<PlanNode> inputs = new ArrayDeque<>(node.getInputs());
-    OuterRows first = findDomainSource(inputs.removeFirst(), keys, isExact, materializer);
+    OuterRows first =
+        findDomainSource(inputs.removeFirst(), keys, isExact, earlierSources, materializer);
     inputs.addFirst(first.node());
     return new OuterRows(node.mapInputs(_ -> inputs.removeFirst()), first.domainSource(), keys);
   }

@@ -2,16 +2,18 @@ package io.crossdock.sql.decorrelation;
 
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
+import java.util.List;
 import java.util.Set;
 
 /**
  * Finds the expressions that are undefined for ordinary values, such as a division or a cast of
  * text. Numeric overflow does not count, because almost every subquery would then need a domain.
  */
-final class PartialFunctions {
+public final class PartialFunctions {
   private static final Set<String> ARITHMETIC_OPERATORS = Set.of("+", "-", "*");
 
   private PartialFunctions() {}
@@ -29,9 +31,82 @@ final class PartialFunctions {
   static boolean occurAboveCorrelation(PlanNode plan, Set<Column> outerColumns) {
     return plan.findNodes(PlanNode.class).stream()
         .anyMatch(node ->
-            (node instanceof PlanNode.Project || node instanceof PlanNode.Unnest)
+            (node instanceof PlanNode.Project
+                    || node instanceof PlanNode.Unnest
+                    || node instanceof PlanNode.Filter(PlanNode.Barrier _, _))
                 && occurInNode(node)
                 && OuterColumns.readsAny(node, outerColumns));
+  }
+
+  /**
+   * Removes and returns the conjuncts that can fail, from the first partial function on. A possible
+   * join key that can fail stays, and so do the conjuncts before it, which can be its guards.
+   */
+  public static List<Expression> removeDeferrable(List<Expression> conjuncts) {
+    int firstIndex = conjuncts.size();
+    for (int i = conjuncts.size() - 1; i >= 0 && !isFallibleJoinKey(conjuncts.get(i)); i--) {
+      if (Expressions.containsMatch(conjuncts.get(i), PartialFunctions::isPartial)) {
+        firstIndex = i;
+      }
+    }
+    List<Expression> tail = conjuncts.subList(firstIndex, conjuncts.size());
+    List<Expression> deferred = tail.stream().filter(FunctionRegistry::canFail).toList();
+    tail.removeIf(FunctionRegistry::canFail);
+    return deferred;
+  }
+
+  /** Returns a filter that the optimizer applies only to the rows that {@code input} returns. */
+  public static PlanNode addDeferredFilter(PlanNode input, List<Expression> conjuncts) {
+    return conjuncts.isEmpty()
+        ? input
+        : LogicalNodes.addFilter(new PlanNode.Barrier(input), conjuncts);
+  }
+
+  /** Makes each conjunct that reads {@code outerColumns} guard the partial functions after it. */
+  static PlanNode deferAfterCorrelation(PlanNode plan, Set<Column> outerColumns) {
+    if (!OuterColumns.readsAny(plan, outerColumns)) {
+      return plan;
+    }
+    PlanNode node = plan.mapInputs(input -> deferAfterCorrelation(input, outerColumns));
+    if (!(node instanceof PlanNode.Filter filter)) {
+      return node;
+    }
+    List<Expression> conjuncts = Expressions.splitConjuncts(filter.predicate());
+    int leadingCount =
+        (int)
+            conjuncts.stream()
+                .takeWhile(conjunct -> !OuterColumns.readsAny(conjunct, outerColumns))
+                .count();
+    List<Expression> deferred =
+        removeDeferrable(
+            conjuncts.subList(Math.min(leadingCount + 1, conjuncts.size()), conjuncts.size()));
+    return addDeferredFilter(LogicalNodes.addFilter(filter.input(), conjuncts), deferred);
+  }
+
+  /** Makes the leaves below a partial function return no row unless {@code condition} is true. */
+  static PlanNode guardLeaves(PlanNode node, Column condition, boolean isBelowPartial) {
+    if (node.getInputs().isEmpty() || node instanceof PlanNode.Materialize) {
+      return isBelowPartial ? new PlanNode.Barrier(new PlanNode.Filter(node, condition)) : node;
+    }
+    return node.mapInputs(
+        input -> guardLeaves(input, condition, isBelowPartial || occurInNode(node)));
+  }
+
+  private static boolean isFallibleJoinKey(Expression conjunct) {
+    return FunctionRegistry.canFail(conjunct)
+        && Expressions.containsMatch(
+            conjunct,
+            term ->
+                term
+                        instanceof
+                        Expression.Comparison(
+                            ComparisonOperator operator,
+                            Expression left,
+                            Expression right)
+                    && (operator == ComparisonOperator.EQUAL
+                        || operator == ComparisonOperator.NOT_DISTINCT)
+                    && !Expressions.findColumns(left).isEmpty()
+                    && !Expressions.findColumns(right).isEmpty());
   }
 
   private static boolean isPartial(Expression expression) {

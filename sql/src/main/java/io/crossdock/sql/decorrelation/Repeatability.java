@@ -48,6 +48,10 @@ public final class Repeatability {
         .anyMatch(node -> hasVolatileCall(node) && OuterColumns.readsAny(node, outerColumns));
   }
 
+  static boolean containsVolatileCall(PlanNode plan) {
+    return plan.findNodes(PlanNode.class).stream().anyMatch(Repeatability::hasVolatileCall);
+  }
+
   private static boolean hasVolatileCall(PlanNode node) {
     return !OuterColumns.getExpressions(node).stream().allMatch(FunctionRegistry::isDeterministic);
   }

@@ -331,11 +331,7 @@ final class DefinitionParser {
   }
 
   private static @Nullable TypeModifier findModifier(TypeName type) {
-    if (type.type().equals(DataType.TEXT) && type.modifier() == 0) {
-      throw new QueryException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "length for type %s must be at least 1".formatted(type.name()));
-    }
+
     return type.restrictsValues() ? new TypeModifier(type.name(), type.modifier()) : null;
   }
 

@@ -51,7 +51,7 @@ final class ExpressionParser {
       Set.of("C", "POSIX", "default", "ucs_basic");
 
   private static final Map<String, String> PREFIX_OPERATOR_FUNCTIONS =
-      Map.of("@", "abs", "|/", "sqrt", "||/", "cbrt");
+      Map.of("@", "abs", "||/", "cbrt");
 
   private final QueryGrammar cursor;
   final TypeParser typeParser;

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses type names and the literals that start with one. */
 final class TypeParser {
+  private static final int MAX_CHAR_LENGTH = 10_485_760;
+
   private static final Set<String> INTERVAL_FIELDS =
       Set.of("year", "month", "day", "hour", "minute", "second");
   private static final Set<String> UNSUPPORTED_TYPES =
@@ -182,22 +184,25 @@ final class TypeParser {
         yield createType("float8", DataType.DOUBLE);
       }
       case "float" -> {
-        int bitCount = parseModifier();
+        int bitCount = parseBoundedModifier(name, Double.PRECISION);
         yield bitCount != NO_MODIFIER && bitCount <= 24
             ? createType("float4", DataType.REAL)
             : createType("float8", DataType.DOUBLE);
       }
       case "numeric", "decimal", "dec" -> parseNumeric();
-      case "varchar" -> new TypeName(name, DataType.VARCHAR, parseModifier());
-      case "bpchar" -> new TypeName(name, DataType.CHAR, parseModifier());
+      case "varchar" ->
+          new TypeName(name, DataType.VARCHAR, parseBoundedModifier(name, Integer.MAX_VALUE));
+      case "bpchar" ->
+          new TypeName(name, DataType.CHAR, parseBoundedModifier(name, MAX_CHAR_LENGTH));
       case "char", "character" ->
           cursor.acceptTokens("varying")
-              ? new TypeName("varchar", DataType.VARCHAR, parseModifier())
+              ? new TypeName(
+                  "varchar", DataType.VARCHAR, parseBoundedModifier(name, Integer.MAX_VALUE))
               : new TypeName(
                   "bpchar",
                   DataType.CHAR,
                   cursor.isAt("(") || cursor.peekToken().category == Category.STRING
-                      ? parseModifier()
+                      ? parseBoundedModifier(name, MAX_CHAR_LENGTH)
                       : 1);
       case "timestamptz" -> new TypeName(name, DataType.TIMESTAMPTZ, parseModifier());
       case "timestamp", "time" -> parseTimeType(name);
@@ -253,6 +258,16 @@ final class TypeParser {
     }
     cursor.acceptTokens("without", "time", "zone");
     return new TypeName(name, name.equals("time") ? DataType.TIME : DataType.TIMESTAMP, precision);
+  }
+
+  private int parseBoundedModifier(String typeName, int maximum) throws ParseException {
+    int modifier = parseModifier();
+    if (modifier == 0 || modifier > maximum) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "length for type %s must be at least 1 and at most %d".formatted(typeName, maximum));
+    }
+    return modifier;
   }
 
   private int parseModifier() throws ParseException {

@@ -69,7 +69,10 @@ public final class MathFunctions {
             mapRows(row -> row.getDecimal(0).stripTrailingZeros()),
             INFALLIBLE);
     table
-        .define("sqrt, |/", "Square root.")
+        .define("|/", "Square root.")
+        .add("double -> double", mapDouble(x -> Math.sqrt(checkRadicand(x))));
+    table
+        .define("sqrt", "Square root.")
         .add("double -> double", mapDouble(x -> Math.sqrt(checkRadicand(x))))
         .addInexact(
             "numeric -> numeric",

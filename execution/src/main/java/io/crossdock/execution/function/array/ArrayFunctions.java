@@ -187,14 +187,18 @@ public final class ArrayFunctions {
             "Index of the first occurrence, from an optional start index, or NULL.")
         .addRowFunction(
             "anyarray, anyelement, bigint? -> integer",
-            row ->
-                row.isNull(0)
-                    ? null
-                    : findPositions(row)
-                        .filter(i -> i >= row.getLong(2, 1))
-                        .boxed()
-                        .findFirst()
-                        .orElse(null),
+            row -> findFirstPosition(row, false),
+            ACCEPTS_NULL);
+    table
+        .define(
+            "checked_array_position",
+            "Internal: `array_position` with an error for a NULL start index.")
+        .supersedeFunction("array_position")
+        .addRowFunction(
+            "anyarray, anyelement -> integer", row -> findFirstPosition(row, false), ACCEPTS_NULL)
+        .addRowFunction(
+            "anyarray, anyelement, bigint -> integer",
+            row -> findFirstPosition(row, true),
             ACCEPTS_NULL);
     table
         .define("array_positions", "Indexes of all occurrences.")
@@ -336,6 +340,16 @@ public final class ArrayFunctions {
     return ValueOrder.compareRows(
             row.getElementVector(0), row.getStart(0) + index, row.getVector(1), row.getRow())
         == 0;
+  }
+
+  private static @Nullable Integer findFirstPosition(Arguments row, boolean requiresStart) {
+    if (row.isNull(0)) {
+      return null;
+    } else if (requiresStart && row.isNull(2)) {
+      throw new QueryException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "initial position must not be null");
+    }
+    return findPositions(row).filter(i -> i >= row.getLong(2, 1)).boxed().findFirst().orElse(null);
   }
 
   private static IntStream findPositions(Arguments row) {

@@ -40,8 +40,15 @@ public final class DateTimeFunctions {
   public static void defineFunctions(FunctionTable table) {
     table
         .define(
-            "now, current_timestamp, transaction_timestamp, statement_timestamp",
-            "The start time of the job, which a retry keeps.")
+            "now, current_timestamp, transaction_timestamp",
+            "The start time of the transaction, which a retry of a task keeps.")
+        .add(
+            "-> timestamptz", mapToInteger(row -> row.getSite().context().nowMicros()), INFALLIBLE);
+    // The planner replaces the call by a constant, and streams refuse it.
+    table
+        .define(
+            "statement_timestamp",
+            "The start time of the statement; outside a transaction block it equals `now()`.")
         .add(
             "-> timestamptz", mapToInteger(row -> row.getSite().context().nowMicros()), INFALLIBLE);
     table

@@ -166,10 +166,9 @@ final class DateTimePrinter {
   }
 
   private String formatFraction(int digitCount) {
-    return new TextBuffer()
-        .appendMagnitude(
-            micros % MICROS_PER_SECOND / Decimals.getPowerOfTen(6 - digitCount), digitCount)
-        .toString();
+    long fraction = micros % MICROS_PER_SECOND / Decimals.getPowerOfTen(6 - digitCount);
+    String sign = fraction < 0 ? "-" : "";
+    return sign + new TextBuffer().appendMagnitude(fraction, digitCount - sign.length());
   }
 
   private static String formatNumber(DateTimeTemplate.Item item, long value, int width) {

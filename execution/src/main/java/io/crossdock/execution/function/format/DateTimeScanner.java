@@ -100,6 +100,16 @@ final class DateTimeScanner {
     return fields.getOrDefault(name, defaultValue);
   }
 
+  /** As in PostgreSQL, a later pattern can replace a zero. */
+  private void setField(String name, long value) {
+    Long previous = fields.put(name, value);
+    if (previous != null && previous != 0 && previous != value) {
+      throw new QueryException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "conflicting values for \"%s\" field in formatting string".formatted(name));
+    }
+  }
+
   private void checkRange(boolean isValid) {
     if (!isValid) {
       throw new QueryException(
@@ -121,49 +131,49 @@ final class DateTimeScanner {
   private void readField(String keyword, boolean isFixedWidth) {
     int start = position;
     switch (keyword) {
-      case "YYYY", "IYYY" -> fields.put("Y", readNumber(keyword, 4, isFixedWidth));
+      case "YYYY", "IYYY" -> setField("Y", readNumber(keyword, 4, isFixedWidth));
       case "YYY", "YY", "Y", "IYY", "IY", "I" -> {
         long year = readNumber(keyword, keyword.length(), isFixedWidth);
         // A short year is the one nearest to 2020.
-        fields.put(
+        setField(
             "Y",
             position - start >= 4
                 ? year
                 : year + (year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000));
       }
       case "MM", "DD", "MI", "SS", "IW", "TZM" ->
-          fields.put(keyword, readNumber(keyword, 2, isFixedWidth));
-      case "HH24" -> fields.put("HH", readNumber(keyword, 2, isFixedWidth));
+          setField(keyword, readNumber(keyword, 2, isFixedWidth));
+      case "HH24" -> setField("HH", readNumber(keyword, 2, isFixedWidth));
       case "HH", "HH12" -> {
-        fields.put("HH", readNumber(keyword, 2, isFixedWidth));
-        fields.put("HH12", 1L);
+        setField("HH", readNumber(keyword, 2, isFixedWidth));
+        setField("HH12", 1L);
       }
-      case "DDD" -> fields.put(keyword, readNumber(keyword, 3, isFixedWidth));
-      case "D", "ID", "Q" -> fields.put(keyword, readNumber(keyword, 1, isFixedWidth));
-      case "J" -> fields.put(keyword, readNumber(keyword, 7, isFixedWidth));
-      case "SSSS", "SSSSS" -> fields.put("SSSS", readNumber(keyword, 5, isFixedWidth));
+      case "DDD" -> setField(keyword, readNumber(keyword, 3, isFixedWidth));
+      case "D", "ID", "Q" -> setField(keyword, readNumber(keyword, 1, isFixedWidth));
+      case "J" -> setField(keyword, readNumber(keyword, 7, isFixedWidth));
+      case "SSSS", "SSSSS" -> setField("SSSS", readNumber(keyword, 5, isFixedWidth));
       case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> {
         int width = keyword.equals("MS") ? 3 : keyword.equals("US") ? 6 : keyword.charAt(2) - '0';
         long digits = readNumber(keyword, width, isFixedWidth);
         checkRange(position - start <= (keyword.equals("MS") ? 3 : 6));
         long unit = Decimals.getPowerOfTen(6 - width);
-        fields.put(
+        setField(
             "US",
             Decimals.divideRounding(digits * Decimals.getPowerOfTen(6 - (position - start)), unit)
                 * unit);
       }
       case "TZH" -> {
-        fields.put("sign", text.startsWith("-", position) ? -1L : 1L);
+        setField("sign", text.startsWith("-", position) ? -1L : 1L);
         position += text.startsWith("-", position) || text.startsWith("+", position) ? 1 : 0;
-        fields.put(keyword, readNumber(keyword, 2, isFixedWidth));
+        setField(keyword, readNumber(keyword, 2, isFixedWidth));
       }
       case "MONTH", "MON" ->
-          fields.put("MM", 1 + readName(keyword, getNames(Month.values(), keyword.equals("MON"))));
+          setField("MM", 1 + readName(keyword, getNames(Month.values(), keyword.equals("MON"))));
       case "DAY", "DY" -> readName(keyword, getNames(DayOfWeek.values(), keyword.equals("DY")));
       case "AM", "PM", "A.M.", "P.M." ->
-          fields.put("PM", readName(keyword, List.of("AM", "PM", "A.M.", "P.M.")) % 2);
+          setField("PM", readName(keyword, List.of("AM", "PM", "A.M.", "P.M.")) % 2);
       case "AD", "BC", "A.D.", "B.C." ->
-          fields.put("BC", readName(keyword, List.of("AD", "BC", "A.D.", "B.C.")) % 2);
+          setField("BC", readName(keyword, List.of("AD", "BC", "A.D.", "B.C.")) % 2);
       default ->
           throw QueryException.createUnsupported(
               "the pattern \"%s\" in to_date and to_timestamp".formatted(keyword));

@@ -151,19 +151,14 @@ public final class RegexFunctions {
             "`regexp_instr(string, pattern, start, n, end_option, options, group)`: the position of the nth match, or 0.")
         .add(
             "text, text, bigint?, bigint?, bigint?, text?, bigint? -> integer",
-            mapMatches(
-                readOptions(5),
-                (row, matcher, text) -> {
-                  int group = findGroup(row, matcher, text, 6);
-                  return group < 0
-                      ? 0
-                      : text.codePointCount(
-                              0,
-                              readAtLeast(row, 4, 0, 0) == 0
-                                  ? matcher.getStart(group)
-                                  : matcher.getEnd(group))
-                          + 1;
-                }));
+            mapPositions(false));
+    table
+        .define(
+            "checked_regexp_instr",
+            "Internal: `regexp_instr` with an error for an `end_option` above 1.")
+        .supersedeFunction("regexp_instr")
+        .add(
+            "text, text, bigint?, bigint?, bigint?, text?, bigint? -> integer", mapPositions(true));
     table
         .define("regexp_split_to_array", "Splits at each match.")
         .add(
@@ -209,6 +204,25 @@ public final class RegexFunctions {
         }
       };
     };
+  }
+
+  private static KernelFactory mapPositions(boolean checksEndOption) {
+    return mapMatches(
+        readOptions(5),
+        (row, matcher, text) -> {
+          if (checksEndOption && row.getLong(4, 0) > 1) {
+            throw createInvalidArgument("invalid value for argument 5: " + row.getLong(4));
+          }
+          int group = findGroup(row, matcher, text, 6);
+          return group < 0
+              ? 0
+              : text.codePointCount(
+                      0,
+                      readAtLeast(row, 4, 0, 0) == 0
+                          ? matcher.getStart(group)
+                          : matcher.getEnd(group))
+                  + 1;
+        });
   }
 
   private static long readAtLeast(Arguments row, int index, long minimum, long defaultValue) {

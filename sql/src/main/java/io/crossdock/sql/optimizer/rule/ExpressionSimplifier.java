@@ -1,6 +1,7 @@
 package io.crossdock.sql.optimizer.rule;
 
 import io.crossdock.execution.expression.ConstantFolder;
+import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
@@ -105,6 +106,10 @@ public final class ExpressionSimplifier {
       case And and -> simplifyConnective(and.terms(), true);
       case Or or -> extractCommonConjuncts(simplifyConnective(or.terms(), false), _ -> false);
       case Not(Not(Expression operand)) -> operand;
+      case Expression.Call call
+          when call.name().equals(ExpressionCompiler.REDACT_ERRORS)
+              && !FunctionRegistry.canFail(call) ->
+          call.arguments().getFirst();
       case Cast(Expression operand, DataType type) when operand.type().equals(type) -> operand;
       case Comparison(ComparisonOperator operator, Literal left, Expression right)
           when !(right instanceof Literal) ->
