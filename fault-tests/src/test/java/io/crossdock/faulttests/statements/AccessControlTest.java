@@ -206,7 +206,7 @@ GRANT SELECT ON open_accounts TO account_reader
           "CREATE TABLE raw_codes (id, code) AS VALUES (1, 'hidden'), (2, '7'); CREATE TABLE visible_ids AS SELECT 2 AS id");
       for (String query :
           List.of(
-              "SELECT id FROM raw_codes WHERE code::int > 0 AND length(code) = 1",
+              "SELECT id FROM raw_codes WHERE code::int > 0 AND 2 / id = 1",
               "SELECT v.id FROM raw_codes c JOIN visible_ids v ON c.code::int = v.id",
               "SELECT id FROM raw_codes GROUP BY id HAVING sum(code::int) > 0")) {
         executeSql(
