@@ -11,7 +11,7 @@ The reported pair of `'x'` and `'x'::text` already gave PostgreSQL's result.
 **Fix.** `DeclaredModifiers` follows the modifier of each table column and written cast through the query. Results, `CREATE TABLE AS`, patterns and group keys
 all use it. Values are still stored and compared without padding, so no format changes. A table created from `max(code)` enforces the length, which PostgreSQL does not.
 
-**Still open.** A value has no padding within an array, a row or a JSON aggregate, in a materialized view or recursive query, or after a subquery, group key or set operation
+**Still open.** A value has no padding within an array, a row or a JSON aggregate, in a materialized view or recursive query, or after a subquery, `DISTINCT ON`, group key or set operation
 that mixes lengths. A padded argument of `jsonb_agg` was tried, but the parser has by then replaced the call, and padded array elements would
 compare unequal. A complete fix needs padded values in storage, and comparisons and hashes that ignore the padding.
 

@@ -189,7 +189,11 @@ final class GroupingConverter {
       groupingCalls.put(output, operandIndexes);
       return output;
     }
-    operandIndexes.forEach(index -> validateDirectArguments(inputValues.get(index), false));
+    // A key that USING merges also groups its source column, which is another input value.
+    if (grouping.getGroupingSets().size() > 1
+        || inputValues.stream().noneMatch(GroupingConverter::isMergedColumn)) {
+      operandIndexes.forEach(index -> validateDirectArguments(inputValues.get(index), false));
+    }
     // An argument that is also a sort key has one value, even if it is a subquery.
     Map<Integer, Expression> values = new HashMap<>();
     List<Expression> operands =

@@ -71,11 +71,17 @@ public final class Decorrelator {
         !isStreaming
             && PartialFunctions.occurInPlan(right)
             && left.findNodes(PlanNode.class).size() <= MAX_COPIED_NODE_COUNT;
+    boolean isScalar =
+        (type == JoinType.INNER || type == JoinType.LEFT)
+            && conjuncts.isEmpty()
+            && LogicalNodes.hasOneRow(right);
     Set<Column> outerColumns = OuterColumns.findOuterColumns(right);
+    // A filter below an Unnest would hide the order of its elements.
     if (outerColumns.isEmpty()
         && preventsErrors
         && guard != null
-        && !Repeatability.containsVolatileCall(right)) {
+        && !Repeatability.containsVolatileCall(right)
+        && right.findNodes(PlanNode.Unnest.class).isEmpty()) {
       // The domain of a constant has one row if any row passes the guard, and otherwise none.
       Column isReached = ids.createColumn("is_reached", DataType.BOOLEAN);
       left = LogicalNodes.appendColumn(left, isReached, Expression.Literal.ofBoolean(true));
@@ -105,10 +111,7 @@ public final class Decorrelator {
         !needsDomain
             && !isVolatile
             && !(preventsErrors && PartialFunctions.occurAboveCorrelation(right, outerColumns));
-    boolean isScalar =
-        (type == JoinType.INNER || type == JoinType.LEFT)
-            && conjuncts.isEmpty()
-            && LogicalNodes.hasOneRow(right);
+
     if (!needsDomain) {
       PlanNode result =
           type == JoinType.INNER || isScalar
