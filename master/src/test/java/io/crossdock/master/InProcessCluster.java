@@ -38,10 +38,18 @@ public final class InProcessCluster implements AutoCloseable {
   private final Path directory;
   private final Map<String, NodeAddress> masterAddresses;
   private final int workerCount;
+  private final MasterConfig.AdmissionLimits limits;
   private final Map<String, MasterServer> masters = new TreeMap<>();
   private final Map<String, WorkerServer> workers = new TreeMap<>();
 
   public InProcessCluster(Path directory, int masterCount, int workerCount) throws IOException {
+    this(directory, masterCount, workerCount, MasterConfig.AdmissionLimits.DEFAULT);
+  }
+
+  public InProcessCluster(
+      Path directory, int masterCount, int workerCount, MasterConfig.AdmissionLimits limits)
+      throws IOException {
+    this.limits = limits;
     this.directory = directory;
     this.workerCount = workerCount;
     masterAddresses =
@@ -54,7 +62,8 @@ public final class InProcessCluster implements AutoCloseable {
     for (String name : masterAddresses.keySet()) {
       masters.put(
           name,
-          MasterServer.start(TestConfigs.buildConfig(name, masterAddresses, directory, mode)));
+          MasterServer.start(
+              TestConfigs.buildConfig(name, masterAddresses, directory, mode, limits)));
     }
     for (int i = 1; i <= workerCount; i++) {
       startWorker("worker-" + i);

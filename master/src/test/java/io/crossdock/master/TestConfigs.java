@@ -44,6 +44,15 @@ public final class TestConfigs {
       Map<String, NodeAddress> masters,
       Path directory,
       MasterConfig.StartupMode mode) {
+    return buildConfig(name, masters, directory, mode, MasterConfig.AdmissionLimits.DEFAULT);
+  }
+
+  static MasterConfig buildConfig(
+      String name,
+      Map<String, NodeAddress> masters,
+      Path directory,
+      MasterConfig.StartupMode mode,
+      MasterConfig.AdmissionLimits limits) {
     return new MasterConfig(
         name,
         masters,
@@ -54,6 +63,6 @@ public final class TestConfigs {
         "admin",
         "test-password",
         mode,
-        MasterConfig.AdmissionLimits.DEFAULT);
+        limits);
   }
 }

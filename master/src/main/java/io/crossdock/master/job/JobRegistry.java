@@ -113,7 +113,9 @@ public final class JobRegistry {
           sql.length() > MAX_REMEMBERED_SQL_LENGTH
               ? sql.substring(0, MAX_REMEMBERED_SQL_LENGTH)
               : sql;
-      ticket = admission.requestAdmission(workloadClass, userName, true);
+      ticket =
+          admission.requestAdmission(
+              workloadClass, userName, /* canBeRefused= */ !RunQueries.CURRENT.isBound());
     }
 
     /** Blocks until the job is admitted, then starts its tasks. */
