@@ -14,9 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param timeZone the zone of the view's literals; null for the reader's, because the first release
  *     did not store it
  * @param operations the column list of CREATE VIEW, if it has one
+ * @param recordsVersions false for a binding of format 2, whose inputs omit those with a version
  */
 public record ViewBinding(
-    @Nullable String timeZone, List<ParsedQuery.Operation> operations, List<Input> inputs) {
+    @Nullable String timeZone,
+    List<ParsedQuery.Operation> operations,
+    List<Input> inputs,
+    boolean recordsVersions) {
   /** The bindings by the id of their view. */
   public static final Keyspace<ViewBinding> KEYSPACE =
       new Keyspace<>("view_bindings", ViewBinding.class);

@@ -87,7 +87,7 @@ public final class CatalogUpgrade {
   private static boolean mayLackVersionInputs(MetadataView metadata, Relation relation) {
     return metadata
             .get(ViewBinding.KEYSPACE, relation.id())
-            .filter(binding -> binding.inputs().stream().allMatch(input -> input.version() == null))
+            .filter(binding -> !binding.recordsVersions())
             .isPresent()
         && VERSION_PATTERN.matcher(requireNonNull(relation.definitionSql())).find();
   }
@@ -100,17 +100,16 @@ public final class CatalogUpgrade {
           .describePlan(createScope(transaction, List.of(view.schemaName())))
           .resolvedInputs()
           .stream()
-          .filter(input -> input.version() != null)
+          .filter(input -> input.version() != null && !binding.inputs().contains(input))
           .forEach(inputs::add);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError e) {
       LOGGER.warn("View {} is invalid: {}", view.getQualifiedName(), e.toString());
+      return;
     }
-    if (!inputs.equals(binding.inputs())) {
-      transaction.put(
-          ViewBinding.KEYSPACE,
-          view.id(),
-          new ViewBinding(binding.timeZone(), binding.operations(), List.copyOf(inputs)));
-    }
+    transaction.put(
+        ViewBinding.KEYSPACE,
+        view.id(),
+        new ViewBinding(binding.timeZone(), binding.operations(), List.copyOf(inputs), true));
   }
 
   private void bindView(MetadataTransaction transaction, Relation view) {
@@ -125,8 +124,10 @@ public final class CatalogUpgrade {
                           .getSearchPath(view.ownerName())))
               .binding();
       transaction.put(
-          ViewBinding.KEYSPACE, view.id(), new ViewBinding(null, List.of(), binding.inputs()));
-    } catch (RuntimeException e) {
+          ViewBinding.KEYSPACE,
+          view.id(),
+          new ViewBinding(null, List.of(), binding.inputs(), true));
+    } catch (RuntimeException | StackOverflowError e) {
       // One invalid view or unreadable table must not keep the master from starting.
       LOGGER.warn(
           "View {} is invalid and stays unbound: {}", view.getQualifiedName(), e.toString());
@@ -146,7 +147,7 @@ public final class CatalogUpgrade {
                   ? sink.query()
                   : ((Statement.CreateMaterializedView) statement).query(),
               List.of());
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError e) {
       LOGGER.debug("A stream's query is invalid with search_path {}", searchPath, e);
     }
     return resolver.getResolvedInputs();

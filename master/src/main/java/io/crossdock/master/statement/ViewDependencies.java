@@ -45,7 +45,8 @@ final class ViewDependencies {
         new ViewBinding(
             scope.getEvaluationContext().timeZone(),
             query.operations(),
-            resolver.getResolvedInputs()));
+            resolver.getResolvedInputs(),
+            true));
   }
 
   /** Without RESTRICT or CASCADE the views remain, and read the next relation of the same name. */

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.ViewBinding;
+import io.crossdock.master.cluster.MasterThreads;
 import io.crossdock.master.session.Session;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -127,18 +129,39 @@ class ViewBindingTest {
   @Test
   void upgradeBindsTableThatViewReadsWithAsOf() {
     runSql(session, "CREATE VIEW v AS SELECT * FROM gates FOR TIMESTAMP AS OF now()");
-    StatementServices services =
-        FieldSupport.EXTRACTION.fieldValue("services", StatementServices.class, session);
-    services
+    storeBindingOfFormat2();
+    new CatalogUpgrade(getServices()).upgradeCatalog();
+    assertSqlState(session, "DROP TABLE gates RESTRICT", "2BP01");
+  }
+
+  @Test
+  void upgradeSkipsViewThatOverflowsTheStack() {
+    String creation =
+        "CREATE VIEW v AS SELECT 'Isle of Man' WHERE true" + " AND EXISTS (SELECT 0)".repeat(5000);
+    CompletableFuture.runAsync(
+            () -> runSql(session, creation), action -> MasterThreads.startThread("session", action))
+        .join();
+    storeBindingOfFormat2();
+    CompletableFuture.runAsync(
+            new CatalogUpgrade(getServices())::upgradeCatalog,
+            action -> Thread.ofPlatform().stackSize(1 << 20).start(action))
+        .join();
+    assertThat(runSql(session, "DROP VIEW v")).containsExactly("DROP VIEW");
+  }
+
+  private StatementServices getServices() {
+    return FieldSupport.EXTRACTION.fieldValue("services", StatementServices.class, session);
+  }
+
+  private void storeBindingOfFormat2() {
+    getServices()
         .context()
         .log()
         .update(transaction ->
             transaction.put(
                 ViewBinding.KEYSPACE,
                 Relations.getRelation(transaction, "schema_" + schemaCount, "v").id(),
-                new ViewBinding("UTC", List.of(), List.of())));
-    new CatalogUpgrade(services).upgradeCatalog();
-    assertSqlState(session, "DROP TABLE gates RESTRICT", "2BP01");
+                new ViewBinding("UTC", List.of(), List.of(), false)));
   }
 
   @Test
