@@ -3,12 +3,14 @@ package io.crossdock.faulttests.promises;
 import io.crossdock.faulttests.promises.Operation.Kind;
 import io.crossdock.faulttests.promises.Violation.Promise;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Checks a history against every guarantee. It knows nothing but the history. */
@@ -172,6 +174,7 @@ final class HistoryChecker {
   }
 
   private void checkFailures() {
+    List<Operation> unexpectedFailures = new ArrayList<>();
     for (Operation operation : operations) {
       if (operation.isSuccessful()
           || (operation.kind() == Kind.CREATE_JOB && isJobAcknowledged(operation))
@@ -190,21 +193,46 @@ final class HistoryChecker {
           .noneMatch(fault ->
               fault.isAnyFailurePermitted()
                   || fault.lostAddresses().contains(operation.address()))) {
-        addViolation(Promise.AVAILABILITY, operation, "no fault permits this failure");
+        unexpectedFailures.add(operation);
       }
     }
+    CONFLICTING_KINDS
+        .keySet()
+        .forEach(kind -> removeConflictsWithLateCommits(unexpectedFailures, kind));
+    unexpectedFailures.forEach(
+        failure -> addViolation(Promise.AVAILABILITY, failure, "no fault permits this failure"));
   }
 
   /**
-   * A write is concurrent if it overlaps {@code operation}, or is earlier with an unknown outcome.
+   * A write with an unknown outcome can commit at any later instant, but only once. It explains the
+   * conflicts that are running at that instant, and the most at the end of the earliest one.
    */
+  private void removeConflictsWithLateCommits(List<Operation> failures, Kind kind) {
+    Predicate<Operation> isConflict =
+        failure -> failure.kind() == kind && failure.hasSqlState(SERIALIZATION_FAILURE);
+    selectConflictingWrites(kind)
+        .filter(Operation::isOutcomeUnknown)
+        .sorted(Comparator.comparingLong(Operation::startNanos))
+        .forEachOrdered(write ->
+            failures.stream()
+                .filter(isConflict.and(failure -> !failure.precedes(write)))
+                .min(Comparator.comparingLong(Operation::endNanos))
+                .ifPresent(earliest ->
+                    failures.removeIf(
+                        isConflict.and(
+                            failure -> !failure.precedes(write) && !earliest.precedes(failure)))));
+  }
+
   private boolean isConflictWithConcurrentWrite(Operation operation) {
-    Set<Kind> kinds = CONFLICTING_KINDS.getOrDefault(operation.kind(), Set.of());
     return operation.hasSqlState(SERIALIZATION_FAILURE)
-        && operations.stream()
-            .filter(other -> kinds.contains(other.kind()) && !operation.precedes(other))
+        && selectConflictingWrites(operation.kind())
             .anyMatch(other ->
-                other.isOutcomeUnknown() || (other.isSuccessful() && !other.precedes(operation)));
+                other.isSuccessful() && !operation.precedes(other) && !other.precedes(operation));
+  }
+
+  private Stream<Operation> selectConflictingWrites(Kind kind) {
+    Set<Kind> kinds = CONFLICTING_KINDS.getOrDefault(kind, Set.of());
+    return operations.stream().filter(other -> kinds.contains(other.kind()));
   }
 
   private Stream<Operation> selectSuccessful(Kind kind) {

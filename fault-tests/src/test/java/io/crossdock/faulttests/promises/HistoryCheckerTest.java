@@ -129,6 +129,20 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void permitsOneCommitOfWriteWithUnknownOutcome() {
+    faults.add(new FaultInterval("kill", 0, 15, Set.of(ADDRESS), false));
+    addFailure(Kind.INCREMENT, 1, "08006");
+    addFailure(Kind.INCREMENT, 2, "40003");
+    addFailure(Kind.INCREMENT, 3, "40001");
+    addFailure(Kind.INCREMENT, 4, "40001");
+    assertViolations();
+    addFailure(Kind.INCREMENT, 5, "40001");
+    assertViolations(Promise.AVAILABILITY);
+    extendOperation(3);
+    assertViolations();
+  }
+
+  @Test
   void detectsStaleOverwrite() {
     addSuccess(OVERWRITE, 1);
     addSuccess(OVERWRITE, 2);
