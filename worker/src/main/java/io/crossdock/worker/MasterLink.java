@@ -11,11 +11,14 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this worker registered with one master: it registers again whenever the connection closes.
  */
 final class MasterLink implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MasterLink.class);
   private static final long RECONNECT_DELAY_MILLIS = 100;
 
   private final Transport transport;
@@ -54,8 +57,13 @@ final class MasterLink implements AutoCloseable {
     opened
         .getCloseFuture()
         .thenRun(() -> {
-          closeListener.accept(opened);
-          timer.schedule(this::connect, RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+          try {
+            closeListener.accept(opened);
+          } catch (RuntimeException e) {
+            LOG.warn("The release of the jobs of master {} failed", address, e);
+          } finally {
+            timer.schedule(this::connect, RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+          }
         });
   }
 

@@ -69,6 +69,8 @@ record ConnectionSettings(String jdbcUrl, Map<String, String> driverProperties) 
     properties.putAll(driverProperties);
     properties.setProperty("ApplicationName", "crossdock sql");
     properties.setProperty("preferQueryMode", "extendedForPrepared");
+    properties.setProperty("tcpKeepAlive", "true");
+    properties.setProperty("socketFactory", KeepAliveSocketFactory.class.getName());
     return DriverManager.getConnection(jdbcUrl, properties);
   }
 
