@@ -46,7 +46,7 @@ final class RunQueue<T> {
   private static final double[] OLDEST_JOB_SHARES = {0, 0.25, 0.5};
 
   /** Per thread. With this debt, a job that ran alone does not delay a burst of short ones. */
-  private static final long MAX_OLDEST_JOB_CREDIT_NANOS = 25_000_000;
+  private static final long MAX_JOB_DEBT_NANOS = 25_000_000;
 
   /** A batch job is short until it has used this CPU time on the worker. */
   private static final long SHORT_BATCH_JOB_NANOS = 250_000_000;
@@ -62,6 +62,8 @@ final class RunQueue<T> {
     private long rankNanos;
     // The order of the jobs' first tasks, from 1.
     private long sequenceNumber;
+    // Earned as the oldest runnable job, and spent by running.
+    private long creditNanos;
     // The running quanta of a short batch job that count towards the share of queries.
     private int interactiveQuantumCount;
 
@@ -74,7 +76,6 @@ final class RunQueue<T> {
   private final List<PriorityQueue<Job>> jobsByClass = new ArrayList<>();
   private final long[] creditNanos = new long[MINIMUM_SHARES.length];
   private final long[] classCpuNanos = new long[MINIMUM_SHARES.length];
-  private final long[] oldestJobCreditNanos = new long[MINIMUM_SHARES.length];
 
   private final int threadCount;
   private long jobCount;
@@ -132,11 +133,11 @@ final class RunQueue<T> {
     if (selectedClass < 0) {
       return null;
     }
+    Job oldestJob = findFirstJob(selectedClass, BY_AGE, jobsByClass.get(selectedClass).element());
     Job job =
-        findFirstJob(
-            selectedClass,
-            oldestJobCreditNanos[selectedClass] > 0 ? BY_AGE : BY_RANK,
-            jobsByClass.get(selectedClass).element());
+        oldestJob.creditNanos > 0
+            ? oldestJob
+            : findFirstJob(selectedClass, BY_RANK, jobsByClass.get(selectedClass).element());
     jobsByClass.get(job.workloadClass.ordinal()).remove(job);
     job.interactiveQuantumCount += job.workloadClass.ordinal() == selectedClass ? 0 : 1;
     ArrayDeque<T> tasks = Objects.requireNonNull(tasksByJob.get(job));
@@ -162,13 +163,9 @@ final class RunQueue<T> {
       job.interactiveQuantumCount--;
       chargedClass = INTERACTIVE;
     }
-    oldestJobCreditNanos[chargedClass] =
-        Math.clamp(
-            oldestJobCreditNanos[chargedClass]
-                + (long) (cpuNanos * OLDEST_JOB_SHARES[chargedClass])
-                - (findFirstJob(chargedClass, BY_AGE, job).equals(job) ? cpuNanos : 0),
-            -MAX_OLDEST_JOB_CREDIT_NANOS * threadCount,
-            MAX_OLDEST_JOB_CREDIT_NANOS * threadCount);
+    findFirstJob(chargedClass, BY_AGE, job).creditNanos +=
+        (long) (cpuNanos * OLDEST_JOB_SHARES[chargedClass]);
+    job.creditNanos = Math.max(job.creditNanos - cpuNanos, -MAX_JOB_DEBT_NANOS * threadCount);
     for (int i = 0; i < creditNanos.length; i++) {
       boolean earnsCredit = i == chargedClass || i == INTERACTIVE || isWaiting(i);
       boolean spendsCredit = i == chargedClass && (i != INTERACTIVE || isWaiting(STREAM));

@@ -46,6 +46,18 @@ class RunQueueTest {
   }
 
   @Test
+  void oldestJobIncursNoDebtBetweenItsTasks() {
+    RunQueue.Job oldJob = addJob(WorkloadClass.INTERACTIVE);
+    oldJob.cpuNanos = 1000 * QUANTUM_NANOS;
+    queue.removeTask(oldJob, oldJob);
+    addJob(WorkloadClass.INTERACTIVE);
+    runQuanta(100);
+    queue.addTask(oldJob, oldJob, false);
+    runQuanta(2);
+    assertThat(oldJob.cpuNanos / QUANTUM_NANOS).isEqualTo(1001);
+  }
+
+  @Test
   void shortWritesAdvanceBeyondTheShareOfBatchJobs() {
     List<RunQueue.Job> writes =
         Stream.generate(() -> addJob(WorkloadClass.BATCH)).limit(9).toList();
