@@ -63,6 +63,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,6 +91,7 @@ public final class WorkerServer implements AutoCloseable {
           Thread.ofPlatform().daemon().name("worker-timer").factory());
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private final StallDetector stallDetector = new StallDetector(HEARTBEAT_INTERVAL_MILLIS);
+  private final AtomicLong heartbeatCount = new AtomicLong();
   private volatile boolean isDraining;
 
   private WorkerServer(WorkerConfig config, DataDirectory dataDirectory, Transport transport)
@@ -219,6 +221,11 @@ public final class WorkerServer implements AutoCloseable {
     return context;
   }
 
+  /** Returns the number of finished heartbeat rounds, including those without any master. */
+  public long getHeartbeatCount() {
+    return heartbeatCount.get();
+  }
+
   private void warmUp(Duration duration) {
     try {
       new WarmUp(context, Ticker.systemTicker())
@@ -237,7 +244,7 @@ public final class WorkerServer implements AutoCloseable {
             Thread.currentThread()
                 .getUncaughtExceptionHandler()
                 .uncaughtException(Thread.currentThread(), e);
-          } catch (RuntimeException e) {
+          } catch (RuntimeException | Error e) {
             LOG.warn("A periodic action failed", e);
           }
         },
@@ -319,6 +326,7 @@ public final class WorkerServer implements AutoCloseable {
             CachedInputs.listPartitions(context.joinInputCache()),
             tasks.listRunningTasks().stream().filter(task -> !task.isQueued()).toList());
     listMasters().forEach(master -> master.send(Lane.CONTROL, heartbeat));
+    heartbeatCount.incrementAndGet();
   }
 
   /**

@@ -116,6 +116,7 @@ public final class WorkerCommand implements Callable<Integer> {
                         poolMemoryBytes * MAX_DISK_CACHE_BYTES_PER_POOL_BYTE)),
                 node.tls.createContext()));
     HeapExhaustionHandler.installHandler(worker);
+    HeartbeatWatchdog.startWatchdog(worker);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> {
