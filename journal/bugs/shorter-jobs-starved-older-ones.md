@@ -1,0 +1,22 @@
+# Shorter jobs starved older ones
+
+**Who found it.** A model-run repetition of the test suite at 39e6f95, at a load average above 300.
+
+**How it showed.** Table writes of the fault scenarios exceeded the clients' 90 s, some before any fault. `WORKER_PARTITIONS` on
+3 shared CPUs reproduced it: a self-join that had used 0.8 s of CPU and an `UPDATE` with 0.3 s were cancelled after 90 s.
+In `system.tasks`, their tasks were runnable for 24 s and got 40 ms.
+
+**Cause.** Within a class, a worker always ran the job with the least CPU time. On a saturated worker, closed-loop clients always
+supply a job with less. The starved tasks kept their slots and memory. In addition, all table writes shared the batch class's 20%.
+The congestion windows and the lag throttle were not involved in that run.
+
+**Fix.** The oldest runnable job of a class earns credit: a quarter of the queries' time, or half of the batch jobs'. A batch job
+also competes as a query for its first 250 ms on a worker. Over the same two faults, the slowest statement then took 45 s.
+The first version had one credit per class. Younger jobs spent it while a scan of 550 small tasks waited for its next task, so it
+is now per job.
+
+**Cost.** On a worker that short queries saturate, a long query now takes a quarter of their time. The `runaway-query` benchmark
+was not repeated. A query that is neither the oldest nor among the shortest can still wait on such a worker until the older ones end.
+
+**Test.** `RunQueueTest`: `oldestJobAdvancesWhileShortJobsKeepArriving`, `oldestJobIncursNoDebtBetweenItsTasks` and
+`shortWritesAdvanceBeyondTheShareOfBatchJobs`. `saturatedClassesGetTheirMinimumShares` has the same bounds, but its batch job starts at 250 ms.
