@@ -21,7 +21,7 @@ import org.junit.jupiter.api.condition.OS;
 class KeepAliveTest {
   @Test
   void connectionToASilentMasterHasAShortKeepAliveTimer() throws Exception {
-    try (ServerSocket master = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+    try (ServerSocket master = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       ConnectionSettings settings =
           new ConnectionSettings(
               "jdbc:postgresql://127.0.0.1:%d/crossdock".formatted(master.getLocalPort()),
