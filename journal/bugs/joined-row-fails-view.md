@@ -8,8 +8,13 @@ although no event had that key. It stayed failed after the row was deleted.
 **Cause.** The optimizer moves the condition into the build side, which `JoinTables` runs without error isolation.
 `CheckpointCoordinator` detaches an output at its first data error.
 
-**Fix.** None; the bug is open. The output keeps its offsets, so correct the row and run `RESUME JOB`. Keeping such conditions
-above the join would load the unfiltered table into memory, and would not cover join keys or aggregates. A retry after each change
-of the table needs a stored state between running and failed. Neither was implemented.
+**Fix.** The log records the table versions of such a failure in the keyspace `stream_failed_joins`, and the coordinator resumes
+the output once they have changed, at most every 30 s, because that restarts the job. A statement on an output of the same table
+removes the record, since another sink may have taken over the events.
 
-**Test.** The expected failure `StreamIsolationTest.survivesInvalidJoinedRowThatNoEventMatches`.
+The output still stops, with the error, while the table has the row. Its query has no result then: the same `SELECT` fails too.
+Keeping such conditions above the join was rejected, because it would load the unfiltered table into memory, and would not cover
+join keys or aggregates.
+
+**Test.** `StreamIsolationTest.survivesInvalidJoinedRowThatNoEventMatches` and
+`resumesSinkAfterItsJoinedRowIsCorrectedUnlessItHasASuccessor`.

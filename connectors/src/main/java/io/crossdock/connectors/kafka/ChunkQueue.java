@@ -15,6 +15,7 @@ final class ChunkQueue {
   private @Nullable RecordChunk lentChunk;
   private @Nullable CompletableFuture<Void> availability;
   private @Nullable QueryException failure;
+  private boolean hasEnded;
 
   /** Waits for room in the queue and returns a chunk to fill. */
   synchronized RecordChunk acquireChunk() throws InterruptedException {
@@ -39,6 +40,17 @@ final class ChunkQueue {
     signalConsumer();
   }
 
+  void publishEnd() {
+    synchronized (this) {
+      hasEnded = true;
+    }
+    signalConsumer();
+  }
+
+  synchronized boolean isFinished() {
+    return hasEnded && filledChunks.isEmpty();
+  }
+
   /** Returns the next chunk or null, and takes back the previous one. */
   synchronized @Nullable RecordChunk pollChunk() {
     if (lentChunk != null && !lentChunk.isOversized()) {
@@ -53,7 +65,7 @@ final class ChunkQueue {
   }
 
   synchronized @Nullable CompletableFuture<?> getBlockingFuture() {
-    if (!filledChunks.isEmpty() || failure != null) {
+    if (!filledChunks.isEmpty() || failure != null || hasEnded) {
       return null;
     }
     if (availability == null) {

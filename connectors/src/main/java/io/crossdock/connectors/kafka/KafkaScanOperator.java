@@ -135,17 +135,13 @@ public final class KafkaScanOperator implements SourceOperator {
     return new TopicReader(
         source,
         openRanges.values().iterator().next().topicId(),
-        new TopicReader.Assignment(starts::containsKey, starts, stops));
+        new TopicReader.Assignment(starts::containsKey, starts, stops, false));
   }
 
   /** The consumer detects only a truncation of records that it has read itself. */
   private void checkLeaderEpoch(RecordChunk chunk, Split.Kafka range) {
-    // A chunk has no record beyond the range, but its position can be there.
-    LogPosition next = chunk.getNextPosition();
-    int lastRecordEpoch =
-        chunk.getRecordCount() == 0 ? -1 : chunk.getLeaderEpoch(chunk.getRecordCount() - 1);
-    int epoch = next.nextOffset() <= range.endOffset() ? next.leaderEpoch() : lastRecordEpoch;
-    if (range.leaderEpoch() != null && epoch > range.leaderEpoch()) {
+    if (range.leaderEpoch() != null
+        && chunk.getNextPosition().leaderEpoch() > range.leaderEpoch()) {
       throw new MissingOffsetsException(
           KafkaSettings.getTopic(source),
           Map.of(

@@ -55,6 +55,7 @@ final class TopicFetcher implements AutoCloseable {
   private final SourceDefinition source;
   // The position after the last published chunk of each partition.
   private final Map<TopicPartition, LogPosition> positions = new HashMap<>();
+  private final Map<Integer, Long> stopOffsets;
   private final MetadataObserver metadataObserver = new MetadataObserver();
   private final BoundedDeserializer valueDeserializer = new BoundedDeserializer();
   private final TopicWatcher watcher;
@@ -73,6 +74,7 @@ final class TopicFetcher implements AutoCloseable {
     this.watcher = watcher;
     topic = KafkaSettings.getTopic(source);
     this.assignment = assignment;
+    stopOffsets = new HashMap<>(assignment.stopOffsets());
     this.queue = queue;
     this.source = source;
     consumer = createConsumer();
@@ -142,6 +144,10 @@ final class TopicFetcher implements AutoCloseable {
     }
   }
 
+  boolean hasReachedStopOffsets() {
+    return knownPartitionCount > 0 && consumer.paused().equals(consumer.assignment());
+  }
+
   @Override
   public void close() {
     // The interrupt that ended the reader would make the consumer skip part of its cleanup.
@@ -174,15 +180,23 @@ final class TopicFetcher implements AutoCloseable {
           start.leaderEpoch() < 0 ? Optional.empty() : Optional.of(start.leaderEpoch());
       consumer.seek(partition, new OffsetAndMetadata(start.nextOffset(), epoch, ""));
     }
+    if (assignment.stopsAtLogEnd()) {
+      consumer
+          .endOffsets(added)
+          .forEach((partition, endOffset) ->
+              stopOffsets.putIfAbsent(
+                  partition.partition(),
+                  Math.max(endOffset, requireNonNull(positions.get(partition)).nextOffset())));
+    }
   }
 
-  /** Publishes at least one chunk, whose position is {@code next}. */
+  /** Publishes at least one chunk, whose position is {@code next} or the stop offset. */
   private void publishRecords(
       TopicPartition partition,
       List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
       LogPosition next)
       throws InterruptedException {
-    long stopOffset = assignment.stopOffsets().getOrDefault(partition.partition(), Long.MAX_VALUE);
+    long stopOffset = stopOffsets.getOrDefault(partition.partition(), Long.MAX_VALUE);
     OptionalLong lag = consumer.currentLag(partition);
     long endOffset = lag.isPresent() ? next.nextOffset() + Math.max(0, lag.getAsLong()) : -1;
     RecordChunk chunk = queue.acquireChunk();
@@ -197,9 +211,15 @@ final class TopicFetcher implements AutoCloseable {
       }
       chunk.appendRecord(records.get(i));
     }
-    chunk.setNextPosition(next);
+    int lastEpoch =
+        chunk.getRecordCount() == 0
+            ? requireNonNull(positions.get(partition)).leaderEpoch()
+            : chunk.getLeaderEpoch(chunk.getRecordCount() - 1);
+    LogPosition position =
+        next.nextOffset() <= stopOffset ? next : new LogPosition(stopOffset, lastEpoch);
+    chunk.setNextPosition(position);
     queue.publishChunk(chunk);
-    positions.put(partition, next);
+    positions.put(partition, position);
     if (next.nextOffset() >= stopOffset) {
       consumer.pause(List.of(partition));
     }

@@ -19,11 +19,14 @@ public final class TopicReader implements AutoCloseable {
    *
    * @param startPositions by partition; an absent partition starts at offset 0
    * @param stopOffsets by partition; an absent partition is read without end
+   * @param stopsAtLogEnd whether each partition instead stops at the end that it has when the
+   *     reader starts
    */
   record Assignment(
       IntPredicate partitionFilter,
       Map<Integer, LogPosition> startPositions,
-      Map<Integer, Long> stopOffsets) {}
+      Map<Integer, Long> stopOffsets,
+      boolean stopsAtLogEnd) {}
 
   private final ChunkQueue queue = new ChunkQueue();
   private final Thread thread;
@@ -33,16 +36,18 @@ public final class TopicReader implements AutoCloseable {
    * Starts reading. A partition without a start position starts at offset 0.
    *
    * @param expectedTopicId the id of the topic to which the positions belong, if known
+   * @param stopsAtLogEnd whether to read only the records that the topic has now
    */
   public TopicReader(
       SourceDefinition source,
       @Nullable String expectedTopicId,
       IntPredicate partitionFilter,
-      Map<Integer, LogPosition> startPositions) {
+      Map<Integer, LogPosition> startPositions,
+      boolean stopsAtLogEnd) {
     this(
         source,
         expectedTopicId,
-        new Assignment(partitionFilter, Map.copyOf(startPositions), Map.of()));
+        new Assignment(partitionFilter, Map.copyOf(startPositions), Map.of(), stopsAtLogEnd));
   }
 
   TopicReader(SourceDefinition source, @Nullable String expectedTopicId, Assignment assignment) {
@@ -63,6 +68,11 @@ public final class TopicReader implements AutoCloseable {
    */
   public @Nullable RecordChunk pollChunk() {
     return queue.pollChunk();
+  }
+
+  /** Returns whether a reader that stops at the log's end has returned its last chunk. */
+  public boolean isFinished() {
+    return queue.isFinished();
   }
 
   /** Returns the topic's id, which is known once a chunk has been returned. */
@@ -89,6 +99,10 @@ public final class TopicReader implements AutoCloseable {
         int partitionCount = watcher.refreshPartitionCount();
         topicId = watcher.getTopicId();
         fetcher.fetchRecords(partitionCount);
+        if (assignment.stopsAtLogEnd() && fetcher.hasReachedStopOffsets()) {
+          queue.publishEnd();
+          return;
+        }
       }
     } catch (QueryException e) {
       queue.publishFailure(e);

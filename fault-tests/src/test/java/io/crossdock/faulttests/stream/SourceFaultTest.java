@@ -5,7 +5,6 @@ import static io.crossdock.faulttests.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.query.SqlClient;
-import io.crossdock.faulttests.ExpectedFailure;
 import java.io.IOException;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -15,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AfterAll;
@@ -211,7 +211,6 @@ class SourceFaultTest {
 
   /** The joined query has 10^12 rows, so it does not end during the test. */
   @Test
-  @ExpectedFailure("timeout waiting until the plain view has the event")
   void slowJoinDelaysNoOtherView() throws Exception {
     fixture.executeSql(
         "CREATE TABLE routes AS SELECT i AS id FROM generate_series(1, 10000) g(i)", CREATE_TOTALS);
@@ -226,8 +225,33 @@ class SourceFaultTest {
     long startCpuMillis = queryLong(cpuQuery);
     waitUntil("the joined query runs", () -> queryLong(cpuQuery) > startCpuMillis + 2_000);
     fixture.sendValues(topic, 2);
+    waitUntil("the plain view has the event", () -> readCommittedCount() == 2);
+  }
+
+  /** Each load takes seconds, and the joined table changes several times during it. */
+  @Test
+  void slowJoinAdvancesWhileItsTableChanges() throws Exception {
+    fixture.executeSql(
+        "CREATE TABLE hubs AS SELECT 1 AS id",
+        CREATE_TOTALS,
+        """
+        CREATE MATERIALIZED VIEW matched AS SELECT v, id, digest FROM events LEFT JOIN (
+          SELECT id, digest FROM hubs, (SELECT max(md5(i::text)) AS digest FROM generate_series(1, 20000000) g(i)) d
+        ) h ON id = v
+        """);
+    AtomicInteger lastId = new AtomicInteger(1);
     waitUntil(
-        "the plain view has the event", Duration.ofSeconds(10), () -> readCommittedCount() == 2);
+        "the view has an event that followed a change",
+        () -> {
+          fixture.executeSql("INSERT INTO hubs VALUES (%d)".formatted(lastId.incrementAndGet()));
+          // The interval of the third checkpoint has begun after the change.
+          fixture.waitForCheckpoints("totals", 3);
+          fixture.sendValues(topic, lastId.get());
+          return queryLong("SELECT count(*) FROM matched") > 1;
+        });
+    fixture.assertRows("SELECT v FROM matched WHERE id IS NULL");
+    fixture.assertRows(
+        "SELECT count(*) = max(v) AND count(*) = count(DISTINCT v) FROM matched", "t");
   }
 
   private static long readCommittedCount() throws SQLException {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.cluster.LocalCluster;
-import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -236,7 +235,6 @@ class StreamIsolationTest {
   }
 
   @Test
-  @ExpectedFailure("(?s)state of the view.*failed")
   void survivesInvalidJoinedRowThatNoEventMatches() throws Exception {
     fixture.createSource("routed", 1, "v INTEGER");
     fixture.executeSql(
@@ -257,6 +255,29 @@ class StreamIsolationTest {
         .containsExactly("running");
     fixture.waitUntilCommitted("joined");
     fixture.assertRows("SELECT count(*) FROM joined", "6");
+  }
+
+  @Test
+  void resumesSinkAfterItsJoinedRowIsCorrectedUnlessItHasASuccessor() throws Exception {
+    fixture.createSource("coded", 1, "v INTEGER");
+    fixture.sendValues("coded", 1);
+    String query = "SELECT v FROM coded JOIN codes USING (v) WHERE code::int > 0";
+    fixture.executeSql(
+        "CREATE TABLE codes AS SELECT 1 AS v, 'x' AS code",
+        "CREATE TABLE corrected_rows (v INTEGER)",
+        "CREATE TABLE succeeded_rows (v INTEGER)",
+        "CREATE SINK corrected INTO corrected_rows AS " + query,
+        "CREATE SINK succeeded INTO succeeded_rows AS " + query);
+    fixture.waitForFailure("corrected");
+    fixture.waitForFailure("succeeded");
+    fixture.executeSql(
+        fixture.formatCreateSource("coded_again", "coded", "v INTEGER"),
+        "CREATE SINK successor INTO succeeded_rows AS SELECT v FROM coded_again",
+        "UPDATE codes SET code = '1'");
+    TestCluster.waitUntil(
+        "the sink has resumed", () -> !fixture.queryRows("TABLE corrected_rows").isEmpty());
+    fixture.assertRows("TABLE corrected_rows", "1");
+    fixture.assertRows("SELECT state FROM system.streams WHERE name = 'succeeded'", "failed");
   }
 
   @Test

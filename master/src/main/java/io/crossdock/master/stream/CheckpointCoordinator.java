@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * CHECKPOINTING -> RUNNING  every task has acknowledged, and the log entry has committed
  * any -> ENDING             a worker, a task or an operation has failed, a timeout, or a commit after which the job should move
  * ENDING -> STOPPED         the log has the next epoch
- * any -> STOPPED            the lease is lost
+ * any -> STOPPED            the lease is lost, or the log has resumed a failed output
  * </pre>
  */
 final class CheckpointCoordinator {
@@ -51,6 +51,11 @@ final class CheckpointCoordinator {
 
   private static final int MAX_OUTPUT_FAILURE_COUNT = 5;
   private static final String RESOURCE_ERROR_CLASS = "53";
+
+  /** The SQLSTATE classes of failures that rows cause: cardinality violation and data exception. */
+  private static final Set<String> DATA_ERROR_CLASSES = Set.of("21", "22");
+
+  private static final long IDLE_CHECK_MILLIS = 1000;
 
   /**
    * The SQLSTATE classes of failures of the environment: connection, operator intervention and
@@ -109,6 +114,7 @@ final class CheckpointCoordinator {
   private final CheckpointLog checkpointLog;
   private final JobHistory history;
   private final Map<String, String> outputErrors = new TreeMap<>();
+  private final Map<String, JoinedVersions> failedJoins = new TreeMap<>();
   private final SlowWorkerDetector slowWorkers = new SlowWorkerDetector();
   private State state = State.STARTING;
   private long deadlineMillis;
@@ -208,10 +214,15 @@ final class CheckpointCoordinator {
         abortEpoch(error);
       }
       case ENDING -> {
-        checkpointLog.endEpoch(outputErrors);
+        checkpointLog.endEpoch(outputErrors, failedJoins);
         transitionTo(State.STOPPED, Long.MAX_VALUE);
       }
-      case IDLE, STOPPED -> {}
+      case IDLE -> {
+        if (!resumeFailedJoins()) {
+          deadlineMillis = environment.getMonotonicMillis() + IDLE_CHECK_MILLIS;
+        }
+      }
+      case STOPPED -> {}
     }
   }
 
@@ -222,7 +233,11 @@ final class CheckpointCoordinator {
     List<NodeAddress> usableWorkers = getUsableWorkers();
     if (start.outputs().isEmpty()) {
       releaseOtherWorkers(List.of());
-      transitionTo(State.IDLE, Long.MAX_VALUE);
+      transitionTo(
+          State.IDLE,
+          start.snapshot().list(StreamCatalog.FAILED_JOINS).isEmpty()
+              ? Long.MAX_VALUE
+              : environment.getMonotonicMillis());
     } else if (usableWorkers.isEmpty()) {
       deadlineMillis = environment.getMonotonicMillis() + RETRY_DELAY_MILLIS;
     } else {
@@ -311,7 +326,7 @@ final class CheckpointCoordinator {
         checkpointId,
         nowMicros,
         watermarkMicros,
-        getDeployment().joinedTables().findChangedTables());
+        getDeployment().joinedTables().findChangedTables(checkpointId));
   }
 
   private void triggerCheckpoint() {
@@ -383,6 +398,7 @@ final class CheckpointCoordinator {
     }
     pending = null;
     history.recordCheckpoint(summary.get());
+    current.joinedTables().releaseLoadsBefore(checkpoint.getFirstUnloadedId());
     advancedOutputIds.forEach(history::recordOutputProgress);
     // A task without events does not hold the watermark back, and does not advance it.
     checkpoint.getSources().stream()
@@ -402,6 +418,9 @@ final class CheckpointCoordinator {
         LOGGER.warn("Stream job {} avoids the slow worker {}", job, current.workers().get(index));
         history.excludeSlowWorker(current.workers().get(index), environment.getMonotonicMillis());
       }
+    }
+    if (resumeFailedJoins()) {
+      return;
     }
     // Only the tasks of a new epoch can use an earlier retention clock.
     if (current.isOutdated(getUsableWorkers()) || readRetentionMicros() < interval.nowMicros()) {
@@ -423,6 +442,17 @@ final class CheckpointCoordinator {
     }
   }
 
+  /** Ends the epoch and returns true if a table on which an output failed has changed. */
+  private boolean resumeFailedJoins() {
+    if (FailedJoins.listResumableOutputs(log.getLocalSnapshot(), job.jobId()).isEmpty()
+        || !history.tryRecordResume(environment.getMonotonicMillis())) {
+      return false;
+    }
+    checkpointLog.resumeFailedJoins();
+    stop();
+    return true;
+  }
+
   private void handleTaskFailure(StreamReport.TaskFailed failure) {
     NodeAddress worker = getDeployment().workers().get(failure.workerIndex());
     if (failure.sqlState() == SqlState.DISK_FULL
@@ -442,6 +472,12 @@ final class CheckpointCoordinator {
         if (!RETRYABLE_ERROR_CLASSES.contains(errorClass)
             || history.recordOutputFailure(outputId) >= MAX_OUTPUT_FAILURE_COUNT) {
           outputErrors.put(outputId, message);
+        }
+        if (DATA_ERROR_CLASSES.contains(errorClass) && deployment != null) {
+          deployment
+              .joinedTables()
+              .findLoadingVersions(outputId)
+              .ifPresent(versions -> failedJoins.put(outputId, versions));
         }
       }
     }

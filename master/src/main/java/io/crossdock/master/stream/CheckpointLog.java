@@ -120,10 +120,20 @@ final class CheckpointLog {
     });
   }
 
-  /** Starts the next epoch, without the outputs whose ids are the keys of {@code outputErrors}. */
-  void endEpoch(Map<String, String> outputErrors) {
+  /** Starts the next epoch, with the outputs that {@link FailedJoins} can resume. */
+  void resumeFailedJoins() {
     log.update(transaction -> {
       lease.advanceEpoch(transaction);
+      FailedJoins.resumeOutputs(transaction, lease.jobId());
+    });
+  }
+
+  /** Starts the next epoch, without the outputs whose ids are the keys of {@code outputErrors}. */
+  void endEpoch(Map<String, String> outputErrors, Map<String, JoinedVersions> failedJoins) {
+    log.update(transaction -> {
+      lease.advanceEpoch(transaction);
+      failedJoins.forEach(
+          (outputId, versions) -> transaction.put(StreamCatalog.FAILED_JOINS, outputId, versions));
       outputErrors.forEach((outputId, error) ->
           transaction.put(
               StreamCatalog.OUTPUTS,

@@ -30,6 +30,9 @@ final class JobHistory {
   /** A few checkpoints can complete before a restarted output reaches the event that fails it. */
   private static final int RECOVERY_CHECKPOINT_COUNT = 20;
 
+  /** A resume restarts all outputs, and a table can keep changing without being corrected. */
+  private static final Duration MIN_RESUME_INTERVAL = Duration.ofSeconds(30);
+
   private record SlowExclusion(long endMillis, long periodMillis) {}
 
   private final Deque<CheckpointSummary> checkpoints = new ArrayDeque<>();
@@ -41,6 +44,7 @@ final class JobHistory {
   private long consecutiveCheckpointCount;
   private int timeoutDoublings;
   private @Nullable String lastError;
+  private long nextResumeMillis = Long.MIN_VALUE;
   private long taskCount;
   private long restartedTaskCount;
   private long cpuNanos;
@@ -86,6 +90,15 @@ final class JobHistory {
    */
   synchronized int recordOutputFailure(String outputId) {
     return outputFailureCounts.merge(outputId, 1, Integer::sum);
+  }
+
+  /** Returns false if the previous resume of failed outputs is too recent. */
+  synchronized boolean tryRecordResume(long nowMillis) {
+    if (nowMillis < nextResumeMillis) {
+      return false;
+    }
+    nextResumeMillis = nowMillis + MIN_RESUME_INTERVAL.toMillis();
+    return true;
   }
 
   synchronized void recordOutputProgress(String outputId) {

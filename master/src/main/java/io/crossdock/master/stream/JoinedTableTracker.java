@@ -9,30 +9,30 @@ import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.protocol.stream.CheckpointInterval;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Finds the joined tables that have changed since the previous interval, and pins their files while
  * workers load them. Not thread-safe.
  */
 final class JoinedTableTracker implements AutoCloseable {
-  /**
-   * The tables of an interval are loaded before its checkpoint completes, which precedes the
-   * planning of the interval after the next.
-   */
-  private static final int PINNED_INTERVAL_COUNT = 2;
+  /** The table versions that one interval has bound, by output id. */
+  private record Load(SnapshotPins.Pin pin, Map<String, JoinedVersions> versions) {}
 
-  private final Deque<SnapshotPins.Pin> pins = new ArrayDeque<>();
+  /** By checkpoint id. */
+  private final NavigableMap<Long, Load> loads = new TreeMap<>();
+
   private final MetadataLog log;
   private final StreamTables tables;
   private final List<StreamOutput> joiningOutputs;
-  private final Map<String, List<Optional<String>>> metadataLocations = new HashMap<>();
+  private final Map<String, JoinedVersions> metadataLocations = new HashMap<>();
 
   JoinedTableTracker(MetadataLog log, StreamTables tables, List<StreamOutput> outputs) {
     this.log = log;
@@ -42,15 +42,13 @@ final class JoinedTableTracker implements AutoCloseable {
   }
 
   /** Returns all scans of each output that is new or has a changed table. Blocks. */
-  List<CheckpointInterval.JoinedTable> findChangedTables() {
+  List<CheckpointInterval.JoinedTable> findChangedTables(long checkpointId) {
     List<CheckpointInterval.JoinedTable> changedTables = new ArrayList<>();
     if (joiningOutputs.isEmpty()) {
       return changedTables;
     }
-    if (pins.size() == PINNED_INTERVAL_COUNT) {
-      pins.remove().close();
-    }
-    pins.add(tables.acquirePin());
+    Load load = new Load(tables.acquirePin(), new HashMap<>());
+    loads.put(checkpointId, load);
     MetadataSnapshot snapshot = log.readSnapshot();
     // The error of a join can quote a row, and can precede the check of the next commit.
     DependencyChecks.checkOutputs(snapshot, joiningOutputs);
@@ -60,23 +58,49 @@ final class JoinedTableTracker implements AutoCloseable {
       List<PlanNode.TableScan> scans = output.spec().plan().getTableScans();
       List<Optional<Relation>> relations =
           scans.stream().map(scan -> findTable(index, output, scan)).toList();
-      List<Optional<String>> locations =
-          relations.stream().map(relation -> relation.map(Relation::metadataLocation)).toList();
-      if (!locations.equals(metadataLocations.put(output.getId(), locations))) {
-        locations.forEach(location -> location.ifPresent(loadedLocations::add));
+      JoinedVersions versions = findVersions(index, output);
+      if (!versions.equals(metadataLocations.put(output.getId(), versions))) {
+        load.versions().put(output.getId(), versions);
+        loadedLocations.addAll(versions.metadataLocations());
         for (int i = 0; i < scans.size(); i++) {
           changedTables.add(
               tables.bindScan(output.getId(), scans.get(i), relations.get(i).orElse(null)));
         }
       }
     }
-    pins.getLast().narrowTo(loadedLocations);
+    load.pin().narrowTo(loadedLocations);
+    if (changedTables.isEmpty()) {
+      loads.remove(checkpointId);
+      load.pin().close();
+    }
     return changedTables;
+  }
+
+  /** Releases the tables of the intervals before {@code checkpointId}. */
+  void releaseLoadsBefore(long checkpointId) {
+    Map<Long, Load> finished = loads.headMap(checkpointId);
+    finished.values().forEach(load -> load.pin().close());
+    finished.clear();
+  }
+
+  /** Returns the oldest versions that a worker may be loading for the output. */
+  Optional<JoinedVersions> findLoadingVersions(String outputId) {
+    return loads.values().stream()
+        .flatMap(load -> Stream.ofNullable(load.versions().get(outputId)))
+        .findFirst();
+  }
+
+  static JoinedVersions findVersions(RelationIndex index, StreamOutput output) {
+    return new JoinedVersions(
+        output.spec().plan().getTableScans().stream()
+            .flatMap(
+                scan -> findTable(index, output, scan).map(Relation::metadataLocation).stream())
+            .toList());
   }
 
   @Override
   public void close() {
-    pins.forEach(SnapshotPins.Pin::close);
+    releaseLoadsBefore(Long.MAX_VALUE);
   }
 
   private static Optional<Relation> findTable(

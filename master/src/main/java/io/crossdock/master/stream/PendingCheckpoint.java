@@ -130,8 +130,17 @@ final class PendingCheckpoint {
         .toList();
   }
 
+  /** Returns the first interval whose joined tables a task may still read. */
+  long getFirstUnloadedId() {
+    return sources.stream()
+        .mapToLong(SourceCheckpointed::firstUnloadedId)
+        .reduce(id + 1, Math::min);
+  }
+
+  /** Omits the tasks that are loading tables, whose time does not depend on their events. */
   List<TaskTime> listSourceTimes() {
     return sources.stream()
+        .filter(source -> source.firstUnloadedId() == Long.MAX_VALUE)
         .map(source ->
             new TaskTime("", source.workerIndex(), source.cpuNanos(), source.eventCount()))
         .toList();

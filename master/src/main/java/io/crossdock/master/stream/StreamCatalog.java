@@ -60,6 +60,10 @@ final class StreamCatalog {
   static final Keyspace<RangeManifest> RANGES =
       new Keyspace<>("stream_ranges", RangeManifest.class);
 
+  /** By output id, the versions of the joined tables on whose rows the output has failed. */
+  static final Keyspace<JoinedVersions> FAILED_JOINS =
+      new Keyspace<>("stream_failed_joins", JoinedVersions.class);
+
   private StreamCatalog() {}
 
   static String buildStateKey(String outputId, String name) {

@@ -311,6 +311,7 @@ final class StreamStatements {
     }
     Relations.dropRelation(transaction, getTable(output.errorTableId()));
     transaction.remove(StreamCatalog.OFFSETS, output.getId());
+    transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
     transaction.remove(StreamCatalog.START_OFFSETS, output.getId());
     transaction.remove(StreamCatalog.SKIPPED_OFFSETS, output.getId());
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
@@ -398,6 +399,8 @@ final class StreamStatements {
   }
 
   private void putOutput(StreamOutput output) {
+    FailedJoins.cancelResume(transaction, output.tableId());
+    transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
     transaction.put(StreamCatalog.OUTPUTS, output.getId(), output);
     advanceEpoch(output.spec().jobId());
   }

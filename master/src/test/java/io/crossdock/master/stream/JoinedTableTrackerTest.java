@@ -39,7 +39,7 @@ class JoinedTableTrackerTest {
 
     try (JoinedTableTracker tracker =
         new JoinedTableTracker(log, new SimulatedTables(() -> {}), List.of(output))) {
-      assertThatThrownBy(tracker::findChangedTables)
+      assertThatThrownBy(() -> tracker.findChangedTables(1))
           .isInstanceOf(OutputFailedException.class)
           .hasMessageContaining("permission denied");
     }

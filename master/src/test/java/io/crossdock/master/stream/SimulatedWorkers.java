@@ -167,6 +167,7 @@ final class SimulatedWorkers {
             results,
             Long.MAX_VALUE,
             recordMillis,
+            Long.MAX_VALUE,
             0,
             0));
   }

@@ -28,6 +28,8 @@ public sealed interface StreamReport {
    * @param watermarkMicros the lowest watermark of the partitions that had events in the interval,
    *     or {@link Long#MAX_VALUE} if none had
    * @param recordMillis the Kafka timestamp of a recent record of the interval, or -1
+   * @param firstUnloadedId the first interval whose joined tables are still to be read, or {@link
+   *     Long#MAX_VALUE}
    */
   record SourceCheckpointed(
       JobEpoch job,
@@ -36,6 +38,7 @@ public sealed interface StreamReport {
       List<OutputProgress> outputs,
       long watermarkMicros,
       long recordMillis,
+      long firstUnloadedId,
       long eventCount,
       long cpuNanos)
       implements Acknowledgement {}

@@ -122,7 +122,7 @@ final class EventPipeline implements AutoCloseable {
     return offsets.getReadPosition();
   }
 
-  void startInterval(CheckpointInterval interval, StepQueue steps) {
+  void startInterval(CheckpointInterval interval) {
     checkpointId = interval.checkpointId();
     firstRetainedWindow = spec.getFirstRetainedWindow(interval.nowMicros());
     files =
@@ -141,10 +141,20 @@ final class EventPipeline implements AutoCloseable {
         interval.changedTables().stream()
             .filter(table -> table.outputId().equals(getOutputId()))
             .toList();
-    if (!tables.isEmpty()) {
-      operators.close();
+    // A join with constant rows has no table, and loads only in the first interval.
+    if (!tables.isEmpty() || checkpointId == job.getDeploy().interval().checkpointId()) {
+      joinTables.setNewTables(tables, checkpointId);
     }
-    joinTables.addBuildSteps(tables, steps);
+  }
+
+  JoinTables getJoinTables() {
+    return joinTables;
+  }
+
+  /** Starts to load the new joined tables. The output takes no events until that ends. */
+  void startLoad() {
+    operators.close();
+    joinTables.startLoad();
   }
 
   /**

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The hash tables of the tables that one output joins with its events. Not thread-safe. */
@@ -37,6 +38,11 @@ final class JoinTables implements AutoCloseable {
   private final TaskContext context;
   private final Map<PlanNode.Join, JoinTableBuilder> builders = new HashMap<>();
   private final Map<Integer, SplitOperatorFactory.BoundScan> scansById = new HashMap<>();
+  private final StepQueue steps = new StepQueue();
+  private List<CheckpointInterval.JoinedTable> newTables = List.of();
+  private boolean hasNewTables;
+  private long newCheckpointId;
+  private long loadCheckpointId;
   private @Nullable SharedJoinBuilds nestedBuilds;
   private @Nullable SourceOperator source;
 
@@ -50,13 +56,45 @@ final class JoinTables implements AutoCloseable {
     return requireNonNull(builders.get(join)).getTable();
   }
 
+  /** Sets the snapshots of the next load, which the interval of {@code checkpointId} has bound. */
+  void setNewTables(List<CheckpointInterval.JoinedTable> tables, long checkpointId) {
+    newTables = tables;
+    hasNewTables = true;
+    newCheckpointId = checkpointId;
+  }
+
+  boolean hasNewTables() {
+    return hasNewTables;
+  }
+
+  boolean isLoading() {
+    return !steps.isEmpty();
+  }
+
+  /** Returns the first interval whose snapshots are still to be read, or {@link Long#MAX_VALUE}. */
+  long getFirstUnloadedId() {
+    if (isLoading()) {
+      return loadCheckpointId;
+    }
+    return hasNewTables() ? newCheckpointId : Long.MAX_VALUE;
+  }
+
   /**
-   * Adds the steps that build each hash table that is missing, or that reads a new snapshot in
-   * {@code tables}.
+   * Does bounded work of the load, or returns a future to wait for. Only this call reports a
+   * failure, so that the caller can attribute it to the output.
    */
-  void addBuildSteps(List<CheckpointInterval.JoinedTable> tables, StepQueue steps) {
+  @Nullable CompletableFuture<?> continueLoad() {
+    CompletableFuture<?> future = steps.runStep();
+    if (future != null && future.isCompletedExceptionally()) {
+      var _ = future.join();
+    }
+    return future == null ? null : future.handle((_, _) -> true);
+  }
+
+  /** Starts to build each hash table that is missing, or that reads a new snapshot. */
+  void startLoad() {
     Set<Integer> changedScanIds = new HashSet<>();
-    for (CheckpointInterval.JoinedTable table : tables) {
+    for (CheckpointInterval.JoinedTable table : newTables) {
       PlanNode.TableScan scan = table.scan();
       SplitOperatorFactory.BoundScan previous =
           scansById.put(scan.scanId(), new SplitOperatorFactory.BoundScan(scan, table.splits()));
@@ -64,13 +102,15 @@ final class JoinTables implements AutoCloseable {
         changedScanIds.add(scan.scanId());
       }
     }
+    hasNewTables = false;
+    loadCheckpointId = newCheckpointId;
     for (PlanNode step : StreamPlan.listSteps(plan)) {
       if (step instanceof PlanNode.Join join
           && (!builders.containsKey(join)
               || join.right().findNodes(PlanNode.TableScan.class).stream()
                   .anyMatch(scan -> changedScanIds.contains(scan.scanId())))) {
         Resources.closeAll(builders.remove(join));
-        steps.addAction(() -> startBuild(join, steps));
+        steps.addAction(() -> startBuild(join));
         steps.addAction(this::closeSource);
       }
     }
@@ -83,7 +123,7 @@ final class JoinTables implements AutoCloseable {
     builders.clear();
   }
 
-  private void startBuild(PlanNode.Join join, StepQueue steps) {
+  private void startBuild(PlanNode.Join join) {
     JoinTableBuilder builder =
         new JoinTableBuilder(
             join,

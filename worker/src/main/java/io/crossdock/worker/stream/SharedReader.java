@@ -65,9 +65,14 @@ final class SharedReader implements AutoCloseable {
   private final TopicReader reader;
   private final MemoryReservation memory;
   private final Map<Integer, Long> maxEventTimes = new HashMap<>();
+  private final boolean isBounded;
+  private final CompletableFuture<?> startFuture;
+  private boolean isCancelled;
   private int smallerChunkCount;
 
-  SharedReader(DeployedJob job, List<EventPipeline> pipelines) {
+  /** A bounded reader returns only the records that the topic has now. */
+  SharedReader(DeployedJob job, List<EventPipeline> pipelines, boolean isBounded) {
+    this.isBounded = isBounded;
     StreamCommand.Deploy deploy = job.getDeploy();
     memory = job.getWorker().memoryPool().createReservation(MemoryClass.STREAM);
     this.pipelines = pipelines;
@@ -104,7 +109,29 @@ final class SharedReader implements AutoCloseable {
             new SecretCipher(job.getWorker().config().nodeSecret()).decryptOptions(source),
             topicId,
             partitionId -> isLocalPartition(deploy, partitionId),
-            startPositions);
+            startPositions,
+            isBounded);
+    startFuture =
+        Objects.requireNonNullElse(
+            reader.getBlockingFuture(), CompletableFuture.completedFuture(true));
+  }
+
+  boolean isBounded() {
+    return isBounded;
+  }
+
+  /** Returns a future that completes after a bounded reader has fixed its end offsets. */
+  CompletableFuture<?> getStartFuture() {
+    return startFuture;
+  }
+
+  /** Finishes a bounded reader whose end offsets could include records that arrive from now on. */
+  void cancelUnlessStarted() {
+    isCancelled |= !startFuture.isDone();
+  }
+
+  boolean isFinished() {
+    return isCancelled || reader.isFinished();
   }
 
   /** At equal offsets, the oldest known leader epoch reveals the most truncations. */
@@ -207,9 +234,11 @@ final class SharedReader implements AutoCloseable {
   /** Returns true if one reader could serve the outputs of both without a noticeable delay. */
   boolean isNear(SharedReader other) {
     OffsetTracker.ReadPosition position = pipelines.getFirst().getReadPosition();
-    return Stream.concat(pipelines.stream(), other.pipelines.stream())
-        .allMatch(
-            pipeline -> pipeline.getReadPosition().getDistance(position) <= MAX_MERGE_DISTANCE);
+    return !isBounded
+        && !other.isBounded
+        && Stream.concat(pipelines.stream(), other.pipelines.stream())
+            .allMatch(
+                pipeline -> pipeline.getReadPosition().getDistance(position) <= MAX_MERGE_DISTANCE);
   }
 
   @Override

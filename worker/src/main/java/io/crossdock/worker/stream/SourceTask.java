@@ -2,24 +2,40 @@ package io.crossdock.worker.stream;
 
 import io.crossdock.connectors.kafka.MissingOffsetsException;
 import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.stream.Step;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads this worker's partitions for all outputs of a job, and injects the barriers. Outputs at the
  * same offsets share a reader. One that is behind has its own until it has caught up, so that it
  * does not delay the others.
+ *
+ * <p>An output whose joined tables load slowly passes the barriers without events. It gets a
+ * bounded reader, of the events that its snapshots are current for, and reads those before it loads
+ * newer snapshots.
  */
 final class SourceTask extends StreamTask {
+  /** The other outputs wait this long for a load, which saves the reader of a short one. */
+  private static final Duration MAX_LOAD_WAIT = Duration.ofSeconds(3);
+
+  /**
+   * After a wait for a load, a barrier is delayed as long, up to this, so that events get a share.
+   */
+  private static final Duration MAX_BARRIER_DELAY = Duration.ofSeconds(1);
+
   private final DeployedJob job;
   private final StepQueue steps = new StepQueue();
   private final List<EventPipeline> pipelines = new ArrayList<>();
@@ -29,6 +45,7 @@ final class SourceTask extends StreamTask {
   private long eventCount;
   private long recordMillis = -1;
   private int nextReaderIndex;
+  private CompletableFuture<?> barrierTimer = CompletableFuture.completedFuture(true);
 
   SourceTask(DeployedJob job) {
     this.job = job;
@@ -47,7 +64,7 @@ final class SourceTask extends StreamTask {
     }
     for (List<EventPipeline> members : pipelinesByOffsets.values()) {
       activeOutputIds = members.stream().map(EventPipeline::getOutputId).toList();
-      readers.add(new SharedReader(job, members));
+      readers.add(new SharedReader(job, members, false));
     }
     addIntervalStart(job.getDeploy().interval());
   }
@@ -57,7 +74,8 @@ final class SourceTask extends StreamTask {
     if (!steps.isEmpty()) {
       return runStep(steps, blockers);
     }
-    StreamCommand.TriggerCheckpoint trigger = takeTrigger();
+    StreamCommand.TriggerCheckpoint trigger =
+        addBlocker(barrierTimer.isDone() ? null : barrierTimer, blockers) ? null : takeTrigger();
     if (trigger != null) {
       addCheckpoint(trigger);
       return true;
@@ -83,6 +101,22 @@ final class SourceTask extends StreamTask {
 
   private boolean readChunk(SharedReader reader, List<CompletableFuture<?>> blockers) {
     activeOutputIds = reader.getOutputIds();
+    JoinTables joinTables = reader.getPipelines().getFirst().getJoinTables();
+    if (joinTables.isLoading()) {
+      return !addBlocker(joinTables.continueLoad(), blockers);
+    }
+    if (reader.isFinished()) {
+      Resources.closeAll(
+          readers.set(
+              readers.indexOf(reader),
+              joinTables.hasNewTables()
+                  ? createBoundedReader(reader.getPipelines())
+                  : new SharedReader(job, reader.getPipelines(), false)));
+      if (joinTables.hasNewTables()) {
+        reader.getPipelines().getFirst().startLoad();
+      }
+      return true;
+    }
     List<SharedReader.Events> decoded;
     try {
       decoded = reader.pollEvents();
@@ -127,6 +161,11 @@ final class SourceTask extends StreamTask {
       eventCount = 0;
       long intervalRecordMillis = recordMillis;
       recordMillis = -1;
+      long firstUnloadedId =
+          pipelines.stream()
+              .mapToLong(pipeline -> pipeline.getJoinTables().getFirstUnloadedId())
+              .min()
+              .orElseThrow();
       // The next interval starts while the files of this one become durable.
       CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
           .thenRun(() ->
@@ -138,6 +177,7 @@ final class SourceTask extends StreamTask {
                       results.stream().map(CompletableFuture::join).toList(),
                       watermarkMicros,
                       intervalRecordMillis,
+                      firstUnloadedId,
                       intervalEventCount,
                       cpuNanos)))
           .exceptionally(failure -> {
@@ -152,7 +192,57 @@ final class SourceTask extends StreamTask {
 
   private void addIntervalStart(CheckpointInterval interval) {
     checkpointId = interval.checkpointId();
-    addForEach(pipelines, pipeline -> pipeline.startInterval(interval, steps));
+    long startNanos = System.nanoTime();
+    addForEach(
+        pipelines,
+        pipeline -> {
+          pipeline.startInterval(interval);
+          if (!pipeline.getJoinTables().hasNewTables()) {
+            return;
+          }
+          SharedReader reader = findReader(pipeline);
+          if (reader.isBounded()) {
+            reader.cancelUnlessStarted();
+          } else {
+            pipeline.startLoad();
+            steps.addStep(new LoadWait(pipeline, startNanos));
+          }
+        });
+  }
+
+  private SharedReader findReader(EventPipeline pipeline) {
+    return readers.stream()
+        .filter(reader -> reader.getPipelines().contains(pipeline))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void moveToBoundedReader(EventPipeline pipeline) {
+    SharedReader shared = findReader(pipeline);
+    readers.remove(shared);
+    shared.close();
+    List<EventPipeline> others =
+        shared.getPipelines().stream().filter(other -> !other.equals(pipeline)).toList();
+    if (!others.isEmpty()) {
+      readers.add(new SharedReader(job, others, false));
+    }
+    readers.add(createBoundedReader(List.of(pipeline)));
+  }
+
+  /** The next barrier can bring newer tables, so it waits for the reader's end offsets. */
+  private SharedReader createBoundedReader(List<EventPipeline> members) {
+    SharedReader reader = new SharedReader(job, members, true);
+    delayBarrier(
+        CompletableFuture.anyOf(reader.getStartFuture(), startTimer(MAX_LOAD_WAIT.toNanos())));
+    return reader;
+  }
+
+  private void delayBarrier(CompletableFuture<?> future) {
+    barrierTimer = CompletableFuture.allOf(barrierTimer, future);
+  }
+
+  private static CompletableFuture<?> startTimer(long nanos) {
+    return new CompletableFuture<Boolean>().completeOnTimeout(true, nanos, TimeUnit.NANOSECONDS);
   }
 
   private void addForEach(List<EventPipeline> targets, Consumer<EventPipeline> action) {
@@ -174,11 +264,45 @@ final class SourceTask extends StreamTask {
                   Stream.concat(
                           readers.get(j).getPipelines().stream(),
                           readers.get(i).getPipelines().stream())
-                      .toList());
+                      .toList(),
+                  false);
           Resources.closeAll(readers.set(j, merged), readers.remove(i));
           break;
         }
       }
+    }
+  }
+
+  /** Runs a load until it ends, or for {@link #MAX_LOAD_WAIT}. */
+  private final class LoadWait implements Step {
+    private final EventPipeline pipeline;
+    private final long intervalStartNanos;
+    private final CompletableFuture<?> timer = startTimer(MAX_LOAD_WAIT.toNanos());
+    private @Nullable CompletableFuture<?> blocker;
+
+    LoadWait(EventPipeline pipeline, long intervalStartNanos) {
+      this.intervalStartNanos = intervalStartNanos;
+      this.pipeline = pipeline;
+    }
+
+    @Override
+    public boolean runOnce() {
+      if (pipeline.getJoinTables().isLoading()) {
+        if (!timer.isDone()) {
+          blocker = pipeline.getJoinTables().continueLoad();
+          return false;
+        }
+        moveToBoundedReader(pipeline);
+      }
+      delayBarrier(
+          startTimer(
+              Math.min(System.nanoTime() - intervalStartNanos, MAX_BARRIER_DELAY.toNanos())));
+      return true;
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> getBlockingFuture() {
+      return blocker == null ? null : CompletableFuture.anyOf(blocker, timer);
     }
   }
 }
