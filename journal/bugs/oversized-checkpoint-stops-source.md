@@ -7,7 +7,14 @@
 
 **Cause.** A checkpoint is one log entry with each changed manifest, and the coordinator attributed the refusal to no output.
 
-**Fix.** The view that changes the most files fails, with the cause, and the others continue. The limit itself remains:
-manifests outside the log would be a new format.
+**Fix.** The first fix only failed the view that changes the most files, with the cause, so that the others continued.
 
-**Test.** `CheckpointCoordinatorTest.detachesViewWhoseStateExceedsALogEntry`.
+The log now stores a larger change as `CommandParts` of 1 MiB, and a last entry applies it atomically. That also covers the
+conversion of a view of 6420d16, which would have kept the master from starting, and the erasure or drop of a view. Manifests
+outside the log were rejected, because each of these operations would need its own protocol. One value is still limited to 8 MiB,
+so lists of garbage are split. A change is limited to a sixteenth of the master's heap, beyond which the view fails as before. Log
+entries gain `partCount`. The parts of a master that fails meanwhile stay until another such change, at least 20,000 entries
+later.
+
+**Test.** `RaftMetadataLogTest.commitsChangeThatExceedsALogEntry` and
+`CheckpointCoordinatorTest.detachesViewWhoseStateExceedsALogEntry`.

@@ -38,9 +38,8 @@ public record Garbage(
 
   /** Schedules the deletion of {@code files}, if {@code transaction} commits. */
   public static void addFiles(MetadataTransaction transaction, List<String> files) {
-    if (!files.isEmpty()) {
-      new Garbage(files, List.of(), List.of()).addTo(transaction);
-    }
+    Lists.partition(files, MAX_STORED_FILE_COUNT)
+        .forEach(part -> new Garbage(part, List.of(), List.of()).addTo(transaction));
   }
 
   /** Schedules the deletion of {@code directory}, if {@code transaction} commits. */

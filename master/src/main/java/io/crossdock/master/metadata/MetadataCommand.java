@@ -9,13 +9,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commandId identifies the command across retransmissions
  * @param baseIndex log index of the snapshot that the transaction read
+ * @param partCount if positive, the conditions and writes are those of the command that this many
+ *     {@link CommandParts} contain
  */
 public record MetadataCommand(
     int formatVersion,
     String commandId,
     long baseIndex,
     List<Condition> conditions,
-    List<Write> writes) {
+    List<Write> writes,
+    int partCount) {
   public static final int FORMAT_VERSION = 1;
 
   /**

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.crossdock.master.metadata.MetadataCommand.Outcome;
 import io.crossdock.rpc.RecordCodec;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,17 +65,25 @@ public final class MetadataStore {
     if (command.baseIndex() < snapshot.getIndex() - DEDUPLICATION_WINDOW) {
       return Outcome.EXPIRED;
     }
-    for (MetadataCommand.Condition condition : command.conditions()) {
-      if (snapshot.getVersion(condition.keyspace(), condition.key()) != condition.version()) {
-        return Outcome.CONFLICT;
+    List<MetadataCommand.Write> writes = new ArrayList<>(CommandParts.listRemovals(command));
+    MetadataCommand assembled = CommandParts.assembleCommand(snapshot, command).orElse(null);
+    if (assembled == null
+        || assembled.conditions().stream()
+            .anyMatch(condition ->
+                snapshot.getVersion(condition.keyspace(), condition.key())
+                    != condition.version())) {
+      if (!writes.isEmpty()) {
+        publishSnapshot(snapshot.applyWrites(logIndex, writes));
       }
+      return Outcome.CONFLICT;
     }
+    writes.addAll(assembled.writes());
     commitIndexes.put(command.commandId(), logIndex);
     Iterator<Long> oldestFirst = commitIndexes.values().iterator();
     while (oldestFirst.next() < logIndex - DEDUPLICATION_WINDOW) {
       oldestFirst.remove();
     }
-    publishSnapshot(snapshot.applyWrites(logIndex, command.writes()));
+    publishSnapshot(snapshot.applyWrites(logIndex, writes));
     return Outcome.COMMITTED;
   }
 

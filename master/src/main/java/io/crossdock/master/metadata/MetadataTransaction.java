@@ -156,7 +156,8 @@ public final class MetadataTransaction implements MetadataView {
         commandId,
         snapshot.getIndex(),
         List.copyOf(conditions),
-        encoded);
+        encoded,
+        0);
   }
 
   private void addCondition(Keyspace<?> keyspace, @Nullable String key) {

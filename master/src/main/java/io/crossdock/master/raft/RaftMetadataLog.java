@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.master.MasterConfig;
 import io.crossdock.master.MasterConfig.StartupMode;
+import io.crossdock.master.metadata.CommandParts;
 import io.crossdock.master.metadata.LogLineage;
 import io.crossdock.master.metadata.MetadataCommand;
 import io.crossdock.master.metadata.MetadataLog;
@@ -92,6 +93,10 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final int MAX_COMMAND_BYTES = 8 << 20;
+
+  /** Every master holds several copies of a change while it applies it. */
+  private static final long MAX_CHANGE_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, MAX_COMMAND_BYTES, 1 << 30);
 
   private final MasterConfig config;
   private final Transport transport;
@@ -386,13 +391,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
 
   @Override
   public boolean commit(MetadataTransaction transaction) {
-    byte[] command = RecordCodec.encode(transaction.buildCommand(UUID.randomUUID().toString()));
-    if (command.length > MAX_COMMAND_BYTES) {
-      throw new QueryException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "metadata change of %d bytes exceeds the limit of %d bytes"
-              .formatted(command.length, MAX_COMMAND_BYTES));
-    }
+    byte[] command = encodeEntry(transaction.buildCommand(UUID.randomUUID().toString()));
     return callLeader(leaderName -> appendCommand(leaderName, command))
             .filter(outcome -> outcome != MetadataCommand.Outcome.EXPIRED)
             .orElseThrow(() ->
@@ -401,6 +400,31 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
                     "the commit may or may not have happened: master %s got no confirmation from a quorum"
                         .formatted(config.name())))
         == MetadataCommand.Outcome.COMMITTED;
+  }
+
+  /**
+   * Returns the log entry of {@code command}, after storing its parts if it is too large for one.
+   */
+  private byte[] encodeEntry(MetadataCommand command) {
+    command
+        .writes()
+        .forEach(write ->
+            checkSize(write.value() == null ? 0 : write.value().length, MAX_COMMAND_BYTES));
+    byte[] encoded = RecordCodec.encode(command);
+    if (encoded.length <= MAX_COMMAND_BYTES) {
+      return encoded;
+    }
+    checkSize(encoded.length, MAX_CHANGE_BYTES);
+    return RecordCodec.encode(CommandParts.storeParts(this, command, encoded));
+  }
+
+  private static void checkSize(int byteCount, long limitBytes) {
+    if (byteCount > limitBytes) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "metadata change of %d bytes exceeds the limit of %d bytes"
+              .formatted(byteCount, limitBytes));
+    }
   }
 
   private MetadataCommand.Outcome appendCommand(String leaderName, byte[] command)

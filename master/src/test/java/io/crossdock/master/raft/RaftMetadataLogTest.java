@@ -8,8 +8,12 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.crossdock.master.MasterConfig;
 import io.crossdock.master.MasterConfig.StartupMode;
 import io.crossdock.master.TestConfigs;
+import io.crossdock.master.catalog.Garbage;
+import io.crossdock.master.metadata.CommandParts;
 import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.LogLineage;
+import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.TransportConfig;
@@ -24,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -168,6 +173,32 @@ class RaftMetadataLogTest {
 
     startMaster("c", StartupMode.JOIN);
     assertThat(readCounter("c")).isEqualTo(80);
+  }
+
+  @Test
+  void commitsChangeThatExceedsALogEntry() throws IOException {
+    MetadataLog log = logs.get(selectFollower());
+    List<String> paths = IntStream.range(0, 90_000).mapToObj("%0100d"::formatted).toList();
+    for (boolean hasConflict : List.of(true, false)) {
+      MetadataTransaction transaction = new MetadataTransaction(log.readSnapshot());
+      assertThat(transaction.get(COUNTERS, "key")).isPresent();
+      Garbage.addFiles(transaction, paths);
+      if (hasConflict) {
+        incrementCounter("a", 1);
+      }
+      assertThat(log.commit(transaction)).isNotEqualTo(hasConflict);
+      assertThat(log.readSnapshot().list(CommandParts.KEYSPACE)).isEmpty();
+    }
+    stopMaster("c");
+    startMaster("c", StartupMode.JOIN);
+    for (String name : NAMES) {
+      assertThat(
+              logs.get(name).readSnapshot().list(Garbage.KEYSPACE).values().stream()
+                  .flatMap(garbage -> garbage.files().stream())
+                  .sorted()
+                  .toList())
+          .isEqualTo(paths);
+    }
   }
 
   @Test
