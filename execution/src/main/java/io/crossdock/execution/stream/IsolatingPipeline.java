@@ -8,6 +8,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.RowSelector;
+import io.crossdock.vector.SqlState;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -25,6 +26,9 @@ public final class IsolatingPipeline implements AutoCloseable {
   private static final int MAX_BUFFERED_ROW_COUNT = 16 * RowBatch.MAX_ROW_COUNT;
 
   private static final int MAX_BUFFERED_BYTES = 4 * RowBatch.MAX_BYTES;
+
+  /** The output of one row is buffered whole, and growing the buffer takes three times its size. */
+  private static final long MAX_ROW_OUTPUT_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   /**
    * The SQLSTATE classes of failures that no row causes: connection, resources, intervention,
@@ -44,7 +48,8 @@ public final class IsolatingPipeline implements AutoCloseable {
   private final boolean canMultiplyRows;
   private final RowSelector inputSelector;
   private final RowSelector outputSelector;
-  private final RowBuffer buffer;
+  private final List<DataType> outputTypes;
+  private RowBuffer buffer;
   private @Nullable Operator chain;
 
   /**
@@ -62,6 +67,7 @@ public final class IsolatingPipeline implements AutoCloseable {
       boolean canMultiplyRows) {
     this.operatorFactory = operatorFactory;
     this.canMultiplyRows = canMultiplyRows;
+    this.outputTypes = outputTypes;
     inputSelector = new RowSelector(inputTypes);
     outputSelector = new RowSelector(outputTypes);
     buffer = new RowBuffer(outputTypes);
@@ -130,6 +136,13 @@ public final class IsolatingPipeline implements AutoCloseable {
           return null;
         }
         buffer.appendBatch(output);
+        if (buffer.getRetainedBytes() > MAX_ROW_OUTPUT_BYTES) {
+          buffer = new RowBuffer(outputTypes);
+          throw new QueryException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "the rows of the event exceed %d bytes, an eighth of the worker's heap"
+                  .formatted(MAX_ROW_OUTPUT_BYTES));
+        }
       }
     }
     if (operators.isFinished()) {

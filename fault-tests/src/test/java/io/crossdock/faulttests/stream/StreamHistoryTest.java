@@ -364,6 +364,22 @@ class StreamHistoryTest {
   }
 
   @Test
+  void refusesFirstOutputWhoseStartupOffsetsWereDeleted() throws Exception {
+    fixture.createTopic("expired", 1);
+    fixture.executeSql(
+        fixture.formatCreateSource("unread", "expired", "v INTEGER", LATEST),
+        fixture.formatCreateSource("expired", "expired", "v INTEGER", LATEST),
+        "CREATE MATERIALIZED VIEW expired_first AS SELECT v FROM expired");
+    fixture.sendValues("expired", 1, 2);
+    fixture.waitUntilCommitted("expired_first");
+    fixture.deleteRecordsBefore("expired", 0, 1);
+    fixture.assertRefused("CREATE MATERIALIZED VIEW unread_first AS SELECT v FROM unread", "55000");
+    fixture.executeSql("CREATE MATERIALIZED VIEW expired_second AS SELECT v FROM expired");
+    fixture.waitUntilCommitted("expired_second");
+    fixture.assertRows("TABLE expired_second UNION ALL TABLE unread", "2", "2");
+  }
+
+  @Test
   void refusesStartupPositionBeyondTheLogEnd() throws Exception {
     fixture.createTopic("short", 1);
     fixture.sendValues("short", 1);

@@ -18,6 +18,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A bad event or a lost offset affects only what it must. Each test has its own topic. */
 class StreamIsolationTest {
@@ -278,6 +279,39 @@ class StreamIsolationTest {
         "the sink has resumed", () -> !fixture.queryRows("TABLE corrected_rows").isEmpty());
     fixture.assertRows("TABLE corrected_rows", "1");
     fixture.assertRows("SELECT state FROM system.streams WHERE name = 'succeeded'", "failed");
+  }
+
+  @Test
+  void rejectsEventWhoseRowsExceedTheMemory() throws Exception {
+    fixture.createSource("squared", 1, "items BIGINT[]");
+    String event = "{'ts': '2026-03-15 10:00:00', 'items': [1%s]}";
+    fixture.sendEvents("squared", 0, event.formatted(",1".repeat(20_000)), event.formatted(",2"));
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW products AS SELECT sum(a * b) AS total FROM squared, UNNEST(items) x(a), UNNEST(items) y(b)");
+    fixture.waitUntilCommitted("products");
+    fixture.assertRows("TABLE products", "9");
+    fixture.assertRows("SELECT count(*) FROM products_errors", "1");
+  }
+
+  @Test
+  void failsOnlyTheViewWhoseJoinedFileIsMissing(@TempDir Path directory) throws Exception {
+    fixture.createSource("located", 1, "v INTEGER");
+    Path file = directory.resolve("depots.parquet");
+    try (Stream<Path> paths =
+        Files.walk(fixture.createTables("CREATE TABLE first_depots AS SELECT 1 AS v").getFirst())) {
+      Files.copy(
+          paths.filter(path -> path.toString().endsWith(".parquet")).findFirst().orElseThrow(),
+          file);
+    }
+    fixture.executeSql(
+        "CREATE TABLE depots (v INTEGER)", "CALL system.add_files('depots', '%s')".formatted(file));
+    Files.delete(file);
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW all_located AS SELECT v FROM located",
+        "CREATE MATERIALIZED VIEW at_depot AS SELECT v FROM located JOIN depots USING (v)");
+    fixture.sendValues("located", 1);
+    assertThat(fixture.waitForFailure("at_depot")).contains("depots.parquet");
+    fixture.waitUntilCommitted("all_located");
   }
 
   @Test

@@ -200,17 +200,6 @@ class StreamSafeguardsTest {
   }
 
   @Test
-  void startsNewViewAtTheLogStartOnceStartupOffsetsAreDeleted() throws Exception {
-    fixture.createTopic("aged", 1);
-    createUntimedSource("aged", "v INTEGER", "latest");
-    sendValues("aged", 0, 1, 10, 100);
-    fixture.deleteRecordsBefore("aged", 0, 1);
-    fixture.executeSql("CREATE MATERIALIZED VIEW aged_view AS SELECT sum(v) AS total FROM aged");
-    fixture.waitUntilCommitted("aged_view");
-    fixture.assertRows("SELECT total FROM aged_view UNION SELECT sum(v) FROM aged", "110");
-  }
-
-  @Test
   void reportsMissingTopic() throws Exception {
     createUntimedSource("missing", "v INTEGER", "earliest");
     String createView = "CREATE MATERIALIZED VIEW missing_view AS SELECT v FROM missing";

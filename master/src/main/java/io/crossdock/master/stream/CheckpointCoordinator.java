@@ -2,8 +2,10 @@ package io.crossdock.master.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.master.job.JobLease;
 import io.crossdock.master.metadata.MetadataLog;
+import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.protocol.stream.CheckpointInterval;
@@ -18,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -113,6 +117,7 @@ final class CheckpointCoordinator {
   private final Function<SourceDefinition, SourceOffsets> startOffsetReader;
   private final CheckpointLog checkpointLog;
   private final JobHistory history;
+  private final Executor executor;
   private final Map<String, String> outputErrors = new TreeMap<>();
   private final Map<String, JoinedVersions> failedJoins = new TreeMap<>();
   private final SlowWorkerDetector slowWorkers = new SlowWorkerDetector();
@@ -122,6 +127,10 @@ final class CheckpointCoordinator {
   private @Nullable Deployment deployment;
   private CheckpointInterval interval = new CheckpointInterval(0, 0, Long.MIN_VALUE, List.of());
   private @Nullable PendingCheckpoint pending;
+
+  /** The request for the offsets of outputs that were created while Kafka did not answer. */
+  private @Nullable CompletableFuture<SourceOffsets> startOffsets;
+
   private long nextTriggerMillis;
   private long watermarkMicros = Long.MIN_VALUE;
 
@@ -138,6 +147,7 @@ final class CheckpointCoordinator {
     this.tables = tables;
     this.startOffsetReader = startOffsetReader;
     this.history = history;
+    this.executor = executor;
     job = new JobEpoch(lease.jobId(), lease.epoch());
     checkpointLog = new CheckpointLog(log, tables, lease, executor);
     deadlineMillis = environment.getMonotonicMillis() + history.getRestartDelay().toMillis();
@@ -181,9 +191,9 @@ final class CheckpointCoordinator {
     } catch (TableCommitException e) {
       QueryException error = QueryException.from(e);
       handleOutputFailure(
-          "the commit of a table",
+          "the access to a table",
           List.of(e.getOutputId()),
-          error.getSqlState(),
+          classifyTableError(error.getSqlState()),
           error.getMessage());
     } catch (RuntimeException | StackOverflowError e) {
       LOGGER.debug("Stream job {} failed in state {}", job, state, e);
@@ -357,8 +367,8 @@ final class CheckpointCoordinator {
     switch (report) {
       case StreamReport.TaskFailed failure -> handleTaskFailure(failure);
       case StreamReport.FilesCompacted result -> getDeployment().compactions().recordResult(result);
-      case StreamReport.CheckpointProgressed _ -> {
-        if (state == State.CHECKPOINTING) {
+      case StreamReport.CheckpointProgressed progress -> {
+        if (pending != null && pending.isWaitingFor(progress.outputId(), progress.keyGroup())) {
           deadlineMillis =
               environment.getMonotonicMillis() + history.getCheckpointTimeout().toMillis();
         }
@@ -393,7 +403,7 @@ final class CheckpointCoordinator {
       }
       throw new OutputFailedException(
           checkpoint.findLargestStateChange().orElseThrow(() -> e),
-          "a checkpoint changes too many state files of a view; restore or lower its parallelism: "
+          "a checkpoint changes too many state files of a view; restore or lower its parallelism, or give the masters more memory:  "
               + e.getMessage());
     }
     pending = null;
@@ -423,7 +433,9 @@ final class CheckpointCoordinator {
       return;
     }
     // Only the tasks of a new epoch can use an earlier retention clock.
-    if (current.isOutdated(getUsableWorkers()) || readRetentionMicros() < interval.nowMicros()) {
+    if (pollStartOffsets()
+        || current.isOutdated(getUsableWorkers())
+        || readRetentionMicros() < interval.nowMicros()) {
       // Right after a commit, a restart repeats the least work.
       endEpoch();
       return;
@@ -440,6 +452,26 @@ final class CheckpointCoordinator {
                       current.workers().size())),
           compaction);
     }
+  }
+
+  /**
+   * Returns true if the unresolved outputs now have offsets. Does not wait for Kafka, which needs
+   * all partitions to answer.
+   */
+  private boolean pollStartOffsets() {
+    MetadataSnapshot snapshot = log.getLocalSnapshot();
+    if (checkpointLog.listUnresolvedOutputs(snapshot).isEmpty()) {
+      return false;
+    }
+    if (startOffsets == null || startOffsets.isCompletedExceptionally()) {
+      SourceDefinition source = snapshot.get(StreamCatalog.SOURCES, job.jobId()).orElseThrow();
+      startOffsets = CompletableFuture.supplyAsync(() -> startOffsetReader.apply(source), executor);
+    }
+    if (startOffsets.state() != Future.State.SUCCESS) {
+      return false;
+    }
+    checkpointLog.resolveOutputs(startOffsets.resultNow());
+    return true;
   }
 
   /** Ends the epoch and returns true if a table on which an output failed has changed. */
@@ -459,8 +491,25 @@ final class CheckpointCoordinator {
         || (failure.sqlState() == SqlState.IO_ERROR && history.getLastError() != null)) {
       history.excludeWorker(worker, environment.getMonotonicMillis());
     }
+    Long loadId = failure.loadCheckpointId();
+    if (loadId != null
+        && DATA_ERROR_CLASSES.contains(failure.sqlState().getCode().substring(0, 2))) {
+      failedJoins.putAll(
+          Maps.filterKeys(
+              getDeployment().joinedTables().getVersions(loadId), failure.outputIds()::contains));
+    }
     handleOutputFailure(
-        "a task on worker " + worker, failure.outputIds(), failure.sqlState(), failure.message());
+        "a task on worker " + worker,
+        failure.outputIds(),
+        loadId == null ? failure.sqlState() : classifyTableError(failure.sqlState()),
+        failure.message());
+  }
+
+  /**
+   * A table's version is pinned, so a missing file is damage, which no restart of the job resolves.
+   */
+  private static SqlState classifyTableError(SqlState sqlState) {
+    return sqlState == SqlState.UNDEFINED_FILE ? SqlState.DATA_CORRUPTED : sqlState;
   }
 
   /** Ends the epoch, and detaches {@code outputIds} unless a restart may resolve the error. */
@@ -472,12 +521,6 @@ final class CheckpointCoordinator {
         if (!RETRYABLE_ERROR_CLASSES.contains(errorClass)
             || history.recordOutputFailure(outputId) >= MAX_OUTPUT_FAILURE_COUNT) {
           outputErrors.put(outputId, message);
-        }
-        if (DATA_ERROR_CLASSES.contains(errorClass) && deployment != null) {
-          deployment
-              .joinedTables()
-              .findLoadingVersions(outputId)
-              .ifPresent(versions -> failedJoins.put(outputId, versions));
         }
       }
     }

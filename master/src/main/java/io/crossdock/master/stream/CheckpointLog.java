@@ -46,7 +46,7 @@ final class CheckpointLog {
   /** The longest that one statement's commit to a sink's table can delay a checkpoint. */
   private static final Duration COMMIT_TICKET_TIMEOUT = Duration.ofSeconds(10);
 
-  /** The job as of its last completed checkpoint. {@code outputs} are the running ones. */
+  /** The job as of its last completed checkpoint. {@code outputs} are running and have offsets. */
   record EpochStart(
       SourceDefinition source,
       List<StreamOutput> outputs,
@@ -77,34 +77,51 @@ final class CheckpointLog {
     this.executor = executor;
   }
 
+  /** Returns the running outputs that were created while Kafka did not answer. */
+  List<StreamOutput> listUnresolvedOutputs(MetadataSnapshot snapshot) {
+    return StreamCatalog.listOutputs(snapshot, lease.jobId()).stream()
+        .filter(output ->
+            output.isRunning()
+                && StreamCatalog.getOffsets(snapshot, output.getId()).topicId() == null)
+        .toList();
+  }
+
+  /** Sets the offsets of the outputs of {@link #listUnresolvedOutputs}. */
+  void resolveOutputs(SourceOffsets startOffsets) {
+    log.update(transaction -> {
+      lease.verify(transaction);
+      listUnresolvedOutputs(transaction.getSnapshot())
+          .forEach(
+              output -> StreamCatalog.putStartOffsets(transaction, output.getId(), startOffsets));
+    });
+  }
+
   /**
    * Skips the ids that earlier epochs can have used, and discards their files.
    *
-   * @param startOffsetReader gives the offsets of an output that was created while Kafka did not
-   *     answer
+   * @param startOffsetReader gives the offsets of the unresolved outputs, if there is no other to
+   *     run
    */
   EpochStart beginEpoch(Function<SourceDefinition, SourceOffsets> startOffsetReader) {
-    log.update(transaction -> {
-      lease.verify(transaction);
-      MetadataSnapshot snapshot = transaction.getSnapshot();
-      for (StreamOutput output : StreamCatalog.listOutputs(snapshot, lease.jobId())) {
-        if (output.isRunning()
-            && StreamCatalog.getOffsets(snapshot, output.getId()).topicId() == null) {
-          StreamCatalog.putStartOffsets(
-              transaction,
-              output.getId(),
-              startOffsetReader.apply(
-                  snapshot.get(StreamCatalog.SOURCES, lease.jobId()).orElseThrow()));
-        }
-      }
-    });
+    MetadataSnapshot current = log.readSnapshot();
+    int unresolvedCount = listUnresolvedOutputs(current).size();
+    if (unresolvedCount > 0
+        && unresolvedCount
+            == StreamCatalog.listOutputs(current, lease.jobId()).stream()
+                .filter(StreamOutput::isRunning)
+                .count()) {
+      resolveOutputs(
+          startOffsetReader.apply(current.get(StreamCatalog.SOURCES, lease.jobId()).orElseThrow()));
+    }
     return log.updateAndGet(transaction -> {
       lease.verify(transaction);
       MetadataSnapshot snapshot = transaction.getSnapshot();
       JobProgress previous = transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
-      List<StreamOutput> outputs = StreamCatalog.listOutputs(snapshot, lease.jobId());
+      List<StreamOutput> outputs =
+          new ArrayList<>(StreamCatalog.listOutputs(snapshot, lease.jobId()));
       outputs.forEach(
           output -> StreamCatalog.discardUncommittedFiles(transaction, output.spec(), previous));
+      outputs.removeAll(listUnresolvedOutputs(snapshot));
       JobProgress progress =
           new JobProgress(
               previous.nextCheckpointId() + JobProgress.UNCOMMITTED_CHECKPOINT_COUNT,

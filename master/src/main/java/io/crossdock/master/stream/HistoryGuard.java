@@ -42,14 +42,38 @@ final class HistoryGuard {
    */
   void startOutput(String outputId, StreamPlan plan) {
     try {
-      StreamCatalog.putStartOffsets(
-          transaction, outputId, staged.readStartOffsets(plan.getSource()));
+      StreamCatalog.putStartOffsets(transaction, outputId, readStartOffsets(plan));
     } catch (QueryException e) {
       if (e.getSqlState() != SqlState.IO_ERROR) {
         throw e;
       }
       context.addNotice("the job starts when Kafka answers: " + e.getMessage());
     }
+  }
+
+  /**
+   * Throws 55000 if Kafka has deleted events after the startup offsets of a source that has never
+   * run.
+   */
+  private SourceOffsets readStartOffsets(StreamPlan plan) {
+    SourceOffsets start = staged.readStartOffsets(plan.getSource());
+    if (!start.isPast(StartupOffsets.getOffsets(plan.getSource()))) {
+      return start;
+    }
+    String problem =
+        "Kafka has deleted events that follow the startup offsets of source %s"
+            .formatted(plan.getSource().name());
+    if (transaction
+        .getSnapshot()
+        .get(StreamCatalog.PROGRESS, StreamCatalog.findJobId(transaction, plan.getSource()))
+        .map(JobProgress::lastCheckpoint)
+        .isEmpty()) {
+      throw new QueryException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          problem + "; to accept that, create the source with startup_mode = 'earliest'");
+    }
+    context.addNotice(problem + ", so the output starts at the first remaining event");
+    return start;
   }
 
   /**
@@ -69,7 +93,8 @@ final class HistoryGuard {
       startOutput(outputId, plan);
       return;
     }
-    SourceOffsets start = staged.readStartOffsets(plan.getSource());
+    SourceOffsets start =
+        isResumed ? staged.readStartOffsets(plan.getSource()) : readStartOffsets(plan);
     if (isResumed) {
       String topicId = requireNonNull(start.topicId());
       droppedSinks =

@@ -9,6 +9,7 @@ import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +17,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * Finds the joined tables that have changed since the previous interval, and pins their files while
@@ -63,8 +63,12 @@ final class JoinedTableTracker implements AutoCloseable {
         load.versions().put(output.getId(), versions);
         loadedLocations.addAll(versions.metadataLocations());
         for (int i = 0; i < scans.size(); i++) {
-          changedTables.add(
-              tables.bindScan(output.getId(), scans.get(i), relations.get(i).orElse(null)));
+          try {
+            changedTables.add(
+                tables.bindScan(output.getId(), scans.get(i), relations.get(i).orElse(null)));
+          } catch (QueryException e) {
+            throw new TableCommitException(output.getId(), e);
+          }
         }
       }
     }
@@ -83,11 +87,10 @@ final class JoinedTableTracker implements AutoCloseable {
     finished.clear();
   }
 
-  /** Returns the oldest versions that a worker may be loading for the output. */
-  Optional<JoinedVersions> findLoadingVersions(String outputId) {
-    return loads.values().stream()
-        .flatMap(load -> Stream.ofNullable(load.versions().get(outputId)))
-        .findFirst();
+  /** Returns the versions that an interval has bound, by output id, until they are released. */
+  Map<String, JoinedVersions> getVersions(long checkpointId) {
+    Load load = loads.get(checkpointId);
+    return load == null ? Map.of() : load.versions();
   }
 
   static JoinedVersions findVersions(RelationIndex index, StreamOutput output) {

@@ -14,7 +14,6 @@ import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StreamPlan;
@@ -312,12 +311,7 @@ final class OutputCreator {
   }
 
   private String findJobId(StreamPlan plan) {
-    SourceDefinition source = plan.getSource();
-    return transaction.list(StreamCatalog.SOURCES).entrySet().stream()
-        .filter(entry -> entry.getValue().equals(source))
-        .map(Map.Entry::getKey)
-        .findFirst()
-        .orElseThrow();
+    return StreamCatalog.findJobId(transaction, plan.getSource());
   }
 
   private Relation findRelation(String qualifiedName) {

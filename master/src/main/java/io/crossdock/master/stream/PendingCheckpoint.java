@@ -65,6 +65,10 @@ final class PendingCheckpoint {
         };
   }
 
+  boolean isWaitingFor(String outputId, int keyGroup) {
+    return pendingKeyGroupWorkers.containsKey(new KeyGroupId(outputId, keyGroup));
+  }
+
   boolean isFullyAcknowledged() {
     return pendingSources.isEmpty() && pendingKeyGroupWorkers.isEmpty();
   }

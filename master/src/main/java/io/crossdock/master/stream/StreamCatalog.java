@@ -14,6 +14,7 @@ import io.crossdock.protocol.stream.RangeManifest;
 import io.crossdock.sql.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 
@@ -74,6 +75,14 @@ final class StreamCatalog {
   static <V> SortedMap<String, V> listState(
       MetadataView view, Keyspace<V> keyspace, String outputId) {
     return view.list(keyspace).subMap(outputId + "/", outputId + (char) ('/' + 1));
+  }
+
+  static String findJobId(MetadataView view, SourceDefinition source) {
+    return view.list(SOURCES).entrySet().stream()
+        .filter(entry -> entry.getValue().equals(source))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElseThrow();
   }
 
   static List<StreamOutput> listOutputs(MetadataView view, String jobId) {

@@ -1,6 +1,8 @@
 package io.crossdock.master.stream;
 
-/** The commit of an output's files to one of its tables could not be prepared. */
+/**
+ * The master could not commit to a table of one output, or plan the scan of a table that it joins.
+ */
 final class TableCommitException extends RuntimeException {
   private final String outputId;
 

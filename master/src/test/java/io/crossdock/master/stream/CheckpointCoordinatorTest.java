@@ -40,6 +40,8 @@ class CheckpointCoordinatorTest {
   private boolean refusesStateFiles;
   private boolean overflowsNextCommand;
   private boolean hidesStateFiles;
+  private boolean hasOfflinePartition;
+  private boolean stallsSourceTask;
 
   /** The time after the start of each epoch at which the view runs out of memory. */
   private long failurePeriodMillis = Long.MAX_VALUE;
@@ -91,6 +93,39 @@ class CheckpointCoordinatorTest {
       runFor(period.multipliedBy(20));
     }
     assertThat(getOutput("view").error()).isEqualTo("injected");
+  }
+
+  @Test
+  void abortsStalledCheckpointDespiteProgressOfATaskThatHasAcknowledged() {
+    stallsSourceTask = true;
+    runFor(Duration.ofSeconds(30));
+    assertThat(history.getLastError()).contains("did not acknowledge");
+  }
+
+  @Test
+  void commitsOtherOutputsWhileANewViewHasNoOffsets() {
+    log.update(transaction -> {
+      StreamCatalog.putStartOffsets(transaction, "sink", readStartOffsets());
+      transaction.remove(StreamCatalog.OFFSETS, "view");
+    });
+    hasOfflinePartition = true;
+    runFor(Duration.ofMinutes(1));
+    assertThat(getNextOffset("sink")).isEqualTo(1);
+    assertThat(getNextOffset("view")).isZero();
+    hasOfflinePartition = false;
+    runFor(Duration.ofMinutes(1));
+    assertThat(getNextOffset("view")).isEqualTo(1);
+  }
+
+  private SourceOffsets readStartOffsets() {
+    if (hasOfflinePartition) {
+      throw new QueryException(SqlState.IO_ERROR, "a partition has no leader");
+    }
+    return new SourceOffsets("topic", Map.of());
+  }
+
+  private long getNextOffset(String outputId) {
+    return StreamCatalog.getOffsets(log.readSnapshot(), outputId).getNextOffset(0);
   }
 
   @Test
@@ -173,7 +208,7 @@ class CheckpointCoordinatorTest {
               new SimulatedEnvironment(),
               createLimitedLog(),
               tables,
-              _ -> new SourceOffsets("topic", Map.of()),
+              _ -> readStartOffsets(),
               Runnable::run,
               history);
       long epochStartMillis = nowMillis;
@@ -188,6 +223,11 @@ class CheckpointCoordinatorTest {
         if (hidesStateFiles) {
           String stateDirectory = getOutput("view").spec().stateDirectory();
           tables.listStoredFiles().removeIf(path -> path.startsWith(stateDirectory));
+        }
+        if (stallsSourceTask
+            && reports.removeIf(StreamReport.SourceCheckpointed.class::isInstance)) {
+          nowMillis += 15_000;
+          reports.add(new StreamReport.CheckpointProgressed(reports.element().job(), "view", 0));
         }
         while (!reports.isEmpty()) {
           coordinator.handleEvent(new CheckpointCoordinator.ReportReceived(reports.remove()));

@@ -92,7 +92,8 @@ final class SimulatedWorkers {
               tasks.deploy.workerIndex(),
               List.of("view"),
               sqlState,
-              "injected"));
+              "injected",
+              null));
     }
   }
 
@@ -201,7 +202,8 @@ final class SimulatedWorkers {
               tasks.deploy.workerIndex(),
               List.of(spec.outputId()),
               SqlState.UNDEFINED_FILE,
-              "a superseded epoch's segment is missing"));
+              "a superseded epoch's segment is missing",
+              null));
       return;
     }
     List<Long> eventIds =

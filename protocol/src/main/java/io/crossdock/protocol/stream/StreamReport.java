@@ -84,7 +84,8 @@ public sealed interface StreamReport {
   /**
    * A keyed task is still working on a long checkpoint, such as the first after a large restore.
    */
-  record CheckpointProgressed(JobEpoch job) implements StreamReport {}
+  record CheckpointProgressed(JobEpoch job, String outputId, int keyGroup)
+      implements StreamReport {}
 
   /** The result of a compaction: its files, or {@code error}. */
   record FilesCompacted(
@@ -95,8 +96,14 @@ public sealed interface StreamReport {
    * A task has stopped.
    *
    * @param outputIds the outputs that caused the failure, if known
+   * @param loadCheckpointId the interval whose joined tables failed to load, if that is the cause
    */
   record TaskFailed(
-      JobEpoch job, int workerIndex, List<String> outputIds, SqlState sqlState, String message)
+      JobEpoch job,
+      int workerIndex,
+      List<String> outputIds,
+      SqlState sqlState,
+      String message,
+      @Nullable Long loadCheckpointId)
       implements StreamReport {}
 }

@@ -170,7 +170,8 @@ final class DeployedJob {
               deploy.workerIndex(),
               outputIds,
               error.getSqlState(),
-              error.getMessage()));
+              error.getMessage(),
+              error instanceof JoinLoadException load ? load.getCheckpointId() : null));
     }
   }
 

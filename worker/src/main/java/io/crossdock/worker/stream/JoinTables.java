@@ -13,9 +13,11 @@ import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.rpc.Failures;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.worker.context.TaskContext;
+import io.crossdock.worker.context.TaskFailures;
 import io.crossdock.worker.context.WorkerContext;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -84,11 +86,16 @@ final class JoinTables implements AutoCloseable {
    * failure, so that the caller can attribute it to the output.
    */
   @Nullable CompletableFuture<?> continueLoad() {
-    CompletableFuture<?> future = steps.runStep();
-    if (future != null && future.isCompletedExceptionally()) {
-      var _ = future.join();
+    try {
+      CompletableFuture<?> future = steps.runStep();
+      if (future != null && future.isCompletedExceptionally()) {
+        var _ = future.join();
+      }
+      return future == null ? null : future.handle((_, _) -> true);
+    } catch (RuntimeException e) {
+      throw new JoinLoadException(
+          loadCheckpointId, TaskFailures.toQueryException(Failures.unwrap(e)));
     }
-    return future == null ? null : future.handle((_, _) -> true);
   }
 
   /** Starts to build each hash table that is missing, or that reads a new snapshot. */

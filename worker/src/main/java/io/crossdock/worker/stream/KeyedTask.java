@@ -140,7 +140,9 @@ final class KeyedTask extends StreamTask {
     boolean madeProgress = runStep(steps, blockers);
     if (madeProgress && System.nanoTime() - lastReportNanos > PROGRESS_REPORT_NANOS) {
       lastReportNanos = System.nanoTime();
-      job.sendReport(new StreamReport.CheckpointProgressed(job.getEpoch()));
+      job.sendReport(
+          new StreamReport.CheckpointProgressed(
+              job.getEpoch(), output.spec().outputId(), keyGroup));
     }
     return madeProgress;
   }
