@@ -1,11 +1,0 @@
-# A large view prevented a master's start
-
-**Who found it.** An independent model-run test of the operator's tools at 6882ecd. No release has the bug.
-
-**How it showed.** After `CREATE VIEW` with 80,000 `EXISTS` conditions and the word "of" in its text, a restarted master never became ready.
-
-**Cause.** `CatalogUpgrade` planned every view whose text might have `AS OF` at every start, because nothing recorded that its binding was complete. It did not catch a stack overflow.
-
-**Fix.** A binding records whether it is complete, so a new view is never planned at a start, and a valid old one once. A view that overflows the stack is skipped like any invalid one.
-
-**Test.** `ViewBindingTest.upgradeSkipsViewThatOverflowsTheStack`.
