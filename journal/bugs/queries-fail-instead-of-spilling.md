@@ -22,4 +22,4 @@ function kept its whole frame.
 offset needs a join of the partition with itself.
 
 **Test.** `WorkerLimitsTest.percentileOfUnderestimatedInputSpills` and `windowPartitionWhoseLastRowsAreWideSpills`;
-`WindowOperatorTest.spillsPartitionsWithVariableOffsets`.
+`WindowOperatorTest.spillsPartitionsWithVariableOffsets`. `WorkerLimitsTest.windowWhoseOffsetSpansThePartitionSpills` is an expected failure.

@@ -8,6 +8,7 @@ import io.crossdock.bench.cluster.ClusterNode;
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,6 +86,20 @@ class WorkerLimitsTest {
         .containsExactly((30_000L * 3_200 + 400L * 524_288) + "|" + (30_400L * 30_401 / 2));
   }
 
+  /** The setting keeps the sort small, which shortens the wait for memory before the failure. */
+  @Test
+  @ExpectedFailure("out of memory")
+  void windowWhoseOffsetSpansThePartitionSpills() throws SQLException {
+    cluster.executeSql(
+        "SET operator_memory_kb = 4096",
+        """
+        CREATE TABLE distant_values AS SELECT count(x) FROM (
+          SELECT lead(s, 1400) OVER (ORDER BY i) AS x
+          FROM (SELECT i, repeat(md5(i::text), 3000) AS s FROM generate_series(1, 1500) g(i)) texts) leads
+        """);
+    assertThat(cluster.queryRows("TABLE distant_values")).containsExactly("100");
+  }
+
   /** Temporary tables have no quota, so only this privilege protects the warehouse. */
   @Test
   void adminCanDenyTemporaryTables() throws SQLException {
@@ -104,8 +119,23 @@ class WorkerLimitsTest {
         () -> Long.valueOf(readWorkerColumn("interactive_cpu_ms + batch_cpu_ms"));
     waitUntil(
         "the worker has sent a heartbeat", () -> !readWorkerColumn("disk_limit_bytes").equals("0"));
-    long startCpuMillis = cpuMillis.call();
-    cancelQuery(sql, () -> cpuMillis.call() > startCpuMillis + 3_000);
+    cancelQuery(
+        sql,
+        () -> {
+          waitUntil(
+              "the tasks have used 3 s",
+              () ->
+                  cluster.queryRows("SELECT busy_ms FROM system.tasks").stream()
+                          .mapToLong(Long::parseLong)
+                          .sum()
+                      > 3_000);
+          // The first heartbeat can have been sent before that, and the last can be partly applied.
+          for (int i = 0; i < 3; i++) {
+            long previousMillis = cpuMillis.call();
+            waitUntil("the worker sends a heartbeat", () -> cpuMillis.call() > previousMillis);
+          }
+          return true;
+        });
     assertThat(
             cluster.queryRows("SELECT cpu_ms > 1000 FROM system.jobs WHERE sql = $$" + sql + "$$"))
         .as("CPU time of the cancelled job")

@@ -1,0 +1,45 @@
+# Limits of access control
+
+## Every role can list relations, columns and grants
+
+Kept. PostgreSQL's `pg_class`, `pg_attribute` and ACL columns are public too, and drivers read them. They hold no row. View definitions, job texts
+and counters, which can hold values, need a privilege; `PrivilegeTest` checks that.
+
+## Storage credentials bypass grants
+
+Kept. An external Iceberg reader opens the files itself, so no check of the cluster is on its path. The catalog hands out no credentials:
+a role has them only if the operator gives them.
+
+## The Iceberg catalog serves a temporary table
+
+Kept. `ExternalCatalog.loadTable` requires `SELECT` and `USAGE`, so another session gets the table only as its owner, a member or grantee
+of the owner, or a superuser. A role without grants can no longer [create one](../bugs/temporary-tables-fill-warehouse.md), and so cannot take a reader lease either.
+
+## NOLOGIN removes no privilege
+
+Kept. It is the attribute of every group role, whose privileges its members use, and it means the same in PostgreSQL. `REVOKE` and
+`DROP ROLE` remove access, also from open sessions.
+
+## Dropped secrets and upgraded outputs
+
+Restored. `DROP SECRET` fails while a source uses the secret, and the upgrade gives an output of the first release all privilege checks.
+
+## Any role can use the warehouse's space and delay erasure
+
+Restored for a role without grants. It can neither [create a temporary table](../bugs/temporary-tables-fill-warehouse.md) nor
+[pin files](../bugs/role-without-grants-stopped-file-deletion.md). A role with a privilege on one relation still delays the deletion of all
+replaced files with a `REPEATABLE READ` transaction. That discloses nothing, because each statement checks the current grants. Revoking the
+role's privileges, or dropping it, releases the files.
+
+## A session can change its role's timeouts
+
+Kept. `ALTER ROLE ... SET` gives an initial value, as in PostgreSQL. A longer statement loses no data and discloses none, and a superuser can cancel its job.
+
+## A staged statement commits after a revocation
+
+Kept. `CREATE TABLE AS` in an open transaction commits after `REVOKE CREATE`. The manual applies a change from the next statement, and
+this one was authorized when it ran.
+
+## A syntax error quotes a secret
+
+Kept. `CREATE SECRET 'value'` returns the value to the client that has just sent it. In a trial, no file in the cluster's directory, which includes its logs, had the value.
