@@ -15,5 +15,7 @@
 
 **Fix.** After a failure, a server is used only if it has answered an unsigned `HEAD` request, or if no server has. A durable run
 returns its permit when its tasks end. The first and third waits remain: Garage's ping interval and count are constants.
+In one run afterwards, the scenario waited 6 s for service during the pause instead of 66 s. That does not measure the fix, because another
+run before it also waited 6 s.
 
 **Test.** `S3EndpointsTest.failedServerThatAnswersPrecedesASilentOne`. The permit has no test of its own.

@@ -15,6 +15,9 @@ also competes as a query for its first 250 ms on a worker. Over the same two fau
 The first version had one credit per class. Younger jobs spent it while a scan of 550 small tasks waited for its next task, so it
 is now per job.
 
+`WORKER_CRASHES`, `MASTER_PARTITIONS` and `BLOB_STORE_FAULTS` then passed on 8 shared CPUs, with no write over 29 s. The margin of the first is still small:
+its read of the ledger has one task per write, and took 75 s for about 550 of them on two workers, beside a build. That read was not traced.
+
 **Cost.** On a worker that short queries saturate, a long query now takes a quarter of their time. The `runaway-query` benchmark
 was not repeated. A query that is neither the oldest nor among the shortest can still wait on such a worker until the older ones end.
 
