@@ -96,3 +96,8 @@ The limit of 1,000 refuses an `EXECUTE JOB` before its acknowledgement.
 
 **Kept.** It takes two faults, and costs only availability. A starting master cannot tell an intact disk from an older copy. If it and the absent master
 held a write, a quorum with the third would lose it: plain Ratis [lost 100 of 110](../metadata-log.md) that way. `trust_local_log` is never the default.
+
+## The target scale is not shown
+
+**Kept, and still a gap.** The sentences say what was measured, and excuse no behaviour. One machine cannot run 200 workers or terabytes.
+[Small runs](../bugs/small-workers-fell-behind.md) with spilling and a lost worker held every check. The four benchmark scenarios were not repeated.
