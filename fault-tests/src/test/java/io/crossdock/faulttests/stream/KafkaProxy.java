@@ -43,6 +43,7 @@ final class KafkaProxy implements AutoCloseable {
     return Set.copyOf(clientIds.values());
   }
 
+  /** Discards each matching request, and all later ones of its connection. */
   void discardRequests(Predicate<RequestHeader> filter) {
     isDiscarded = filter;
   }
@@ -66,12 +67,15 @@ final class KafkaProxy implements AutoCloseable {
     try (client;
         Socket broker = new Socket(InetAddress.getLoopbackAddress(), brokerPort)) {
       Thread.startVirtualThread(() -> forwardReplies(broker, client));
+      boolean isStalled = false;
       while (true) {
         byte[] request = readFrame(client);
         RequestHeader header =
             RequestHeader.parse(ByteBuffer.wrap(request).position(Integer.BYTES));
         clientIds.put(client, header.clientId());
-        if (!isDiscarded.test(header)) {
+        // A broker answers in order, so a client would take a later reply for the missing one.
+        isStalled |= isDiscarded.test(header);
+        if (!isStalled) {
           broker.getOutputStream().write(request);
         }
       }
