@@ -30,8 +30,7 @@ public final class DateSpelling {
   private final @Nullable DateOrder inputOrder;
 
   /**
-   * Creates the spelling of events, which have no sample, so that only the option or periods give
-   * an order.
+   * Creates the spelling of events, which have no sample, so that each date stands alone.
    */
   public DateSpelling(@Nullable DateOrder option) {
     hasOption = option != null;
@@ -76,8 +75,9 @@ public final class DateSpelling {
     if (hasOption) {
       return dateOrder;
     }
-    if (inputOrder == null) {
-      return date.group(2).equals(".") ? DateOrder.DMY : null;
+    // Reading an event's 04.16.2026 would hide that its producer's 04.03.2026 is misread.
+    if (inputOrder == null && date.group(2).equals(".")) {
+      return DateOrder.DMY;
     }
     return findOrder(date, isCopy).orElse(dateOrder);
   }
