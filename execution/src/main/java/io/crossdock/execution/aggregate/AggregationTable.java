@@ -1,5 +1,6 @@
 package io.crossdock.execution.aggregate;
 
+import java.util.stream.IntStream;
 import io.crossdock.execution.aggregate.accumulator.Accumulator;
 import io.crossdock.execution.hash.GroupTable;
 import io.crossdock.plan.AggregateCall;
@@ -84,11 +85,19 @@ public final class AggregationTable {
 
   /** Returns the group id of each row of {@code keys}, and adds the groups that are absent. */
   public int[] addGroups(RowBatch keys) {
+    updateKeyMinimums(addGroupsWithoutMinimums(keys), keys);
+    return groupIds;
+  }
+
+  /**
+   * Like {@link #addGroups}, for keys whose form does not count. A new group needs {@link #updateKeyMinimums} before
+   * {@link #readKeys}.
+   */
+  public int[] addGroupsWithoutMinimums(RowBatch keys) {
     ensureIdCapacity(keys.rowCount());
     if (keyCount > 0) {
       table.addRows(keys.columns(), keys.rowCount(), groupIds);
       aggregates.ensureGroupCount(table.getGroupCount());
-      updateKeyMinimums(groupIds, keys);
     }
     return groupIds;
   }
@@ -151,8 +160,16 @@ public final class AggregationTable {
 
   /** Returns the keys of the first {@code count} of {@code ids}, in a mutable list. */
   public List<ColumnVector> readKeys(int[] ids, int count) {
-    return readKeyColumns(
-        ids, count, i -> keySelector.selectRows(i, table.getKeyColumn(i), ids, count));
+    return readKeyColumns(ids, count, i -> selectStoredKeys(i, ids, count));
+  }
+
+  /** Like {@link #readKeys}, in an arbitrary one of the equal forms. */
+  public List<ColumnVector> readStoredKeys(int[] ids, int count) {
+    return IntStream.range(0, keyCount).mapToObj(i -> selectStoredKeys(i, ids, count)).toList();
+  }
+
+  private ColumnVector selectStoredKeys(int keyIndex, int[] ids, int count) {
+    return keySelector.selectRows(keyIndex, table.getKeyColumn(keyIndex), ids, count);
   }
 
   /** Like {@link #readKeys} for consecutive ids, whose strings can stay dictionary-encoded. */

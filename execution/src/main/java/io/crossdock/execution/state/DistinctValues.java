@@ -154,7 +154,8 @@ final class DistinctValues implements StateStore.FlushListener {
         new ArrayList<>(outputSelector.selectRows(values, outputRows.getValues(), count).columns());
     columns.set(0, outputWindows);
     AggregationTable table = groups.getTable();
-    int[] ids = table.addGroups(new RowBatch(columns.subList(0, 1 + groupKeyCount), count));
+    // The form of these keys can be that of another window of the period.
+    int[] ids = table.addGroupsWithoutMinimums(new RowBatch(columns.subList(0, 1 + groupKeyCount), count));
     groups.markChanged(ids, count);
     table.addArguments(
         ids, callIndex, new RowBatch(columns.subList(1 + groupKeyCount, columns.size()), count));

@@ -129,13 +129,13 @@ public final class KeyedAggregation implements AutoCloseable {
     int rowCount = input.states().rowCount();
     int offset = 1 + plan.groupKeys().size();
     List<ColumnVector> columns = new ArrayList<>(inputColumns.subList(0, offset));
+    Map<Integer, List<? extends ColumnVector>> argumentsByCall = new TreeMap<>();
     for (int i = 0; i < plan.calls().size(); i++) {
       int end = offset + AggregateRegistry.getStateTypes(plan.calls().get(i)).size();
-      DistinctValues values = distinctValuesByCall.get(i);
-      if (values == null) {
+      if (!distinctValuesByCall.containsKey(i)) {
         columns.addAll(inputColumns.subList(offset, end));
       } else {
-        values.addInputStep(input, inputColumns.subList(offset, end));
+        argumentsByCall.put(i, inputColumns.subList(offset, end));
         for (ColumnVector state : emptyStates.get(i).columns()) {
           columns.add(new ConstantVector(state.getBase(), rowCount));
         }
@@ -143,6 +143,8 @@ public final class KeyedAggregation implements AutoCloseable {
       offset = end;
     }
     steps.addStep(windowMerger.createMergeStep(input, new RowBatch(columns, rowCount)));
+    // A group must have the form of its keys before a flush can add a distinct value to it.
+    distinctValuesByCall.forEach((callIndex, values) -> values.addInputStep(input, requireNonNull(argumentsByCall.get(callIndex))));
   }
 
   /**
