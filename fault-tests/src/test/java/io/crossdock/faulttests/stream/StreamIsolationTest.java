@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.stream;
 
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -236,6 +237,21 @@ class StreamIsolationTest {
   }
 
   @Test
+  void keepsTheFormOfAKeyWithinItsWindows() throws Exception {
+    fixture.createSource("scaled", 1, "v INTEGER, amount NUMERIC");
+    String event = "{'ts': '2026-03-15 10:0%d:00', 'v': 1, 'amount': '%s'}";
+    fixture.sendEvents("scaled", 0, event.formatted(1, "2.50"), event.formatted(2, "2.5"));
+    fixture.executeSql(
+        """
+        CREATE MATERIALIZED VIEW amounts AS SELECT window_end, amount::text AS form, count(DISTINCT v)
+        FROM TABLE(HOP(TABLE scaled, DESCRIPTOR(ts), INTERVAL '1' MINUTE, INTERVAL '2' MINUTE))
+        GROUP BY window_end, amount\
+        """);
+    fixture.waitUntilCommitted("amounts");
+    fixture.assertRows("TABLE amounts", "2026-03-15 10:02:00|2.50|1", "2026-03-15 10:03:00|2.5|1", "2026-03-15 10:04:00|2.5|1");
+  }
+
+  @Test
   void survivesInvalidJoinedRowThatNoEventMatches() throws Exception {
     fixture.createSource("routed", 1, "v INTEGER");
     fixture.executeSql(
@@ -312,6 +328,30 @@ class StreamIsolationTest {
     fixture.sendValues("located", 1);
     assertThat(fixture.waitForFailure("at_depot")).contains("depots.parquet");
     fixture.waitUntilCommitted("all_located");
+  }
+
+  @Test
+  void failsOnlyTheViewWhoseJoinedManifestIsMissing() throws Exception {
+    fixture.createSource("listed", 1, "v INTEGER");
+    Path directory = fixture.createTables("CREATE TABLE gates AS SELECT 1 AS v").getFirst();
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW all_listed AS SELECT v FROM listed",
+        "CREATE MATERIALIZED VIEW at_gate AS SELECT v FROM listed JOIN gates USING (v)");
+    // The master caches the manifests.
+    fixture.getCluster().killNode("master-1");
+    for (Path manifest : listFiles(directory, "-m0.avro")) {
+      Files.delete(manifest);
+    }
+    fixture.getCluster().startNodes("master-1");
+    fixture.sendValues("listed", 1);
+    assertThat(fixture.waitForFailure("at_gate")).contains("-m0.avro");
+    fixture.waitUntilCommitted("all_listed");
+  }
+
+  private static List<Path> listFiles(Path directory, String suffix) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.filter(path -> path.toString().endsWith(suffix)).toList();
+    }
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.crossdock.master.stream;
 
+import io.crossdock.vector.SqlState;
+import java.nio.file.NoSuchFileException;
+import com.google.common.base.Throwables;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.catalog.Relation;
@@ -67,7 +70,7 @@ final class JoinedTableTracker implements AutoCloseable {
             changedTables.add(
                 tables.bindScan(output.getId(), scans.get(i), relations.get(i).orElse(null)));
           } catch (QueryException e) {
-            throw new TableCommitException(output.getId(), e);
+            throw new TableCommitException(output.getId(), Throwables.getRootCause(e) instanceof NoSuchFileException ? new QueryException(SqlState.UNDEFINED_FILE, e.getMessage(), e) : e);
           }
         }
       }
