@@ -22,6 +22,7 @@ events, so that it equals a view of the source. It stores and consumes nothing, 
 
 Partly wrong, and [fixed](../bugs/first-output-skipped-deleted-startup-offsets.md): the first output of a source with explicit startup
 offsets could skip events that nothing had read. With `'earliest'`, the default, the first retained record is what the user asks for.
+The refusal was [then narrowed](../bugs/first-view-of-trimmed-topic-was-refused.md) to the offsets of a consumer group.
 A later output of a running source gets a notice, because every source outlives Kafka's retention, and a refusal would prevent any new
 view of it. `SWAP` refuses to replace a complete view by such a one.
 

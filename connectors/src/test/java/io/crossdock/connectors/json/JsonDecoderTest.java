@@ -97,7 +97,9 @@ class JsonDecoderTest {
   @Test
   void neverGuessesTheOrderOfDayAndMonth() {
     DataType type = DataType.ofArray(DataType.DATE);
-    assertThat(decodeEvent(type, Map.of(), "{'v':['03.04.2026','15.04.2026','15/04/2026','4-16-2026']}"))
+    assertThat(
+            decodeEvent(
+                type, Map.of(), "{'v':['03.04.2026','15.04.2026','15/04/2026','4-16-2026']}"))
         .isEqualTo("{2026-04-03,2026-04-15,2026-04-15,2026-04-16}");
     for (String date : List.of("03/04/2026", "3-4-2026", "15/04/26", "04.16.2026")) {
       assertThat(decodeEvent(type, Map.of(), "{'v':['%s']}".formatted(date)))

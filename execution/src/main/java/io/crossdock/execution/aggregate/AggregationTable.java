@@ -1,6 +1,5 @@
 package io.crossdock.execution.aggregate;
 
-import java.util.stream.IntStream;
 import io.crossdock.execution.aggregate.accumulator.Accumulator;
 import io.crossdock.execution.hash.GroupTable;
 import io.crossdock.plan.AggregateCall;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -90,8 +90,8 @@ public final class AggregationTable {
   }
 
   /**
-   * Like {@link #addGroups}, for keys whose form does not count. A new group needs {@link #updateKeyMinimums} before
-   * {@link #readKeys}.
+   * Like {@link #addGroups}, for keys whose form does not count. A new group needs {@link
+   * #updateKeyMinimums} before {@link #readKeys}.
    */
   public int[] addGroupsWithoutMinimums(RowBatch keys) {
     ensureIdCapacity(keys.rowCount());

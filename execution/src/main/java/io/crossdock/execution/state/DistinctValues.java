@@ -155,7 +155,8 @@ final class DistinctValues implements StateStore.FlushListener {
     columns.set(0, outputWindows);
     AggregationTable table = groups.getTable();
     // The form of these keys can be that of another window of the period.
-    int[] ids = table.addGroupsWithoutMinimums(new RowBatch(columns.subList(0, 1 + groupKeyCount), count));
+    int[] ids =
+        table.addGroupsWithoutMinimums(new RowBatch(columns.subList(0, 1 + groupKeyCount), count));
     groups.markChanged(ids, count);
     table.addArguments(
         ids, callIndex, new RowBatch(columns.subList(1 + groupKeyCount, columns.size()), count));

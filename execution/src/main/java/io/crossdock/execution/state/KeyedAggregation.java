@@ -144,7 +144,8 @@ public final class KeyedAggregation implements AutoCloseable {
     }
     steps.addStep(windowMerger.createMergeStep(input, new RowBatch(columns, rowCount)));
     // A group must have the form of its keys before a flush can add a distinct value to it.
-    distinctValuesByCall.forEach((callIndex, values) -> values.addInputStep(input, requireNonNull(argumentsByCall.get(callIndex))));
+    distinctValuesByCall.forEach((callIndex, values) ->
+        values.addInputStep(input, requireNonNull(argumentsByCall.get(callIndex))));
   }
 
   /**

@@ -41,7 +41,8 @@ final class SortedGroups {
             table.getGroupCount() - firstId,
             (offset, count) -> {
               int[] newIds = IntStream.range(firstId + offset, firstId + offset + count).toArray();
-              layout.computeStateKeys(new RowBatch(table.readStoredKeys(newIds, count), count), keys);
+              layout.computeStateKeys(
+                  new RowBatch(table.readStoredKeys(newIds, count), count), keys);
             }));
     steps.addAction(() -> sorter.startSort(keys.getBatch(), sortedIds, sortedIds.length));
     steps.addStep(() -> {

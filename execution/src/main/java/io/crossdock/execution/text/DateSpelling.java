@@ -29,9 +29,7 @@ public final class DateSpelling {
   /** The order of all files of the input; null for events. */
   private final @Nullable DateOrder inputOrder;
 
-  /**
-   * Creates the spelling of events, which have no sample, so that each date stands alone.
-   */
+  /** Creates the spelling of events, which have no sample, so that each date stands alone. */
   public DateSpelling(@Nullable DateOrder option) {
     hasOption = option != null;
     isCopy = false;

@@ -24,7 +24,9 @@ class KafkaProxyTest {
         Socket accepted = broker.accept()) {
       proxy.discardRequests(header -> header.apiKey() == ApiKeys.FETCH);
       byte[] metadata = encodeRequest(ApiKeys.METADATA);
-      client.getOutputStream().write(Bytes.concat(metadata, encodeRequest(ApiKeys.FETCH), metadata));
+      client
+          .getOutputStream()
+          .write(Bytes.concat(metadata, encodeRequest(ApiKeys.FETCH), metadata));
       client.shutdownOutput();
       assertThat(accepted.getInputStream().readAllBytes()).isEqualTo(metadata);
     }
@@ -32,7 +34,13 @@ class KafkaProxyTest {
 
   private static byte[] encodeRequest(ApiKeys key) {
     RequestHeader header = new RequestHeader(key, key.latestVersion(), "client", 0);
-    byte[] message = Utils.toArray(RequestUtils.serialize(header.data(), header.headerVersion(), key.messageType.newRequest(), key.latestVersion()));
+    byte[] message =
+        Utils.toArray(
+            RequestUtils.serialize(
+                header.data(),
+                header.headerVersion(),
+                key.messageType.newRequest(),
+                key.latestVersion()));
     return Bytes.concat(Ints.toByteArray(message.length), message);
   }
 }

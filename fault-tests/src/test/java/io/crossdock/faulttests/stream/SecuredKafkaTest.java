@@ -16,10 +16,13 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
@@ -76,6 +79,7 @@ class SecuredKafkaTest {
         TestCluster.waitUntil(
             "the source uses the changed secret",
             () -> cluster.queryRows("SELECT * FROM rejected_view").equals(List.of("7")));
+        verifyDelayedStart(cluster, plaintextAddress, securedAddress, trust);
         assertThat(cluster.queryRows("EXPLAIN SELECT * FROM plain"))
             .noneMatch(line -> line.contains(PASSWORD));
         assertThat(cluster.queryRows("SELECT sql, error FROM system.jobs"))
@@ -101,12 +105,59 @@ class SecuredKafkaTest {
     }
   }
 
+  /** Kafka deletes the first record of two topics, whose views wait for their first offsets. */
+  private static void verifyDelayedStart(
+      TestCluster cluster, String plaintextAddress, String securedAddress, String trust)
+      throws Exception {
+    Map<String, Object> properties = Map.of("bootstrap.servers", plaintextAddress);
+    cluster.executeSql("CREATE SECRET delayed_password AS 'wrong'");
+    try (Admin admin = Admin.create(properties);
+        KafkaProducer<byte[], byte[]> producer =
+            new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
+      for (String topic : List.of("earlier", "later")) {
+        admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+        long earlierMillis = System.currentTimeMillis() - 1;
+        createView(cluster, topic, topic, securedAddress, "delayed_password" + trust);
+        long recordMillis = topic.equals("earlier") ? earlierMillis : System.currentTimeMillis();
+        for (int i = 0; i < 2; i++) {
+          producer
+              .send(
+                  new ProducerRecord<>(
+                      topic, 0, recordMillis, null, "{\"v\": 7}".getBytes(ISO_8859_1)))
+              .get();
+        }
+        admin
+            .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+            .all()
+            .get();
+      }
+    }
+    cluster.executeSql("ALTER SECRET delayed_password AS '%s'".formatted(PASSWORD));
+    String outcome =
+        "SELECT error FROM system.streams WHERE name = 'later_view' AND state = 'failed' UNION ALL SELECT total::text FROM later_view WHERE total > 0";
+    TestCluster.waitUntil("the view has started", () -> !cluster.queryRows(outcome).isEmpty());
+    assertThat(cluster.queryRows(outcome).getFirst()).contains("offsets 0 to 0 were deleted");
+    cluster.executeSql("RESUME JOB later_view SKIP MISSING OFFSETS");
+    TestCluster.waitUntil(
+        "both views have the remaining record",
+        () ->
+            cluster
+                .queryRows("TABLE earlier_view UNION ALL TABLE later_view")
+                .equals(List.of("7", "7")));
+  }
+
   private static void createView(
       TestCluster cluster, String source, String address, String secretAndOptions)
       throws SQLException {
+    createView(cluster, source, "secured", address, secretAndOptions);
+  }
+
+  private static void createView(
+      TestCluster cluster, String source, String topic, String address, String secretAndOptions)
+      throws SQLException {
     cluster.executeSql(
-        "CREATE SOURCE %s (v INTEGER) WITH (connector = 'kafka', bootstrap_servers = '%s', topic = 'secured', sasl_username = 'etl', sasl_password = SECRET %s)"
-            .formatted(source, address, secretAndOptions),
+        "CREATE SOURCE %s (v INTEGER) WITH (connector = 'kafka', bootstrap_servers = '%s', topic = '%s', sasl_username = 'etl', sasl_password = SECRET %s)"
+            .formatted(source, address, topic, secretAndOptions),
         "CREATE MATERIALIZED VIEW %1$s_view AS SELECT sum(v) AS total FROM %1$s".formatted(source));
   }
 

@@ -366,8 +366,8 @@ class StreamHistoryTest {
   @Test
   void refusesFirstOutputWhoseStartupOffsetsWereDeleted() throws Exception {
     fixture.createTopic("expired", 1);
+    createGroupSource("unread", "expired", 0);
     fixture.executeSql(
-        fixture.formatCreateSource("unread", "expired", "v INTEGER", LATEST),
         fixture.formatCreateSource("expired", "expired", "v INTEGER", LATEST),
         "CREATE MATERIALIZED VIEW expired_first AS SELECT v FROM expired");
     fixture.sendValues("expired", 1, 2);
@@ -377,6 +377,39 @@ class StreamHistoryTest {
     fixture.executeSql("CREATE MATERIALIZED VIEW expired_second AS SELECT v FROM expired");
     fixture.waitUntilCommitted("expired_second");
     fixture.assertRows("TABLE expired_second UNION ALL TABLE unread", "2", "2");
+  }
+
+  @Test
+  void startsFirstOutputAtTheStartOfATrimmedLog() throws Exception {
+    fixture.createTopic("aged", 2);
+    fixture.executeSql(fixture.formatCreateSource("aged_latest", "aged", "v INTEGER", LATEST));
+    fixture.sendValues("aged", 1, 2);
+    fixture.deleteRecordsBefore("aged", 0, 1);
+    createGroupSource("aged_group", "aged", 1);
+    for (String source : List.of("aged_group", "aged_latest")) {
+      fixture.executeSql(
+          "CREATE MATERIALIZED VIEW %s_view AS SELECT v FROM %s".formatted(source, source));
+      fixture.waitUntilCommitted(source + "_view");
+      fixture.assertRows("TABLE " + source + "_view", "2");
+    }
+  }
+
+  /** The source's consumer group has committed only offset 0 of {@code partitionId}. */
+  private static void createGroupSource(String name, String topic, int partitionId)
+      throws Exception {
+    fixture
+        .getAdmin()
+        .alterConsumerGroupOffsets(
+            name, Map.of(new TopicPartition(topic, partitionId), new OffsetAndMetadata(0)))
+        .all()
+        .get();
+    fixture.executeSql(
+        fixture.formatCreateSource(
+            name,
+            topic,
+            "v INTEGER",
+            "startup_mode = 'group_offsets'",
+            "group_id = '%s'".formatted(name)));
   }
 
   @Test

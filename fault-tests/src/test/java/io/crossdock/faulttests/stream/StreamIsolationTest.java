@@ -1,11 +1,11 @@
 package io.crossdock.faulttests.stream;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.faulttests.TestCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -248,7 +248,11 @@ class StreamIsolationTest {
         GROUP BY window_end, amount\
         """);
     fixture.waitUntilCommitted("amounts");
-    fixture.assertRows("TABLE amounts", "2026-03-15 10:02:00|2.50|1", "2026-03-15 10:03:00|2.5|1", "2026-03-15 10:04:00|2.5|1");
+    fixture.assertRows(
+        "TABLE amounts",
+        "2026-03-15 10:02:00|2.50|1",
+        "2026-03-15 10:03:00|2.5|1",
+        "2026-03-15 10:04:00|2.5|1");
   }
 
   @Test

@@ -77,13 +77,8 @@ final class CheckpointLog {
     this.executor = executor;
   }
 
-  /** Returns the running outputs that were created while Kafka did not answer. */
   List<StreamOutput> listUnresolvedOutputs(MetadataSnapshot snapshot) {
-    return StreamCatalog.listOutputs(snapshot, lease.jobId()).stream()
-        .filter(output ->
-            output.isRunning()
-                && StreamCatalog.getOffsets(snapshot, output.getId()).topicId() == null)
-        .toList();
+    return StreamCatalog.listUnresolvedOutputs(snapshot, lease.jobId());
   }
 
   /** Sets the offsets of the outputs of {@link #listUnresolvedOutputs}. */

@@ -51,23 +51,23 @@ final class HistoryGuard {
     }
   }
 
-  /**
-   * Throws 55000 if Kafka has deleted events after the startup offsets of a source that has never
-   * run.
-   */
+  /** Throws 55000 if the first output of a source would continue a consumer group after a gap. */
   private SourceOffsets readStartOffsets(StreamPlan plan) {
     SourceOffsets start = staged.readStartOffsets(plan.getSource());
-    if (!start.isPast(StartupOffsets.getOffsets(plan.getSource()))) {
+    // A partition without a startup offset starts at its first record.
+    SourceOffsets startup = StartupOffsets.getOffsets(plan.getSource());
+    if (!start.isPast(start.mergeWith(startup))) {
       return start;
     }
     String problem =
         "Kafka has deleted events that follow the startup offsets of source %s"
             .formatted(plan.getSource().name());
-    if (transaction
-        .getSnapshot()
-        .get(StreamCatalog.PROGRESS, StreamCatalog.findJobId(transaction, plan.getSource()))
-        .map(JobProgress::lastCheckpoint)
-        .isEmpty()) {
+    if (StartupOffsets.continuesConsumerGroup(plan.getSource())
+        && transaction
+            .getSnapshot()
+            .get(StreamCatalog.PROGRESS, StreamCatalog.findJobId(transaction, plan.getSource()))
+            .map(JobProgress::lastCheckpoint)
+            .isEmpty()) {
       throw new QueryException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           problem + "; to accept that, create the source with startup_mode = 'earliest'");

@@ -1,10 +1,8 @@
 package io.crossdock.master.stream;
 
-import io.crossdock.vector.SqlState;
-import java.nio.file.NoSuchFileException;
-import com.google.common.base.Throwables;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.metadata.MetadataLog;
@@ -13,6 +11,8 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -70,7 +70,11 @@ final class JoinedTableTracker implements AutoCloseable {
             changedTables.add(
                 tables.bindScan(output.getId(), scans.get(i), relations.get(i).orElse(null)));
           } catch (QueryException e) {
-            throw new TableCommitException(output.getId(), Throwables.getRootCause(e) instanceof NoSuchFileException ? new QueryException(SqlState.UNDEFINED_FILE, e.getMessage(), e) : e);
+            throw new TableCommitException(
+                output.getId(),
+                Throwables.getRootCause(e) instanceof NoSuchFileException
+                    ? new QueryException(SqlState.UNDEFINED_FILE, e.getMessage(), e)
+                    : e);
           }
         }
       }

@@ -144,9 +144,17 @@ final class StartupOffsets {
     return positions;
   }
 
+  static boolean continuesConsumerGroup(SourceDefinition source) {
+    return "group_offsets".equalsIgnoreCase(source.options().get(MODE));
+  }
+
   /** Returns the offsets of a new view or sink, which are those at which a query starts. Blocks. */
   static SourceOffsets readStartOffsets(SourceDefinition source, TopicInspector topics) {
-    TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
+    return findStartOffsets(source, topics.inspectTopic(source, TIMEOUT));
+  }
+
+  private static SourceOffsets findStartOffsets(
+      SourceDefinition source, TopicInspector.TopicState topic) {
     Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
     SourceOffsets startup = getOffsets(source);
     for (Split.Kafka range : findReadableRanges(source, topic)) {
@@ -161,6 +169,33 @@ final class StartupOffsets {
               : position.withNextOffset(range.startOffset()));
     }
     return new SourceOffsets(topic.topicId(), positions);
+  }
+
+  /**
+   * Like {@link #readStartOffsets}, for an output that has waited for Kafka since {@code
+   * createdMillis}. A partition that retains no earlier record can have lost later ones. It keeps
+   * its startup offset, so that the reader reports the deleted range. Blocks.
+   */
+  static SourceOffsets readDelayedStartOffsets(
+      SourceDefinition source, long createdMillis, TopicInspector topics) {
+    TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
+    Map<Integer, SourceOffsets.Position> firstLater =
+        topics.findOffsetsAtTime(
+            source,
+            topic.partitions().stream().map(Split.Kafka::partitionId).toList(),
+            createdMillis,
+            TIMEOUT);
+    List<Split.Kafka> requiredRanges =
+        topic.partitions().stream()
+            .map(partition -> {
+              SourceOffsets.Position later = firstLater.get(partition.partitionId());
+              long creationOffset = later == null ? partition.endOffset() : later.nextOffset();
+              return partition.startOffset() < creationOffset
+                  ? partition
+                  : partition.withRange(0, partition.endOffset());
+            })
+            .toList();
+    return findStartOffsets(source, new TopicInspector.TopicState(topic.topicId(), requiredRanges));
   }
 
   /**

@@ -91,6 +91,13 @@ final class StreamCatalog {
         .toList();
   }
 
+  /** Returns the running outputs that were created while Kafka did not answer. */
+  static List<StreamOutput> listUnresolvedOutputs(MetadataView view, String jobId) {
+    return listOutputs(view, jobId).stream()
+        .filter(output -> output.isRunning() && getOffsets(view, output.getId()).topicId() == null)
+        .toList();
+  }
+
   static SourceOffsets getOffsets(MetadataView view, String outputId) {
     return view.get(OFFSETS, outputId).orElse(SourceOffsets.UNRESOLVED);
   }

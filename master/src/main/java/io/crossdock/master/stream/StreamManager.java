@@ -17,6 +17,7 @@ import io.crossdock.master.system.SystemTable;
 import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
@@ -177,6 +178,15 @@ public final class StreamManager implements StreamService {
     }
   }
 
+  private SourceOffsets readStartOffsets(String jobId, SourceDefinition source) {
+    long createdMillis =
+        StreamCatalog.listUnresolvedOutputs(context.log().getLocalSnapshot(), jobId).stream()
+            .mapToLong(StreamOutput::createdMillis)
+            .min()
+            .orElse(0);
+    return StartupOffsets.readDelayedStartOffsets(source, createdMillis, topics);
+  }
+
   private void runCoordinator(JobLease lease, BlockingQueue<Event> events, JobHistory history) {
     ClusterEnvironment environment = new ClusterEnvironment();
     CheckpointCoordinator coordinator =
@@ -185,7 +195,7 @@ public final class StreamManager implements StreamService {
             environment,
             context.log(),
             tables,
-            source -> StartupOffsets.readStartOffsets(source, topics),
+            source -> readStartOffsets(lease.jobId(), source),
             executor,
             history);
     try {
