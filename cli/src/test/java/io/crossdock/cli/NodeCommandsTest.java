@@ -57,21 +57,37 @@ class NodeCommandsTest {
   })
   void refusesACertificateOutsideItsValidityPeriod(String startDate, String expectedError)
       throws Exception {
-    Path keyStoreFile = directory.resolve("keys.p12");
+    runKeytool("-genkeypair -keyalg EC -dname CN=authority -keystore authority.p12");
+    runKeytool("-exportcert -rfc -keystore authority.p12 -file authority.pem");
+    runKeytool("-genkeypair -keyalg EC -dname CN=m1 -keystore keys.p12 -validity 3 -startdate " + startDate);
+    assertThat(runMasterWithTls("authority.pem")).as("self-signed").contains("missing-secret");
+
+    runKeytool("-certreq -keystore keys.p12 -file node.csr");
+    runKeytool(
+        "-gencert -rfc -keystore authority.p12 -infile node.csr -outfile node.pem -validity 3 -startdate "
+            + startDate);
+    Files.writeString(
+        directory.resolve("chain.pem"),
+        Files.readString(directory.resolve("node.pem"))
+            + Files.readString(directory.resolve("authority.pem")));
+    runKeytool("-importcert -noprompt -keystore keys.p12 -file chain.pem");
+    assertThat(runMasterWithTls("authority.pem")).contains(expectedError);
+    assertThat(runMasterWithTls("node.pem")).as("directly trusted").contains("missing-secret");
+  }
+
+  private void runKeytool(String arguments) throws Exception {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-    command.addAll(
-        List.of(
-            "-genkeypair -keyalg EC -dname CN=m1 -storepass password -validity 3".split(" ", -1)));
-    command.addAll(List.of("-startdate", startDate, "-keystore", keyStoreFile.toString()));
-    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
-    assertThat(
-            runMaster(
-                "name=m1",
-                "--tls-keystore-file=" + keyStoreFile,
-                "--tls-password-file="
-                    + Files.writeString(directory.resolve("password"), "password")))
-        .contains(expectedError);
+    command.addAll(List.of((arguments + " -storepass password").split(" ", -1)));
+    assertThat(new ProcessBuilder(command).directory(directory.toFile()).start().waitFor()).isZero();
+  }
+
+  private String runMasterWithTls(String authorityFileName) throws IOException {
+    return runMaster(
+        "name=m1",
+        "--tls-keystore-file=" + directory.resolve("keys.p12"),
+        "--tls-ca-file=" + directory.resolve(authorityFileName),
+        "--tls-password-file=" + Files.writeString(directory.resolve("password"), "password"));
   }
 
   /** The secret file is read after the measurement, and before the worker starts. */

@@ -17,6 +17,8 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import java.util.List;
+import javax.net.ssl.X509TrustManager;
 
 /**
  * The certificate of all of a node's ports, and the authorities that it accepts from other nodes.
@@ -57,11 +59,13 @@ final class TlsOptions {
       KeyManagerFactory keyManagers =
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       KeyStore keyStore = KeyStore.getInstance(keyStoreFile.toFile(), password);
-      checkValidityPeriod(keyStore);
       keyManagers.init(keyStore, password);
       TrustManagerFactory trustManagers =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trustManagers.init(authorityFile == null ? null : readAuthorities(authorityFile));
+      checkValidityPeriod(
+          keyStore,
+          List.of(((X509TrustManager) trustManagers.getTrustManagers()[0]).getAcceptedIssuers()));
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
       return context;
@@ -71,12 +75,20 @@ final class TlsOptions {
     }
   }
 
-  /** Throws if the certificate of every key is expired or not yet valid, so no peer accepts it. */
-  private static void checkValidityPeriod(KeyStore keyStore) throws GeneralSecurityException {
+  /**
+   * Throws if the certificate of every key is expired or not yet valid, so no peer accepts it. A
+   * peer ignores the dates of a certificate that is itself among its {@code authorities}, as a
+   * self-signed one must be.
+   */
+  private static void checkValidityPeriod(KeyStore keyStore, List<X509Certificate> authorities) throws GeneralSecurityException {
     CertificateException failure = null;
     for (String alias : Collections.list(keyStore.aliases())) {
       if (keyStore.isKeyEntry(alias)
           && keyStore.getCertificate(alias) instanceof X509Certificate certificate) {
+        if (authorities.contains(certificate)
+            || certificate.getIssuerX500Principal().equals(certificate.getSubjectX500Principal())) {
+          return;
+        }
         try {
           certificate.checkValidity();
           return;
