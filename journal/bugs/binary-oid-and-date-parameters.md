@@ -6,6 +6,7 @@
 
 **Cause.** `oid` is held as `BIGINT` and was read as one. The decoder excluded only infinity.
 
-**Fix.** A declared `oid` is read as an unsigned integer of 4 bytes. Dates and timestamps get the range check of their text form. A binary `oid[]` still fails with 22P03.
+**Fix.** A declared `oid` is read as an unsigned integer of 4 bytes. Dates and timestamps get the range check of their text form.
+The first fix missed the elements of a binary `oid[]`, which psycopg sends for a list of `Oid`; they are now read the same way.
 
 **Test.** `ValueFormatsTest`.

@@ -272,6 +272,19 @@ class ClientsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT; BEGIN", "ROLLBACK; BEGIN", "ROLLBACK TO before_portal"})
+  void closesPortalsWithTheirTransaction(String sql) throws SQLException {
+    try (Connection connection = cluster.openConnection();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute("SAVEPOINT before_portal");
+      ResultSet rows = openPortal(connection, "SELECT generate_series(1, 3)");
+      statement.execute(sql);
+      assertThatThrownBy(rows::next).hasMessageContaining("does not exist");
+    }
+  }
+
   /** Returns a result at its first row, which fetches each further row with its own request. */
   private static ResultSet openPortal(Connection connection, String sql) throws SQLException {
     connection.setAutoCommit(false);

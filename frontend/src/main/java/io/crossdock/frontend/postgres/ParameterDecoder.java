@@ -23,6 +23,8 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Converts the parameter values of a Bind message from text or binary format. PostgreSQL does not
@@ -32,6 +34,8 @@ final class ParameterDecoder {
   /** Identifies the type {@code oid}, which is held as BIGINT but sent in 4 bytes. */
   static final int OID_TYPE_OID = 26;
 
+  static final int OID_ARRAY_TYPE_OID = 1028;
+
   private static final int MAX_NUMERIC_TEXT_LENGTH = 400;
 
   private ParameterDecoder() {}
@@ -40,11 +44,16 @@ final class ParameterDecoder {
     if (!isBinary) {
       return decodeText(type, decodeString(bytes), timeZone);
     }
-    try {
-      return decodeBinary(type, ByteBuffer.wrap(bytes));
-    } catch (BufferUnderflowException | IndexOutOfBoundsException exception) {
-      throw createFormatError(type);
-    }
+    return decodeBinary(type, ByteBuffer.wrap(bytes));
+  }
+
+  static Literal decodeBinaryOidArray(byte[] bytes) {
+    DataType type = DataType.ofArray(DataType.BIGINT);
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    return decodeWholeInput(
+        type,
+        input,
+        () -> decodeBinaryArray(type, input, element -> decodeBinaryOid(readRemainingBytes(element))));
   }
 
   static Literal decodeBinaryOid(byte[] bytes) {
@@ -111,14 +120,23 @@ final class ParameterDecoder {
     return DataType.ofNumeric((int) Math.max(1, precision), Math.max(0, scale));
   }
 
-  /** Decodes a value that must fill {@code input}. */
   private static Literal decodeBinary(DataType type, ByteBuffer input) {
-    Literal parameter =
+    return decodeWholeInput(type, input, () ->
         switch (type.kind()) {
           case NUMERIC -> createNumeric(BinaryNumeric.readNumber(input));
-          case ARRAY -> decodeBinaryArray(type, input);
+          case ARRAY -> decodeBinaryArray(type, input, element -> decodeBinary(type.getElementType(), element));
           default -> new Literal(type, readBinaryScalar(type, input));
-        };
+        });
+  }
+
+  /** Returns the result of {@code decoder}, which must consume exactly {@code input}. */
+  private static Literal decodeWholeInput(DataType type, ByteBuffer input, Supplier<Literal> decoder) {
+    Literal parameter;
+    try {
+      parameter = decoder.get();
+    } catch (BufferUnderflowException | IndexOutOfBoundsException exception) {
+      throw createFormatError(type);
+    }
     if (input.hasRemaining()) {
       throw createFormatError(type);
     }
@@ -175,7 +193,7 @@ final class ParameterDecoder {
     return value + epochOffset;
   }
 
-  private static Literal decodeBinaryArray(DataType type, ByteBuffer input) {
+  private static Literal decodeBinaryArray(DataType type, ByteBuffer input, Function<ByteBuffer, Literal> elementDecoder) {
     int dimensionCount = input.getInt();
     input.getLong(); // The NULL flag and the element OID repeat what the values and the type say.
     if (dimensionCount == 0) {
@@ -192,7 +210,7 @@ final class ParameterDecoder {
       if (byteCount == -1) {
         elements.add(new Literal(DataType.UNKNOWN, ScalarValue.ofNull()));
       } else {
-        elements.add(decodeBinary(type.getElementType(), input.slice(input.position(), byteCount)));
+        elements.add(elementDecoder.apply(input.slice(input.position(), byteCount)));
         input.position(input.position() + byteCount);
       }
     }

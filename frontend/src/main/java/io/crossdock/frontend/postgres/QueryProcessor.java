@@ -130,7 +130,7 @@ final class QueryProcessor {
         }
         commandTag = portal.writeRows(0, session.getTimeZone(), writer);
       }
-      statement.updateNamedStatements();
+      finishStatement(statement, requireNonNull(commandTag));
       if (index == parsedStatements.size() - 1) {
         // A failed commit must replace the last CommandComplete.
         endImplicitTransaction();
@@ -219,6 +219,9 @@ final class QueryProcessor {
       } else if (isBinary
           && statement.getParameterOid(parameters.size()) == ParameterDecoder.OID_TYPE_OID) {
         parameters.add(ParameterDecoder.decodeBinaryOid(message.readBytes(length)));
+      } else if (isBinary
+          && statement.getParameterOid(parameters.size()) == ParameterDecoder.OID_ARRAY_TYPE_OID) {
+        parameters.add(ParameterDecoder.decodeBinaryOidArray(message.readBytes(length)));
       } else {
         parameters.add(
             ParameterDecoder.decodeParameter(
@@ -272,8 +275,16 @@ final class QueryProcessor {
     if (commandTag == null) {
       writer.writeEmptyMessage('s');
     } else {
-      portal.getStatement().updateNamedStatements();
+      finishStatement(portal.getStatement(), commandTag);
       writeCommandComplete(commandTag);
+    }
+  }
+
+  /** The end of a transaction, or a rollback to a savepoint, closes the portals that it contains. */
+  private void finishStatement(ClientStatement statement, String commandTag) {
+    statement.updateNamedStatements();
+    if (commandTag.equals("COMMIT") || commandTag.equals("ROLLBACK")) {
+      closePortalsFrom(session.getLastSavepointId());
     }
   }
 

@@ -67,6 +67,18 @@ class ValueFormatsTest {
   }
 
   @Test
+  void readsBinaryOidArray() {
+    String header = "00000001000000010000001a0000000200000001";
+    assertThat(
+            ParameterDecoder.decodeBinaryOidArray(
+                HexFormat.of().parseHex(header + "00000004fffffffeffffffff")))
+        .isEqualTo(decodeText(DataType.ofArray(DataType.BIGINT), "{4294967294,NULL}"));
+    assertSqlState(
+        () -> ParameterDecoder.decodeBinaryOidArray(HexFormat.of().parseHex(header)),
+        SqlState.INVALID_BINARY_REPRESENTATION);
+  }
+
+  @Test
   void refusesBinaryDatesOutOfRange() {
     assertSqlState(() -> decodeBinary(DataType.DATE, "90000000"), SqlState.DATETIME_FIELD_OVERFLOW);
     assertSqlState(
