@@ -46,9 +46,14 @@ public record Role(
     return new Role(id, name, isSuperuser, canLogin, verifier, names);
   }
 
-  /** Throws 42501 if this role was dropped, even if another one has its name now. */
+  /** Returns whether this role was dropped, even if another one has its name now. */
+  boolean isDropped(MetadataView view) {
+    return view.get(KEYSPACE, name).filter(current -> Objects.equals(current.id, id)).isEmpty();
+  }
+
+  /** Throws 42501 if this role {@linkplain #isDropped was dropped}. */
   public void checkNotDropped(MetadataView view) {
-    if (view.get(KEYSPACE, name).filter(current -> Objects.equals(current.id, id)).isEmpty()) {
+    if (isDropped(view)) {
       throw new QueryException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "role \"%s\" of this session was dropped".formatted(name));

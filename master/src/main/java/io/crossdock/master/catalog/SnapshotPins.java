@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Tracks what this master's statements still read, so that none of its files is deleted.
@@ -41,10 +43,44 @@ public final class SnapshotPins {
     private final Set<String> metadataLocations = new HashSet<>();
     private long index = log.getLocalSnapshot().getIndex();
 
-    private final @Nullable String roleName;
+    private final MetadataSnapshot snapshot = log.getLocalSnapshot();
+    private final @Nullable Role role;
+    private final boolean isRepeatableRead;
 
-    private Pin(@Nullable String roleName) {
-      this.roleName = roleName;
+    /** Set once {@code role} is known to have had a privilege during the life of this pin. */
+    private volatile boolean hadPrivilege;
+
+    private Pin(@Nullable Role role, boolean isRepeatableRead) {
+      this.role = role;
+      this.isRepeatableRead = isRepeatableRead;
+    }
+
+    /** Returns the first snapshot that this pin protects. */
+    public MetadataSnapshot getSnapshot() {
+      return snapshot;
+    }
+
+    /** A revocation releases nothing, because the privilege can be granted again. */
+    private boolean protectsAllTables(MetadataSnapshot latest) {
+      hadPrivilege =
+          hadPrivilege
+              || role == null
+              || new AccessControl(snapshot, role.name()).canUseWarehouse()
+              || new AccessControl(latest, role.name()).canUseWarehouse();
+      return hadPrivilege;
+    }
+
+    /** Returns the versions in this pin's snapshot that a later grant can make readable. */
+    private List<String> listGrantableVersions(MetadataSnapshot latest) {
+      Map<String, Relation> currentRelations = latest.list(Relations.KEYSPACE);
+      Set<String> currentIds =
+          currentRelations.values().stream().map(Relation::id).collect(Collectors.toSet());
+      return snapshot.list(Relations.KEYSPACE).entrySet().stream()
+          .filter(entry ->
+              currentRelations.containsKey(entry.getKey())
+                  || currentIds.contains(entry.getValue().id()))
+          .flatMap(entry -> Stream.ofNullable(entry.getValue().metadataLocation()))
+          .toList();
     }
 
     /**
@@ -81,41 +117,45 @@ public final class SnapshotPins {
 
   /** Call this before reading the snapshot to protect. */
   public Pin acquirePin() {
-    return acquirePin(null);
+    return acquirePin(null, false);
   }
 
   /**
-   * Like {@link #acquirePin()}. While {@code roleName} can use no relation, the pin protects only
-   * the versions of {@link Pin#narrowTo}, so such a role cannot stop the deletion of files.
+   * Like {@link #acquirePin()}, for a session of {@code role}. If the role is dropped, or has had
+   * no privilege since this call, the pin protects only the versions of {@link Pin#narrowTo}, so
+   * that it cannot stop all deletion of files. In the second case, {@code isRepeatableRead} adds the
+   * versions of {@link Pin#getSnapshot}, except for those of dropped tables.
    */
-  public synchronized Pin acquirePin(@Nullable String roleName) {
-    Pin pin = new Pin(roleName);
+  public synchronized Pin acquirePin(@Nullable Role role, boolean isRepeatableRead) {
+    Pin pin = new Pin(role, isRepeatableRead);
     pins.add(pin);
     return pin;
   }
 
   /** Returns what the current and future statements of this master read. */
   public PinnedFiles getPinnedFiles() {
-    MetadataSnapshot snapshot = log.getLocalSnapshot();
-    long oldestIndex = snapshot.getIndex();
-    Map<String, Long> indexesByRole = new HashMap<>();
-    List<String> locations;
+    MetadataSnapshot latest;
+    Map<Pin, Long> indexesByPin = new HashMap<>();
+    Set<String> locations = new HashSet<>();
     synchronized (this) {
+      latest = log.getLocalSnapshot();
       for (Pin pin : pins) {
-        if (pin.roleName == null) {
-          oldestIndex = Math.min(oldestIndex, pin.index);
-        } else {
-          indexesByRole.merge(pin.roleName, pin.index, Math::min);
-        }
+        indexesByPin.put(pin, pin.index);
+        locations.addAll(pin.metadataLocations);
       }
-      locations = pins.stream().flatMap(pin -> pin.metadataLocations.stream()).distinct().toList();
     }
-    for (Map.Entry<String, Long> entry : indexesByRole.entrySet()) {
-      if (entry.getValue() < oldestIndex
-          && new AccessControl(snapshot, entry.getKey()).canUseWarehouse()) {
+    long oldestIndex = latest.getIndex();
+    for (Map.Entry<Pin, Long> entry : indexesByPin.entrySet()) {
+      Pin pin = entry.getKey();
+      if (entry.getValue() >= oldestIndex || (pin.role != null && pin.role.isDropped(latest))) {
+        continue;
+      }
+      if (pin.protectsAllTables(latest)) {
         oldestIndex = entry.getValue();
+      } else if (pin.isRepeatableRead) {
+        locations.addAll(pin.listGrantableVersions(latest));
       }
     }
-    return new PinnedFiles(oldestIndex, locations);
+    return new PinnedFiles(oldestIndex, List.copyOf(locations));
   }
 }

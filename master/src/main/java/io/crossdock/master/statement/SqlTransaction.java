@@ -192,12 +192,8 @@ public final class SqlTransaction {
    * Returns the pin of the next statement, which the caller closes after that statement's result.
    */
   public SnapshotPins.Pin acquireStatementPin() {
-    statementPin = acquireUserPin();
+    statementPin = pins.acquirePin(user, /* isRepeatableRead= */ false);
     return statementPin;
-  }
-
-  private SnapshotPins.Pin acquireUserPin() {
-    return pins.acquirePin(user == null ? null : user.name());
   }
 
   public SnapshotPins.Pin getStatementPin() {
@@ -213,7 +209,8 @@ public final class SqlTransaction {
         currentStatement != null && accessesRows(currentStatement), changedTableId);
     changedTableId = null;
     if (isRepeatableRead && fixedSnapshot == null && !(statement instanceof Statement.WaitForJob)) {
-      fixedSnapshot = new FixedSnapshot(acquireUserPin(), log.getLocalSnapshot());
+      SnapshotPins.Pin pin = pins.acquirePin(user, /* isRepeatableRead= */ true);
+      fixedSnapshot = new FixedSnapshot(pin, pin.getSnapshot());
     }
     bindChanges();
     // The execution of a query can reuse the plan of its description.

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import io.crossdock.sql.Statement.Privilege;
 
 class GarbageCollectorTest {
   @TempDir Path directory;
@@ -65,6 +66,28 @@ class GarbageCollectorTest {
     collector.runRound();
     assertThat(file).doesNotExist();
     assertThat(log.readSnapshot().list(Garbage.KEYSPACE)).isEmpty();
+  }
+
+  @Test
+  void keepsFilesOfRoleAfterRevocationUntilItIsDropped() throws IOException {
+    Path file = createFile("table/a");
+    Role role = new Role("id", "reader", false, true, null, List.of());
+    log.update(transaction -> {
+      transaction.put(Role.KEYSPACE, role.name(), role);
+      transaction.put(
+          Grants.KEYSPACE,
+          Grants.DATABASE_KEY,
+          new Grants(List.of(new Grants.Grant(role.name(), Privilege.TEMPORARY))));
+    });
+    try (SnapshotPins.Pin _ = pins.acquirePin(role, true)) {
+      log.update(transaction -> transaction.remove(Grants.KEYSPACE, Grants.DATABASE_KEY));
+      log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
+      collector.runRound();
+      assertThat(file).exists();
+      log.update(transaction -> transaction.remove(Role.KEYSPACE, role.name()));
+      collector.runRound();
+      assertThat(file).doesNotExist();
+    }
   }
 
   @Test
