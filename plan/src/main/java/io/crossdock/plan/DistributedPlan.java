@@ -8,11 +8,18 @@ import java.util.List;
  *
  * @param hasHiddenRows whether constants of the plan come from rows that were read during planning,
  *     of a relation that the user may not select
+ * @param hasHiddenScans whether a view reads a relation or file that the user may not, so that the
+ *     job's counters include hidden rows
  */
 public record DistributedPlan(
-    List<Stage> stages, EvaluationContext context, boolean hasHiddenRows) {
+    List<Stage> stages, EvaluationContext context, boolean hasHiddenRows, boolean hasHiddenScans) {
   public DistributedPlan(List<Stage> stages, EvaluationContext context) {
-    this(stages, context, false);
+    this(stages, context, false, false);
+  }
+
+  /** Returns whether the counters of the job depend on rows that the user may not select. */
+  public boolean hasHiddenCounters() {
+    return hasHiddenRows || hasHiddenScans;
   }
 
   public Stage getRootStage() {
@@ -40,6 +47,7 @@ public record DistributedPlan(
             context.userName(),
             true,
             context.operatorMemoryBytes()),
-        hasHiddenRows);
+        hasHiddenRows,
+        hasHiddenScans);
   }
 }

@@ -74,13 +74,21 @@ public final class AccessControl {
     }
   }
 
-  /** Ignores the privileges on the relation's schema. */
+  /** Returns whether {@link #checkRelation} accepts SELECT. */
   public boolean canSelect(Relation relation) {
-    return hasPrivilege(relation.ownerName(), relation.id(), Privilege.SELECT);
+    if (!canReadDefinition(relation)) {
+      return false;
+    }
+    try {
+      checkRelation(relation, Privilege.SELECT);
+      return true;
+    } catch (QueryException _) {
+      return false;
+    }
   }
 
   public boolean canReadDefinition(Relation relation) {
-    return canSelect(relation) && hasSchemaPrivilege(relation.schemaName(), Privilege.USAGE);
+    return hasPrivilege(relation.ownerName(), relation.id(), Privilege.SELECT) && hasSchemaPrivilege(relation.schemaName(), Privilege.USAGE);
   }
 
   private boolean hasSchemaPrivilege(String schemaName, Privilege privilege) {

@@ -1,10 +1,13 @@
 package io.crossdock.master.job;
 
+import io.crossdock.master.system.InternalColumn;
+
 /**
  * Totals over the task attempts of a job.
  *
  * @param lostOutputCount outputs of finished tasks whose only copy was lost
  * @param recomputedTaskCount the retries of tasks that had finished before
+ * @param hasHiddenRows whether the totals include rows that the job's role may not select
  */
 public record JobCounters(
     long taskCount,
@@ -14,6 +17,7 @@ public record JobCounters(
     long recomputedTaskCount,
     long shuffledBytes,
     long spilledBytes,
-    long cpuMs) {
-  public static final JobCounters ZERO = new JobCounters(0, 0, 0, 0, 0, 0, 0, 0);
+    long cpuMs,
+    @InternalColumn boolean hasHiddenRows) {
+  public static final JobCounters ZERO = new JobCounters(0, 0, 0, 0, 0, 0, 0, 0, false);
 }

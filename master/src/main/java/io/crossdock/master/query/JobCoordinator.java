@@ -245,7 +245,7 @@ final class JobCoordinator {
         StageSummary.formatOperators(stage.stage),
         StageSummary.formatTableNames(stage.stage),
         spec.roleId(),
-        spec.plan().plan().hasHiddenRows());
+        spec.plan().plan().hasHiddenCounters());
   }
 
   private JobState getStageState(StageRun stage) {
@@ -282,7 +282,8 @@ final class JobCoordinator {
         stages.stream().mapToLong(stage -> stage.recomputedTaskCount).sum(),
         stageMetrics.stream().limit(root.stage.id()).mapToLong(StageMetrics::outputBytes).sum(),
         stageMetrics.stream().mapToLong(StageMetrics::spilledBytes).sum(),
-        TimeUnit.NANOSECONDS.toMillis(cpuNanos));
+        TimeUnit.NANOSECONDS.toMillis(cpuNanos),
+        spec.plan().plan().hasHiddenCounters());
   }
 
   void handleTaskFinished(TaskFinished report, WorkerSlots sender) {

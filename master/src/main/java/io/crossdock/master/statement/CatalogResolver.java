@@ -255,6 +255,9 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
    */
   private io.crossdock.sql.Relation bindRelation(
       QualifiedName name, @Nullable String version, Relation relation) {
+    if (relation.kind() != Relation.Kind.VIEW) {
+      markHiddenScanUnless(access -> access.canSelect(relation));
+    }
     List<String> currentNames =
         relation.kind() == Relation.Kind.VIEW
             ? requireNonNull(relation.viewColumnNames())
@@ -289,6 +292,16 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
       hasCheckedMissingColumns = true;
     }
     return converted;
+  }
+
+  /** Marks the plan if {@code canRead} rejects the session's user for an input of a view. */
+  private void markHiddenScanUnless(Predicate<AccessControl> canRead) {
+    PlanEvaluator evaluator = scope.planEvaluator();
+    if (boundView != null
+        && evaluator != null
+        && !canRead.test(new AccessControl(scope.transaction(), sessionUserName))) {
+      evaluator.markHiddenScans();
+    }
   }
 
   private io.crossdock.sql.Relation convertRelation(Relation relation, List<String> columnNames) {
@@ -345,6 +358,7 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
   public io.crossdock.sql.Relation resolveFiles(
       String functionName, String pattern, Map<String, String> options) {
     scope.getAccessControl().checkSuperuser("call " + functionName);
+    markHiddenScanUnless(access -> access.canActAs(null));
     hasUnversionedInput = true;
     if (!functionName.equals("read_parquet")) {
       ScanSource.TextFiles files =

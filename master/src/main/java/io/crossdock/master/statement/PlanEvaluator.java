@@ -30,6 +30,7 @@ public final class PlanEvaluator {
   private final Consumer<PlanNode> planListener;
   private final Consumer<DistributedPlan> jobListener;
   private boolean hasHiddenRows;
+  private boolean hasHiddenScans;
 
   /** {@code jobListener} receives the plan of each query that starts a job. */
   PlanEvaluator(
@@ -75,6 +76,17 @@ public final class PlanEvaluator {
     }
   }
 
+  /** See {@link DistributedPlan#hasHiddenScans}. */
+  boolean hasHiddenScans() {
+    return hasHiddenScans;
+  }
+
+  void markHiddenScans() {
+    if (cancellation != null) {
+      hasHiddenScans = true;
+    }
+  }
+
   void evaluatePlan(
       PlanNode root,
       IdAllocator ids,
@@ -87,7 +99,7 @@ public final class PlanEvaluator {
     cancellation.throwIfCancelled();
     hasHiddenRows = hasHiddenRows || !AnalyzedPlanPrinter.canReadScans(root, scope);
     DistributedPlan plan =
-        new PlannedQuery(new LogicalPlan(root, List.of(), List.of()), ids, false, hasHiddenRows)
+        new PlannedQuery(new LogicalPlan(root, List.of(), List.of()), ids, false, hasHiddenRows, hasHiddenScans)
             .distribute(root, scope);
     if (LocalEvaluator.canEvaluate(plan.getRootStage().root())) {
       LocalEvaluator.evaluateRows(plan.getRootStage().root(), plan.context()).forEach(rowConsumer);

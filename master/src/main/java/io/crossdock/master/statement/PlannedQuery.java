@@ -28,11 +28,12 @@ import java.util.function.Function;
  *
  * @param isReusable whether planning again on the same metadata would give the same plan
  * @param hasHiddenRows see {@link DistributedPlan#hasHiddenRows}
+ * @param hasHiddenScans see {@link DistributedPlan#hasHiddenScans}
  */
 record PlannedQuery(
-    LogicalPlan logical, IdAllocator ids, boolean isReusable, boolean hasHiddenRows) {
+    LogicalPlan logical, IdAllocator ids, boolean isReusable, boolean hasHiddenRows, boolean hasHiddenScans) {
   PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
-    this(logical, ids, isReusable, false);
+    this(logical, ids, isReusable, false, false);
   }
 
   /** Plans the query of a SELECT, table write or EXPLAIN; empty for other statements. */
@@ -79,7 +80,7 @@ record PlannedQuery(
     LogicalPlan plan = action.apply(new SqlPlanner(resolver, scope.getEvaluationContext(), ids));
     PlanEvaluator evaluator = scope.planEvaluator();
     return new PlannedQuery(
-        plan, ids, !resolver.hasUnversionedInput(), evaluator != null && evaluator.hasHiddenRows());
+        plan, ids, !resolver.hasUnversionedInput(), evaluator != null && evaluator.hasHiddenRows(), evaluator != null && evaluator.hasHiddenScans());
   }
 
   List<ResultColumn> getColumns() {
@@ -102,7 +103,7 @@ record PlannedQuery(
   /** {@code isExecuted} is false for a plan that is only displayed. */
   DistributedPlan distribute(PlanNode root, StatementScope scope, boolean isExecuted) {
     DistributedPlan plan = optimizePlan(root, scope, isExecuted);
-    return new DistributedPlan(plan.stages(), plan.context(), hasHiddenRows);
+    return new DistributedPlan(plan.stages(), plan.context(), hasHiddenRows, hasHiddenScans);
   }
 
   private DistributedPlan optimizePlan(PlanNode root, StatementScope scope, boolean isExecuted) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import io.crossdock.master.job.JobCounters;
 
 /**
  * Reads the system tables for one role. A value in a row of another role is private unless this
@@ -71,9 +72,17 @@ public final class SystemTableReader {
                   "max_buffered_bytes",
                   "snapshot_bytes"));
 
+  private static final List<DataType.Field> COUNTER_COLUMNS =
+      RecordColumns.getColumns(JobCounters.class, false);
+
   private record Row(List<String> columnNames, List<ScalarValue> values) {
     ScalarValue getValue(String columnName) {
       return values.get(columnNames.indexOf(columnName));
+    }
+
+    boolean hasHiddenRows() {
+      return columnNames.contains("has_hidden_rows")
+          && getValue("has_hidden_rows").equals(new ScalarValue.BooleanValue(true));
     }
 
     /** Returns the empty string for NULL. */
@@ -136,7 +145,7 @@ public final class SystemTableReader {
         stages.stream()
             .filter(stage ->
                 !canActAsSubmitter(stage)
-                    || stage.getValue("has_hidden_rows").equals(new ScalarValue.BooleanValue(true))
+                    || stage.hasHiddenRows()
                     || !selectableNames.containsAll(
                         NAME_SPLITTER.splitToList(stage.getText("table_names"))))
             .map(stage -> stage.getText("job_id"))
@@ -148,8 +157,12 @@ public final class SystemTableReader {
 
   private List<ScalarValue> maskRow(String tableName, Row row, List<DataType.Field> columns) {
     boolean isReadable = access.canActAs(null) || canReadWholeRow(tableName, row);
+    boolean hidesCounters = !access.canActAs(null) && row.hasHiddenRows();
     return columns.stream()
         .map(column -> {
+          if (hidesCounters && COUNTER_COLUMNS.contains(column)) {
+            return ScalarValue.ofNull();
+          }
           ScalarValue value = row.getValue(column.name());
           if (isReadable || value.isNull() || isPublic(tableName, row, column.name())) {
             return value;
