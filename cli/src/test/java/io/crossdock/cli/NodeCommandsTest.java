@@ -59,7 +59,9 @@ class NodeCommandsTest {
       throws Exception {
     runKeytool("-genkeypair -keyalg EC -dname CN=authority -keystore authority.p12");
     runKeytool("-exportcert -rfc -keystore authority.p12 -file authority.pem");
-    runKeytool("-genkeypair -keyalg EC -dname CN=m1 -keystore keys.p12 -validity 3 -startdate " + startDate);
+    runKeytool(
+        "-genkeypair -keyalg EC -dname CN=m1 -keystore keys.p12 -validity 3 -startdate "
+            + startDate);
     assertThat(runMasterWithTls("authority.pem")).as("self-signed").contains("missing-secret");
 
     runKeytool("-certreq -keystore keys.p12 -file node.csr");
@@ -79,7 +81,8 @@ class NodeCommandsTest {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
     command.addAll(List.of((arguments + " -storepass password").split(" ", -1)));
-    assertThat(new ProcessBuilder(command).directory(directory.toFile()).start().waitFor()).isZero();
+    assertThat(new ProcessBuilder(command).directory(directory.toFile()).start().waitFor())
+        .isZero();
   }
 
   private String runMasterWithTls(String authorityFileName) throws IOException {

@@ -37,6 +37,11 @@ public record EvaluationContext(
     this(nowMicros, scheduledTimeMicros, timeZone, userName, false, 0);
   }
 
+  public EvaluationContext withUserName(String name) {
+    return new EvaluationContext(
+        nowMicros, scheduledTimeMicros, timeZone, name, isProfiled, operatorMemoryBytes, isStream);
+  }
+
   public EvaluationContext toStreamContext() {
     return new EvaluationContext(
         nowMicros, scheduledTimeMicros, timeZone, userName, isProfiled, operatorMemoryBytes, true);

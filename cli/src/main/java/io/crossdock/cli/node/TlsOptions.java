@@ -12,13 +12,13 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Collections;
+import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import java.util.List;
-import javax.net.ssl.X509TrustManager;
 
 /**
  * The certificate of all of a node's ports, and the authorities that it accepts from other nodes.
@@ -80,7 +80,8 @@ final class TlsOptions {
    * peer ignores the dates of a certificate that is itself among its {@code authorities}, as a
    * self-signed one must be.
    */
-  private static void checkValidityPeriod(KeyStore keyStore, List<X509Certificate> authorities) throws GeneralSecurityException {
+  private static void checkValidityPeriod(KeyStore keyStore, List<X509Certificate> authorities)
+      throws GeneralSecurityException {
     CertificateException failure = null;
     for (String alias : Collections.list(keyStore.aliases())) {
       if (keyStore.isKeyEntry(alias)

@@ -114,6 +114,20 @@ class StreamSafeguardsTest {
   }
 
   @Test
+  void currentUserOfReplacedSinkIsItsOwner() throws Exception {
+    fixture.createSource("signed", 1, "v INTEGER");
+    fixture.executeSql("GRANT SELECT ON signed TO ana");
+    executeAsUser("CREATE TABLE signatures (name TEXT)");
+    String create =
+        "CREATE OR REPLACE SINK signer INTO signatures AS SELECT current_user FROM signed";
+    executeAsUser(create);
+    fixture.executeSql(create);
+    sendValues("signed", 0, 1);
+    fixture.waitUntilCommitted("signer");
+    fixture.assertRows("TABLE signatures", "ana");
+  }
+
+  @Test
   void stopsOutputWhoseOwnerLostAPrivilege() throws Exception {
     fixture.createSource("revoked", 1, "v INTEGER");
     fixture.executeSql(

@@ -53,7 +53,9 @@ final class ParameterDecoder {
     return decodeWholeInput(
         type,
         input,
-        () -> decodeBinaryArray(type, input, element -> decodeBinaryOid(readRemainingBytes(element))));
+        () ->
+            decodeBinaryArray(
+                type, input, element -> decodeBinaryOid(readRemainingBytes(element))));
   }
 
   static Literal decodeBinaryOid(byte[] bytes) {
@@ -121,16 +123,22 @@ final class ParameterDecoder {
   }
 
   private static Literal decodeBinary(DataType type, ByteBuffer input) {
-    return decodeWholeInput(type, input, () ->
-        switch (type.kind()) {
-          case NUMERIC -> createNumeric(BinaryNumeric.readNumber(input));
-          case ARRAY -> decodeBinaryArray(type, input, element -> decodeBinary(type.getElementType(), element));
-          default -> new Literal(type, readBinaryScalar(type, input));
-        });
+    return decodeWholeInput(
+        type,
+        input,
+        () ->
+            switch (type.kind()) {
+              case NUMERIC -> createNumeric(BinaryNumeric.readNumber(input));
+              case ARRAY ->
+                  decodeBinaryArray(
+                      type, input, element -> decodeBinary(type.getElementType(), element));
+              default -> new Literal(type, readBinaryScalar(type, input));
+            });
   }
 
   /** Returns the result of {@code decoder}, which must consume exactly {@code input}. */
-  private static Literal decodeWholeInput(DataType type, ByteBuffer input, Supplier<Literal> decoder) {
+  private static Literal decodeWholeInput(
+      DataType type, ByteBuffer input, Supplier<Literal> decoder) {
     Literal parameter;
     try {
       parameter = decoder.get();
@@ -193,7 +201,8 @@ final class ParameterDecoder {
     return value + epochOffset;
   }
 
-  private static Literal decodeBinaryArray(DataType type, ByteBuffer input, Function<ByteBuffer, Literal> elementDecoder) {
+  private static Literal decodeBinaryArray(
+      DataType type, ByteBuffer input, Function<ByteBuffer, Literal> elementDecoder) {
     int dimensionCount = input.getInt();
     input.getLong(); // The NULL flag and the element OID repeat what the values and the type say.
     if (dimensionCount == 0) {

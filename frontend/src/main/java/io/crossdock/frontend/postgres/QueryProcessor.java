@@ -280,7 +280,9 @@ final class QueryProcessor {
     }
   }
 
-  /** The end of a transaction, or a rollback to a savepoint, closes the portals that it contains. */
+  /**
+   * The end of a transaction, or a rollback to a savepoint, closes the portals that it contains.
+   */
   private void finishStatement(ClientStatement statement, String commandTag) {
     statement.updateNamedStatements();
     if (commandTag.equals("COMMIT") || commandTag.equals("ROLLBACK")) {

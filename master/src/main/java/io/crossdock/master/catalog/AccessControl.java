@@ -88,7 +88,8 @@ public final class AccessControl {
   }
 
   public boolean canReadDefinition(Relation relation) {
-    return hasPrivilege(relation.ownerName(), relation.id(), Privilege.SELECT) && hasSchemaPrivilege(relation.schemaName(), Privilege.USAGE);
+    return hasPrivilege(relation.ownerName(), relation.id(), Privilege.SELECT)
+        && hasSchemaPrivilege(relation.schemaName(), Privilege.USAGE);
   }
 
   private boolean hasSchemaPrivilege(String schemaName, Privilege privilege) {

@@ -9,9 +9,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks what this master's statements still read, so that none of its files is deleted.
@@ -123,8 +123,8 @@ public final class SnapshotPins {
   /**
    * Like {@link #acquirePin()}, for a session of {@code role}. If the role is dropped, or has had
    * no privilege since this call, the pin protects only the versions of {@link Pin#narrowTo}, so
-   * that it cannot stop all deletion of files. In the second case, {@code isRepeatableRead} adds the
-   * versions of {@link Pin#getSnapshot}, except for those of dropped tables.
+   * that it cannot stop all deletion of files. In the second case, {@code isRepeatableRead} adds
+   * the versions of {@link Pin#getSnapshot}, except for those of dropped tables.
    */
   public synchronized Pin acquirePin(@Nullable Role role, boolean isRepeatableRead) {
     Pin pin = new Pin(role, isRepeatableRead);

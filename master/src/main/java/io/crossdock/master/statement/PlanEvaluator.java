@@ -99,7 +99,12 @@ public final class PlanEvaluator {
     cancellation.throwIfCancelled();
     hasHiddenRows = hasHiddenRows || !AnalyzedPlanPrinter.canReadScans(root, scope);
     DistributedPlan plan =
-        new PlannedQuery(new LogicalPlan(root, List.of(), List.of()), ids, false, hasHiddenRows, hasHiddenScans)
+        new PlannedQuery(
+                new LogicalPlan(root, List.of(), List.of()),
+                ids,
+                false,
+                hasHiddenRows,
+                hasHiddenScans)
             .distribute(root, scope);
     if (LocalEvaluator.canEvaluate(plan.getRootStage().root())) {
       LocalEvaluator.evaluateRows(plan.getRootStage().root(), plan.context()).forEach(rowConsumer);

@@ -31,7 +31,11 @@ import java.util.function.Function;
  * @param hasHiddenScans see {@link DistributedPlan#hasHiddenScans}
  */
 record PlannedQuery(
-    LogicalPlan logical, IdAllocator ids, boolean isReusable, boolean hasHiddenRows, boolean hasHiddenScans) {
+    LogicalPlan logical,
+    IdAllocator ids,
+    boolean isReusable,
+    boolean hasHiddenRows,
+    boolean hasHiddenScans) {
   PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
     this(logical, ids, isReusable, false, false);
   }
@@ -80,7 +84,11 @@ record PlannedQuery(
     LogicalPlan plan = action.apply(new SqlPlanner(resolver, scope.getEvaluationContext(), ids));
     PlanEvaluator evaluator = scope.planEvaluator();
     return new PlannedQuery(
-        plan, ids, !resolver.hasUnversionedInput(), evaluator != null && evaluator.hasHiddenRows(), evaluator != null && evaluator.hasHiddenScans());
+        plan,
+        ids,
+        !resolver.hasUnversionedInput(),
+        evaluator != null && evaluator.hasHiddenRows(),
+        evaluator != null && evaluator.hasHiddenScans());
   }
 
   List<ResultColumn> getColumns() {

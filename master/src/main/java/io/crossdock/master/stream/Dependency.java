@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param roleName the role that needs {@code privilege}: the output's owner, or the owner of the
  *     view that names the relation
  * @param viewSql the query of a plain view, which the output's plan contains; otherwise null
+ * @param isDirect whether the output's own statement names the relation, and not a plain view; null
+ *     if that was not recorded
  */
 public record Dependency(
     String relationId,
@@ -17,18 +19,26 @@ public record Dependency(
     Relation.Kind kind,
     String roleName,
     Privilege privilege,
-    @Nullable String viewSql) {
-  Dependency withRoleName(String newRoleName) {
-    return new Dependency(relationId, qualifiedName, kind, newRoleName, privilege, viewSql);
+    @Nullable String viewSql,
+    @Nullable Boolean isDirect) {
+  /** Returns this dependency as a direct one of {@code ownerName}. */
+  Dependency withOwnerName(String ownerName) {
+    return new Dependency(relationId, qualifiedName, kind, ownerName, privilege, viewSql, true);
   }
 
   static Dependency of(Relation relation, String roleName, Privilege privilege) {
+    return of(relation, roleName, privilege, null);
+  }
+
+  static Dependency of(
+      Relation relation, String roleName, Privilege privilege, @Nullable Boolean isDirect) {
     return new Dependency(
         relation.id(),
         relation.getQualifiedName(),
         relation.kind(),
         roleName,
         privilege,
-        relation.kind() == Relation.Kind.VIEW ? relation.definitionSql() : null);
+        relation.kind() == Relation.Kind.VIEW ? relation.definitionSql() : null,
+        isDirect);
   }
 }

@@ -2,6 +2,8 @@ package io.crossdock.master.stream;
 
 import io.crossdock.master.catalog.AccessControl;
 import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.ViewBinding;
 import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.metadata.MetadataView;
@@ -10,8 +12,11 @@ import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Applies the privileges and definitions of relations to the views and sinks that use them. */
 public final class DependencyChecks {
@@ -99,9 +104,50 @@ public final class DependencyChecks {
     }
   }
 
-  /** Throws 42501 unless the owner of {@code output} has the privileges that it needs. */
-  static void checkOwnerPrivileges(MetadataTransaction transaction, StreamOutput output) {
+  /**
+   * Returns {@code output} with the owner {@code ownerName}, or throws 42501 if that role lacks a
+   * privilege on a relation that the query names. A plain view keeps its own owner's privileges.
+   */
+  static StreamOutput changeOwner(
+      MetadataTransaction transaction, StreamOutput output, String ownerName) {
     RelationIndex relations = new RelationIndex(transaction.getSnapshot());
+    Set<String> viewInputIds = listInputsOfOwnViews(transaction, relations, output);
+    StreamOutput changed =
+        output.withOwnerName(
+            ownerName,
+            dependency ->
+                Objects.requireNonNullElseGet(
+                    dependency.isDirect(),
+                    () ->
+                        dependency.roleName().equals(output.ownerName())
+                            && relations
+                                .findRelation(dependency)
+                                .filter(relation -> viewInputIds.contains(relation.id()))
+                                .isEmpty()));
+    checkOwnerPrivileges(transaction, relations, changed);
+    return changed;
+  }
+
+  /**
+   * Returns the ids of the relations that {@code output} reads through plain views of its owner.
+   */
+  private static Set<String> listInputsOfOwnViews(
+      MetadataTransaction transaction, RelationIndex relations, StreamOutput output) {
+    MetadataSnapshot snapshot = transaction.getSnapshot();
+    return output.dependencies().stream()
+        .flatMap(dependency -> relations.findRelation(dependency).stream())
+        .filter(relation -> relation.ownerName().equals(output.ownerName()))
+        .flatMap(relation -> snapshot.get(ViewBinding.KEYSPACE, relation.id()).stream())
+        .flatMap(binding -> binding.inputs().stream())
+        .flatMap(input ->
+            Relations.findRelation(snapshot, input.schemaName(), input.writtenName().name())
+                .stream())
+        .map(Relation::id)
+        .collect(Collectors.toSet());
+  }
+
+  private static void checkOwnerPrivileges(
+      MetadataTransaction transaction, RelationIndex relations, StreamOutput output) {
     AccessControl access = new AccessControl(transaction, output.ownerName());
     try {
       for (Dependency dependency : output.dependencies()) {

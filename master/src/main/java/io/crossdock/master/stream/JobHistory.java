@@ -165,6 +165,14 @@ final class JobHistory {
 
   synchronized JobCounters getCounters() {
     return new JobCounters(
-        taskCount, 0, restartedTaskCount, 0, 0, 0, 0, TimeUnit.NANOSECONDS.toMillis(cpuNanos), false);
+        taskCount,
+        0,
+        restartedTaskCount,
+        0,
+        0,
+        0,
+        0,
+        TimeUnit.NANOSECONDS.toMillis(cpuNanos),
+        false);
   }
 }

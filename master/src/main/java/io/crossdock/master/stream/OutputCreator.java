@@ -10,6 +10,7 @@ import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.statement.StatementContext;
 import io.crossdock.master.statement.StreamService;
+import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
@@ -53,7 +54,6 @@ final class OutputCreator {
   private final IdAllocator ids = new IdAllocator();
   private final Set<Dependency> dependencies = new LinkedHashSet<>();
   private final Map<String, String> joinedTableIds = new TreeMap<>();
-  private final SqlPlanner planner;
 
   /** The role with whose privileges the output runs. A replaced sink keeps it. */
   private String ownerName;
@@ -71,20 +71,26 @@ final class OutputCreator {
     this.sql = sql;
     transaction = context.getTransaction();
     ownerName = context.getEvaluationContext().userName();
-    planner =
-        new SqlPlanner(
-            context.createRelationResolver(this::addReadDependency),
-            context.getEvaluationContext(),
-            ids);
+  }
+
+  private SqlPlanner createPlanner() {
+    return new SqlPlanner(
+        context.createRelationResolver(this::addReadDependency), getOwnerContext(), ids);
+  }
+
+  private EvaluationContext getOwnerContext() {
+    return context.getEvaluationContext().withUserName(ownerName);
   }
 
   private void addReadDependency(Relation relation, Optional<String> viewOwnerName) {
-    addDependency(relation, viewOwnerName.orElse(ownerName), Privilege.SELECT);
+    addDependency(
+        relation, viewOwnerName.orElse(ownerName), Privilege.SELECT, viewOwnerName.isEmpty());
   }
 
-  private void addDependency(Relation relation, String roleName, Privilege privilege) {
+  private void addDependency(
+      Relation relation, String roleName, Privilege privilege, boolean isDirect) {
     new AccessControl(transaction, roleName).checkRelation(relation, privilege);
-    dependencies.add(Dependency.of(relation, roleName, privilege));
+    dependencies.add(Dependency.of(relation, roleName, privilege, isDirect));
   }
 
   static String getErrorTableName(String outputName) {
@@ -95,7 +101,7 @@ final class OutputCreator {
     StreamOptions.checkOptionNames(
         statement.options(),
         Set.of(StreamOptions.RETENTION, StreamOptions.PARALLELISM, StreamOptions.UPDATE_MODE));
-    LogicalPlan logical = planner.planQuery(statement.query(), List.of());
+    LogicalPlan logical = createPlanner().planQuery(statement.query(), List.of());
     StreamPlan plan = planStream(logical);
     AggregationPlan aggregation = plan.aggregation();
     Duration retention = StreamOptions.getRetention(statement.options());
@@ -170,11 +176,12 @@ final class OutputCreator {
     }
     StreamPlan plan =
         planStream(
-            planner.planInsert(
-                statement.query(),
-                loadTable(table).getColumns(),
-                statement.columnNames(),
-                List.of()));
+            createPlanner()
+                .planInsert(
+                    statement.query(),
+                    loadTable(table).getColumns(),
+                    statement.columnNames(),
+                    List.of()));
     if (plan.aggregation() != null) {
       throw QueryException.createUnsupported(
           "an aggregation in a sink, which only appends; use a materialized view");
@@ -186,7 +193,7 @@ final class OutputCreator {
           "a sink that reads its target \"%s\": it cannot deduplicate, because a join does not see the rows of the latest checkpoints; WITH (%s = true) accepts that"
               .formatted(table.name(), StreamOptions.ALLOW_DUPLICATES));
     }
-    addDependency(table, ownerName, Privilege.INSERT);
+    addDependency(table, ownerName, Privilege.INSERT, /* isDirect= */ true);
     return plan;
   }
 
@@ -196,12 +203,10 @@ final class OutputCreator {
         new Optimizer(
             context.getScanPlanner(),
             ids,
-            context.getEvaluationContext().toStreamContext(),
+            getOwnerContext().toStreamContext(),
             new OptimizerSettings(1, 1, 1L << 30));
     return StreamPlanner.planStream(
-        checkStoredNumbers(logical.root()),
-        optimizer::optimizeLogical,
-        context.getEvaluationContext());
+        checkStoredNumbers(logical.root()), optimizer::optimizeLogical, getOwnerContext());
   }
 
   private Relation createErrorTable(QualifiedName name, StreamPlan plan) {

@@ -139,6 +139,7 @@ public final class OutputUpgrade {
                     Relation.Kind.TABLE,
                     output.ownerName(),
                     Privilege.SELECT,
+                    null,
                     null)));
   }
 

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.api.SqlParser;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,14 +82,12 @@ public record StreamOutput(
         error);
   }
 
-  /** The new owner needs each privilege that the previous one needed. */
-  StreamOutput withOwnerName(String newOwnerName) {
+  /** The new owner takes the dependencies that {@code isDirect} accepts. */
+  StreamOutput withOwnerName(String newOwnerName, Predicate<Dependency> isDirect) {
     List<Dependency> newDependencies =
         dependencies.stream()
             .map(dependency ->
-                dependency.roleName().equals(ownerName)
-                    ? dependency.withRoleName(newOwnerName)
-                    : dependency)
+                isDirect.test(dependency) ? dependency.withOwnerName(newOwnerName) : dependency)
             .toList();
     return new StreamOutput(
         spec,
@@ -100,6 +101,14 @@ public record StreamOutput(
         createdMillis,
         status,
         error);
+  }
+
+  /** Returns whether the query, or a plain view within it, calls {@code current_user}. */
+  boolean usesCurrentUser() {
+    return Stream.concat(
+            Stream.of(sql),
+            dependencies.stream().flatMap(dependency -> Stream.ofNullable(dependency.viewSql())))
+        .anyMatch(SqlParser::usesCurrentUser);
   }
 
   StreamOutput withSinkName(QualifiedName name) {

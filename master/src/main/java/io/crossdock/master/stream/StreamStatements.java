@@ -360,9 +360,12 @@ final class StreamStatements {
   }
 
   private void changeOwner(StreamOutput output, String ownerName) {
-    StreamOutput changed = output.withOwnerName(ownerName);
-    DependencyChecks.checkOwnerPrivileges(transaction, changed);
-    putOutput(changed);
+    if (output.usesCurrentUser()) {
+      throw QueryException.createUnsupported(
+          "SWAP that changes the owner of a view whose query uses current_user: its rows are computed for role \"%s\", not \"%s\"; create both views as one role"
+              .formatted(output.ownerName(), ownerName));
+    }
+    putOutput(DependencyChecks.changeOwner(transaction, output, ownerName));
     for (String tableId : List.of(output.tableId(), output.errorTableId())) {
       Relations.putRelation(transaction, getTable(tableId).withOwnerName(ownerName));
     }

@@ -6,6 +6,7 @@ import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.Role;
 import io.crossdock.master.job.DurableJob;
+import io.crossdock.master.job.JobCounters;
 import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.master.query.StageSummary;
 import io.crossdock.sql.Relation.Rows;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import io.crossdock.master.job.JobCounters;
 
 /**
  * Reads the system tables for one role. A value in a row of another role is private unless this

@@ -12,6 +12,7 @@ import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.rpc.RecordCodec;
+import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.BlobWriter;
@@ -30,7 +31,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import io.crossdock.sql.Statement.Privilege;
 
 class GarbageCollectorTest {
   @TempDir Path directory;

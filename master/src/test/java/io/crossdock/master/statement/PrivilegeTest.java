@@ -419,15 +419,103 @@ class PrivilegeTest {
       })
   void roleWithoutGrantsCannotStopDeletionOfFiles(String sql) {
     runSql(admin, "CREATE TABLE erased AS SELECT 1 AS id");
-    Path metadataFile =
-        Path.of(
-            runSql(admin, "SELECT metadata_location FROM system.tables WHERE name = 'erased'")
-                .getFirst()
-                .replaceFirst("^file:", ""));
+    Path metadataFile = getMetadataFile("erased");
     runSql(user, sql);
     assertThat(metadataFile).exists();
     runSql(admin, "DROP TABLE erased");
     waitUntil(() -> !Files.exists(metadataFile));
+  }
+
+  @Test
+  void snapshotIsReadableAfterLaterGrant() {
+    runSql(admin, "CREATE TABLE kept AS SELECT 7 AS id; CREATE TABLE marker AS SELECT 1 AS id");
+    Path markerFile = getMetadataFile("marker");
+    runSql(user, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    runSql(admin, "INSERT OVERWRITE kept VALUES (8)");
+    runSql(admin, "CALL system.expire_snapshots('kept')");
+    runSql(admin, "DROP TABLE marker");
+    waitUntil(() -> !Files.exists(markerFile));
+    runSql(admin, "GRANT SELECT ON kept TO " + userName);
+    assertThat(runSql(user, "TABLE kept")).containsExactly("7");
+  }
+
+  private static Path getMetadataFile(String tableName) {
+    String sql = "SELECT metadata_location FROM system.tables WHERE name = '" + tableName + "'";
+    return Path.of(runSql(admin, sql).getFirst().replaceFirst("^file:", ""));
+  }
+
+  @Test
+  void swapTransfersOnlyDirectDependencies() {
+    runSql(
+        admin,
+        "CREATE SCHEMA layered AUTHORIZATION %1$s; CREATE VIEW layered.part AS SELECT id FROM s JOIN t USING (id); GRANT SELECT ON layered.part TO %1$s"
+            .formatted(userName));
+    String create =
+        "CREATE MATERIALIZED VIEW layered.%1$s AS SELECT count(*) FROM layered.part %2$s; PAUSE JOB layered.%1$s";
+    runSql(user, create.formatted("deployed", ""));
+    runSql(admin, create.formatted("candidate", ""));
+    runSql(admin, create.formatted("joined", "JOIN t USING (id)"));
+    String swap = "ALTER MATERIALIZED VIEW layered.deployed SWAP WITH layered.%s FORCE";
+    runSql(admin, swap.formatted("candidate"));
+    runSql(admin, swap.formatted("candidate"));
+    assertSqlState(admin, swap.formatted("joined"), "42501");
+  }
+
+  @Test
+  void swapRefusesNewOwnerOfQueryWithCurrentUser() {
+    runSql(
+        admin,
+        "CREATE SCHEMA personal AUTHORIZATION %1$s; CREATE VIEW personal.part AS SELECT id FROM s WHERE id::text = current_user; GRANT SELECT ON s, personal.part TO %1$s"
+            .formatted(userName));
+    String create =
+        "CREATE MATERIALIZED VIEW personal.%1$s AS SELECT count(*) AS user FROM %2$s; PAUSE JOB personal.%1$s";
+    runSql(user, create.formatted("deployed", "s"));
+    runSql(admin, create.formatted("filtered", "personal.part"));
+    runSql(admin, create.formatted("unfiltered", "s"));
+    String swap = "ALTER MATERIALIZED VIEW personal.%s SWAP WITH personal.%s FORCE";
+    assertSqlState(admin, swap.formatted("deployed", "filtered"), "0A000");
+    runSql(admin, swap.formatted("deployed", "unfiltered"));
+    runSql(admin, swap.formatted("filtered", "unfiltered"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"USAGE ON SCHEMA vault", "SELECT ON vault.pay"})
+  void hidesCountersOfJobsThatScanTableBehindView(String partialGrant) {
+    runSql(
+        admin,
+        """
+        CREATE SCHEMA IF NOT EXISTS vault; CREATE TABLE IF NOT EXISTS vault.pay AS SELECT 1 AS id;
+        CREATE OR REPLACE VIEW staff AS SELECT id FROM vault.pay WHERE id > 1;
+        GRANT SELECT ON staff TO %1$s; GRANT INSERT ON target TO %1$s; GRANT %2$s TO %1$s\
+        """
+            .formatted(userName, partialGrant));
+    String query = "SELECT id FROM staff GROUP BY id";
+    runSql(user, query);
+    runSql(user, "CREATE JOB %1$s_read AS %2$s; WAIT FOR JOB %1$s_read".formatted(userName, query));
+    runSql(
+        user,
+        "CREATE JOB %1$s_write AS INSERT INTO target %2$s; WAIT FOR JOB %1$s_write"
+            .formatted(userName, query));
+    String counters =
+        """
+        SELECT task_count FROM system.jobs WHERE user_name = '%1$s' AND shuffled_bytes IS NOT NULL UNION ALL
+        SELECT task_count FROM system.job_runs WHERE job_name IN ('%1$s_read', '%1$s_write') AND cpu_ms IS NOT NULL\
+        """
+            .formatted(userName);
+    assertThat(runSql(admin, counters)).hasSize(5);
+    assertThat(runSql(user, counters)).isEmpty();
+    assertThat(runSql(user, "SELECT sql FROM system.jobs")).contains(query);
+    assertThat(runSql(user, "SELECT table_names FROM system.finished_stages"))
+        .doesNotContain("vault.pay");
+    assertThat(runSql(user, "EXPLAIN ANALYZE " + query)).noneMatch(line -> line.contains("rows="));
+
+    runSql(
+        admin,
+        "GRANT USAGE ON SCHEMA vault TO %1$s; GRANT SELECT ON vault.pay TO %1$s"
+            .formatted(userName));
+    runSql(user, query);
+    assertThat(runSql(user, "SELECT sql FROM system.jobs WHERE shuffled_bytes IS NOT NULL"))
+        .containsOnlyOnce(query);
   }
 
   @Test

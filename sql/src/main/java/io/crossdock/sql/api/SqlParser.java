@@ -27,6 +27,11 @@ public final class SqlParser {
     return TextParser.parseName(text);
   }
 
+  /** Returns whether {@code text} calls {@code current_user} or one of its synonyms. */
+  public static boolean usesCurrentUser(String text) {
+    return TextParser.usesCurrentUser(text);
+  }
+
   /** Parses a list of column names and types that a string holds. */
   public static List<Statement.ColumnDefinition> parseColumns(String text) {
     return TextParser.parseColumns(text);

@@ -11,12 +11,16 @@ import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.RowChange;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 
 /** The entry points of this package. Each parses a whole text or throws {@code QueryException}. */
 public final class TextParser {
+  private static final Set<String> CURRENT_USER_NAMES =
+      Set.of("current_user", "current_role", "session_user", "user");
+
   private interface Production<T> {
     T parse(QueryGrammar grammar) throws ParseException;
   }
@@ -36,6 +40,20 @@ public final class TextParser {
         text,
         grammar ->
             new DefinitionParser(grammar, new StatementParser(grammar)).parseExternalColumns());
+  }
+
+  public static boolean usesCurrentUser(String text) {
+    boolean isLabel = false;
+    for (SqlToken token = Lexer.tokenize(text);
+        token.category != Category.END;
+        token = token.getNext()) {
+      if (CURRENT_USER_NAMES.contains(token.image)
+          && (token.getNext().matches("(") || (!isLabel && token.matches(token.image)))) {
+        return true;
+      }
+      isLabel = token.matches("as") || token.matches(".");
+    }
+    return false;
   }
 
   public static SqlNode parseQuery(String text) {
