@@ -2,6 +2,7 @@ package io.crossdock.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import org.apache.iceberg.exceptions.ValidationException;
 import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
@@ -68,8 +69,12 @@ final class IcebergTypes {
     if (columns.isEmpty()) {
       throw QueryException.createUnsupported("tables without columns");
     }
-    Schema schema =
-        TypeUtil.assignIncreasingFreshIds(new Schema(toFields(columns, new AtomicInteger())));
+    Schema schema;
+ try { schema = TypeUtil.assignIncreasingFreshIds(new Schema(toFields(columns, new AtomicInteger())));
+ } catch (ValidationException failure) {
+   // Iceberg names a nested field by its path, such as "a.x" or "a.element".
+   throw new QueryException(SqlState.DUPLICATE_COLUMN, "a column has the name of a field within another column (%s)".formatted(failure.getMessage()));
+ }
     recordSqlTypes(columns, schema.columns(), properties);
     return schema;
   }
