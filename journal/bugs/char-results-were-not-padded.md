@@ -9,10 +9,9 @@ The reported pair of `'x'` and `'x'::text` already gave PostgreSQL's result.
 **Cause.** A type has no length, and does not show whether a scale was declared. `DerivedColumns` took every cast of the plan as a declaration.
 
 **Fix.** `DeclaredModifiers` follows the modifier of each table column and written cast through the query. Results, `CREATE TABLE AS`, patterns and group keys
-all use it. Values are still stored and compared without padding, so no format changes. A table created from `max(code)` enforces the length, which PostgreSQL does not.
+all use it. Values are still stored and compared without padding, so no format changes. [Arrays, rows and views](nested-char-was-not-padded.md) followed later.
 
-**Still open.** A value has no padding within an array, a row or a JSON aggregate, in a materialized view or recursive query, or after a subquery, `DISTINCT ON`, group key or set operation
-that mixes lengths. A padded argument of `jsonb_agg` was tried, but the parser has by then replaced the call, and padded array elements would
-compare unequal. A complete fix needs padded values in storage, and comparisons and hashes that ignore the padding.
+**Still open.** A value has no padding in a stored array or row, in a recursive query, or after a function, subquery, group key or `UNION`
+that mixes lengths. A complete fix needs padded values in storage, and comparisons and hashes that ignore the padding.
 
-**Test.** `type_modifiers.slt`, the last records of `extensions.slt`, and the grammar `char.txt`. `SqlFileTest.padsCharValuesInArrays` is an expected failure.
+**Test.** `type_modifiers.slt`, the last records of `extensions.slt`, and the grammar `char.txt`. `SqlFileTest.padsUnionOfDifferentCharLengths` is an expected failure.

@@ -10,6 +10,11 @@ A stored `coalesce(n, 0)::text` or `md5(concat(...))` was therefore another stri
 **Fix.** All select lists and group keys of a client's query keep it, and so does an operand that becomes text in any statement.
 Such a column of a subquery is now `NUMERIC` without a precision, whose sums are slower; this change was not timed.
 
-**Still open.** The numeric columns of views and stored results, and the argument of `sum` and `avg`, have one scale. Their values are equal to PostgreSQL's as numbers.
+A later change extended this to views and to the argument of `sum`. Over 10 million rows on 2 workers of a loaded machine,
+`sum(CASE WHEN ... THEN n * (1 - d) ELSE 0 END)` took 0.14 to 0.15 s with one scale and 0.19 to 0.20 s with each operand's, in three
+alternating runs at f0d47fe, where a subquery selected the second form.
 
-**Test.** `type_modifiers.slt`. `SqlFileTest.sumOfConditionalExpressionHasScaleOfItsTerms` is an expected failure.
+**Still open.** The numeric columns of stored results and of their subqueries, and the argument of `avg`, have one scale. Their values are equal to
+PostgreSQL's as numbers. A table column with a scale for each value holds only 18 integer digits, and other engines read it with 20 fraction digits.
+
+**Test.** `type_modifiers.slt` and `SqlFileTest.sumOfConditionalExpressionHasScaleOfItsTerms`. `storedConditionalExpressionKeepsEachScale` is an expected failure.

@@ -11,6 +11,8 @@
 In a scalar or lateral subquery, a barrier keeps a partial function above the correlation that precedes it. PostgreSQL does not do so for `EXISTS`, where it failed the same query.
 The scans of a guarded uncorrelated subquery are joined to a domain that has one row if any outer row reaches the subquery.
 
-**Still open.** A possible join key, such as `v::int = outer_v`, and an uncorrelated subquery with a volatile or set-returning function are computed for all rows. The domain is not used against numeric overflow, in streams, or above an outer plan of 200 nodes, where the copies could exceed the plan's size limit.
+Before a key such as `v::int = outer_v` is computed, a semi join applies the keys that precede it, which reads the outer input once more.
 
-**Test.** `subquery_guards.slt`. `SqlFileTest` has two further forms, and the expected failure `correlationGuardsLaterJoinKey`.
+**Still open.** A possible join key that follows no other, and an uncorrelated subquery with a volatile or set-returning function are computed for all rows. The domain is not used against numeric overflow, in streams, or above an outer plan of 200 nodes, where the copies could exceed the plan's size limit.
+
+**Test.** `subquery_guards.slt`. `SqlFileTest` has three further forms.

@@ -2,7 +2,6 @@ package io.crossdock.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import org.apache.iceberg.exceptions.ValidationException;
 import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.transforms.Transform;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
@@ -70,11 +70,16 @@ final class IcebergTypes {
       throw QueryException.createUnsupported("tables without columns");
     }
     Schema schema;
- try { schema = TypeUtil.assignIncreasingFreshIds(new Schema(toFields(columns, new AtomicInteger())));
- } catch (ValidationException failure) {
-   // Iceberg names a nested field by its path, such as "a.x" or "a.element".
-   throw new QueryException(SqlState.DUPLICATE_COLUMN, "a column has the name of a field within another column (%s)".formatted(failure.getMessage()));
- }
+    try {
+      schema =
+          TypeUtil.assignIncreasingFreshIds(new Schema(toFields(columns, new AtomicInteger())));
+    } catch (ValidationException failure) {
+      // Iceberg names a nested field by its path, such as "a.x" or "a.element".
+      throw new QueryException(
+          SqlState.DUPLICATE_COLUMN,
+          "a column has the name of a field within another column (%s)"
+              .formatted(failure.getMessage()));
+    }
     recordSqlTypes(columns, schema.columns(), properties);
     return schema;
   }

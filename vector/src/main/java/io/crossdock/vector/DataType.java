@@ -149,6 +149,13 @@ public record DataType(
     return kind == TypeKind.TEXT || kind == TypeKind.BYTEA;
   }
 
+  /** Returns the TEXT types within this type, or this type itself, in depth-first order. */
+  public List<DataType> listTextTypes() {
+    return kind == TypeKind.TEXT
+        ? List.of(this)
+        : fields.stream().flatMap(field -> field.type().listTextTypes().stream()).toList();
+  }
+
   /** Returns true if this type, or a component at any depth, satisfies {@code predicate}. */
   public boolean containsType(Predicate<DataType> predicate) {
     return predicate.test(this)

@@ -72,32 +72,57 @@ class SqlFileTest {
   }
 
   @Test
-  @ExpectedFailure("unpadded")
   void padsCharValuesInArrays() throws SQLException {
     assertReturnsOne(
         "SELECT CASE WHEN array_agg(v::char(3))::text LIKE '%10 %' THEN '1' ELSE 'unpadded' END FROM attributes");
   }
 
   @Test
-  @ExpectedFailure("1\\.00")
   void sumOfConditionalExpressionHasScaleOfItsTerms() throws SQLException {
     assertReturnsOne(
         "SELECT sum(CASE WHEN k > 1 THEN 2.50 ELSE 1 END) FROM attributes WHERE k = 1");
   }
 
   @Test
-  @ExpectedFailure("22P02")
   void correlationGuardsLaterJoinKey() throws SQLException {
     assertReturnsOne(
         "SELECT (SELECT count(*) FROM attributes WHERE k = o AND v::int = o * 10) FROM generate_series(1, 1) o");
   }
 
   @Test
-  @ExpectedFailure("54001")
   void plansManyCorrelatedConditionsThatCanFail() throws SQLException {
     assertReturnsOne(
         "SELECT k FROM attributes a WHERE k = 1"
             + " AND (SELECT count(1 / b.k) FROM attributes b WHERE b.k > a.k) > 0".repeat(16));
+  }
+
+  @Test
+  @ExpectedFailure("unpadded")
+  void padsUnionOfDifferentCharLengths() throws SQLException {
+    assertReturnsOne(
+        "SELECT CASE WHEN min(octet_length(c)) = 4 THEN '1' ELSE 'unpadded' END"
+            + " FROM (SELECT v::char(4) AS c FROM attributes UNION ALL SELECT v::char(5) FROM attributes) u");
+  }
+
+  @Test
+  @ExpectedFailure("merged keys")
+  void separatesNameAndTextInGroupingSets() throws SQLException {
+    assertReturnsOne(
+        "SELECT CASE WHEN count(t) = 2 THEN '1' ELSE 'merged keys' END"
+            + " FROM (SELECT n::text AS t FROM (SELECT v::name AS n FROM attributes) a GROUP BY ROLLUP (n, n::text)) u");
+  }
+
+  @Test
+  @ExpectedFailure("0\\.00")
+  void storedConditionalExpressionKeepsEachScale() throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      SqlCluster.useNewSchema(connection);
+      Outcome.requireSuccess(
+          connection,
+          "CREATE TABLE t AS SELECT coalesce(n, 0) AS n FROM (VALUES (NULL::numeric(12, 2))) v(n)");
+      assertThat(Outcome.executeSql(connection, "SELECT n::text FROM t").getLines(false))
+          .containsExactly("0");
+    }
   }
 
   private static void assertReturnsOne(String query) throws SQLException {

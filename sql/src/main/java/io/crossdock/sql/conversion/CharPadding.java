@@ -1,9 +1,6 @@
 package io.crossdock.sql.conversion;
 
-import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Expression;
-import io.crossdock.plan.table.TypeModifier;
-import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
@@ -29,21 +26,28 @@ final class CharPadding {
 
   /** Pads {@code value} as far as its length is known. The result must not be compared. */
   Expression padValue(Expression value) {
-    if (!value.type().isChar()) {
+    if (!value.type().containsType(DataType::isChar)) {
+      return value;
+    } else if (consistsOfOperands(value)) {
+      return value.mapChildren(this::padValue);
+    } else if (!modifiers.charLengths.hasLengths(value)) {
       return value;
     }
-    TypeModifier length = modifiers.findModifier(value);
-    if (length != null) {
-      return length.typeName().equals(TypeName.SINGLE_BYTE_CHAR)
-          ? value
-          : new Expression.Call(
-              FunctionRegistry.getPlannedName("rpad"),
-              List.of(value, Expression.Literal.ofLong(DataType.BIGINT, length.value())),
-              value.type());
+    List<Expression> arguments = new ArrayList<>(List.of(value));
+    for (int length : modifiers.charLengths.getLengths(value)) {
+      arguments.add(Expression.Literal.ofLong(DataType.BIGINT, length));
     }
-    return value instanceof Expression.Case || value instanceof Expression.Coalesce
-        ? value.mapChildren(this::padValue)
-        : value;
+    return new Expression.Call("pad_chars", List.copyOf(arguments), value.type());
+  }
+
+  /** Returns true if each operand of {@code value} can be padded to its own length. */
+  private static boolean consistsOfOperands(Expression value) {
+    return switch (value) {
+      case Expression.Case _, Expression.Coalesce _ -> true;
+      case Expression.Call call -> call.name().equals("array") || call.name().equals("row");
+      case Expression.Cast cast -> cast.type().isNested();
+      default -> false;
+    };
   }
 
   /** Returns the arguments of a call, padded if {@code name} prints them or matches a pattern. */
@@ -61,7 +65,8 @@ final class CharPadding {
             && (pattern.value().isNull() || OPEN_END.matcher(pattern.value().toString()).find()))) {
       return arguments;
     }
-    if (modifiers.findModifier(arguments.getFirst()) == null) {
+    if (modifiers.findModifier(arguments.getFirst()) == null
+        && !modifiers.charLengths.hasLengths(arguments.getFirst())) {
       throw QueryException.createUnsupported(
           "pattern matching on a CHAR value without a declared length; cast it to char(n) or text");
     }

@@ -51,6 +51,13 @@ final class Coercions {
           "octet_length",
           "to_json",
           "to_jsonb",
+          "row_to_json",
+          "array_to_json",
+          "array_to_string",
+          "json_agg",
+          "jsonb_agg",
+          "json_object_agg",
+          "jsonb_object_agg",
           "json_build_array",
           "jsonb_build_array",
           "json_build_object",
@@ -69,6 +76,7 @@ final class Coercions {
   final ParameterTypes parameterTypes;
   final DeclaredModifiers modifiers = new DeclaredModifiers();
   final CharPadding charPadding = new CharPadding(modifiers);
+  final OversizedLiterals oversizedLiterals = new OversizedLiterals();
 
   Coercions(EvaluationContext context, List<Literal> parameters) {
 
@@ -161,6 +169,10 @@ final class Coercions {
           return new Literal(type, ScalarValue.ofNumeric(type, number));
         }
       }
+    } else if (expression.type().isNested()) {
+      return type.kind() == TypeKind.TEXT
+          ? TypeCoercion.coerce(charPadding.padValue(expression), type)
+          : modifiers.charLengths.copyLengths(expression, TypeCoercion.coerce(expression, type));
     }
     return TypeCoercion.coerce(expression, type);
   }
@@ -212,7 +224,10 @@ final class Coercions {
     } else if (type.kind() == TypeKind.NUMERIC || type.kind() == TypeKind.UNKNOWN) {
       type = TypeCoercion.deriveCommonType(List.of(left, right));
     }
-    return new Expression.Comparison(operator, convertType(left, type), convertType(right, type));
+    return new Expression.Comparison(
+        operator,
+        convertType(oversizedLiterals.adjustOperand(left, right), type),
+        convertType(oversizedLiterals.adjustOperand(right, left), type));
   }
 
   Expression createCall(String name, List<Expression> arguments) {
@@ -245,7 +260,12 @@ final class Coercions {
   }
 
   Expression castExplicitly(Expression operand, TypeName typeName) {
-    return modifiers.recordCast(applyCast(operand, typeName), typeName);
+    if (operand.type().equals(typeName.type())
+        && new TypeModifier(typeName.name(), typeName.modifier())
+            .equals(modifiers.findModifier(operand))) {
+      return operand;
+    }
+    return modifiers.recordCast(operand, applyCast(operand, typeName), typeName);
   }
 
   private Expression applyCast(Expression operand, TypeName typeName) {
@@ -255,6 +275,11 @@ final class Coercions {
         throw QueryException.createUnsupported("a cast of a number to type \"char\"");
       }
       return castToText(operand, typeName);
+    } else if (type.isNested()
+        && operand.type().equals(type)
+        && operand.type().containsType(DataType::isChar)) {
+      // Equal types can differ in their text variants.
+      return new Expression.Cast(operand, type);
     } else if (!typeName.hasModifier()) {
       return type.kind() == TypeKind.NUMERIC
           ? castToAnyNumeric(operand, type)
@@ -270,17 +295,20 @@ final class Coercions {
   }
 
   private Expression castToText(Expression operand, TypeName typeName) {
-    DataType type = typeName.type();
-    Expression value =
-        convertType(
-            typeName.hasModifier()
-                ? createCall(
-                    "left",
-                    List.of(
-                        convertType(operand, DataType.TEXT),
-                        Literal.ofLong(DataType.INTEGER, typeName.modifier())))
-                : operand,
-            type);
+    return convertToVariant(
+        typeName.hasModifier()
+            ? createCall(
+                "left",
+                List.of(
+                    convertType(operand, DataType.TEXT),
+                    Literal.ofLong(DataType.INTEGER, typeName.modifier())))
+            : operand,
+        typeName.type());
+  }
+
+  /** Like {@link #convertType}, but the result also has the text variant of {@code type}. */
+  Expression convertToVariant(Expression expression, DataType type) {
+    Expression value = convertType(expression, type);
     if (value.type().textVariant() == type.textVariant()) {
       return value;
     }
@@ -358,10 +386,14 @@ final class Coercions {
       boolean hasExponent = text.contains("e") || text.contains("E");
       type = hasExponent && type.scale() == 0 ? DataType.DOUBLE : DataType.NUMERIC;
     }
-    return new Literal(type, ValueText.parse(type, text, timeZone));
+    Literal literal = new Literal(type, ValueText.parse(type, text, timeZone));
+    if (type.equals(DataType.DOUBLE)) {
+      oversizedLiterals.recordLiteral(literal, number);
+    }
+    return literal;
   }
 
-  private static boolean isExactNumber(DataType type) {
+  static boolean isExactNumber(DataType type) {
     return type.isInteger() || type.kind() == TypeKind.NUMERIC;
   }
 

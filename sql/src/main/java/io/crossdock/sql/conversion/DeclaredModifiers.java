@@ -8,7 +8,6 @@ import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.TypeKind;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,22 +15,7 @@ import org.jspecify.annotations.Nullable;
  * not show whether it was declared, so the modifier belongs to the instance of an expression.
  */
 final class DeclaredModifiers {
-  /** The functions whose result is one of their CHAR arguments, with its trailing spaces. */
-  private static final Set<String> SELECTING_FUNCTIONS =
-      Set.of(
-          "min",
-          "max",
-          "any_value",
-          "mode",
-          "percentile_disc",
-          "lag",
-          "lead",
-          "first_value",
-          "last_value",
-          "nth_value",
-          "greatest",
-          "least");
-
+  final CharLengths charLengths = new CharLengths();
   private final IdentityHashMap<Expression, TypeModifier> modifiers = new IdentityHashMap<>();
 
   @Nullable TypeModifier findModifier(Expression value) {
@@ -45,27 +29,39 @@ final class DeclaredModifiers {
       }
     } else if (!source.modifier().hasInferredScale()) {
       setModifier(column, source.modifier());
+      charLengths.setLengths(column, column.type(), List.of(source.modifier().value()));
     }
   }
 
-  /** Returns an equal expression. {@code result} can be the operand, which keeps its modifier. */
-  Expression recordCast(Expression result, TypeName type) {
-    Expression copy =
-        switch (result) {
-          case Column column -> new Column(column.id(), column.name(), column.type());
-          case Expression.Literal literal ->
-              new Expression.Literal(literal.type(), literal.value());
-          default -> result;
-        };
+  /**
+   * Returns an equal expression. {@code result} can be {@code operand}, which keeps its modifier.
+   */
+  Expression recordCast(Expression operand, Expression result, TypeName type) {
+    Expression copy = copyLeaf(result);
     boolean isDeclared =
         type.restrictsValues() || (type.hasModifier() && type.type().kind() == TypeKind.NUMERIC);
     setModifier(copy, isDeclared ? new TypeModifier(type.name(), type.modifier()) : null);
+    if (!type.name().equals(TypeName.SINGLE_BYTE_CHAR)) {
+      charLengths.setLengths(
+          copy,
+          type.type(),
+          isDeclared ? List.of(type.modifier()) : charLengths.getLengths(operand));
+    }
     return copy;
+  }
+
+  /** Returns a new instance of a column or literal, which other expressions can share. */
+  static Expression copyLeaf(Expression value) {
+    return switch (value) {
+      case Column column -> new Column(column.id(), column.name(), column.type());
+      case Expression.Literal literal -> new Expression.Literal(literal.type(), literal.value());
+      default -> value;
+    };
   }
 
   <T extends Expression> T copyModifier(Expression value, T copy) {
     setModifier(copy, findModifier(value));
-    return copy;
+    return charLengths.copyLengths(value, copy);
   }
 
   void copyModifiers(List<Column> originals, List<Column> copies) {
@@ -76,16 +72,10 @@ final class DeclaredModifiers {
 
   /** Gives {@code result}, which is one of {@code values} in each row, their common modifier. */
   <T extends Expression> T recordChoice(List<Expression> values, T result) {
-    List<Expression> sources =
-        values.stream()
-            .filter(value ->
-                !(result.type().isChar()
-                    && value instanceof Expression.Literal literal
-                    && literal.value().isNull()))
-            .toList();
-    TypeModifier modifier = sources.isEmpty() ? null : findModifier(sources.getFirst());
+    charLengths.recordChoice(values, result);
+    TypeModifier modifier = findModifier(values.getFirst());
     if (modifier != null
-        && sources.stream()
+        && values.stream()
             .allMatch(value ->
                 modifier.equals(findModifier(value))
                     && value.type().equals(result.type())
@@ -100,11 +90,11 @@ final class DeclaredModifiers {
     if (name.equals("nullif") || name.equals("check_single_row")) {
       return recordChoice(arguments.subList(0, 1), result);
     }
-    return SELECTING_FUNCTIONS.contains(name) && result.type().isChar()
-        ? recordChoice(
-            arguments.stream().filter(value -> value.type().kind() == TypeKind.TEXT).toList(),
-            result)
-        : result;
+    if (Coercions.EXTREME_FUNCTIONS.contains(name)) {
+      return recordChoice(arguments, result);
+    }
+    charLengths.recordCall(name, arguments, result);
+    return result;
   }
 
   private void setModifier(Expression value, @Nullable TypeModifier modifier) {

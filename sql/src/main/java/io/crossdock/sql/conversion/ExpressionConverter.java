@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  * plan, and its value is a column of that plan.
  */
 final class ExpressionConverter {
-  /** The aggregates whose argument has one scale, because they are much faster with it. */
-  private static final Set<String> SUMMING_AGGREGATES = Set.of("sum", "avg", "count");
+  /** The aggregates whose argument has one scale, which is faster. Their results have their own. */
+  private static final Set<String> SUMMING_AGGREGATES = Set.of("avg", "count");
 
   private final QueryContext context;
   private final Coercions coercions;
@@ -194,7 +194,7 @@ final class ExpressionConverter {
       case Construct.Function(String name) -> convertFunction(name, operands);
       case Construct.Cast(TypeName type) -> convertCast(operands.getFirst(), type);
       case Construct.Row row -> convertRow(row, convertExpressions(operands));
-      case Construct.Named _ -> convertExpression(operands.getFirst());
+      case Construct.Named _, Construct.SeparateKey _ -> convertExpression(operands.getFirst());
       case Construct.Field(String name) ->
           accessField(convertExpression(operands.getFirst()), name);
       case Construct.Quantified quantified ->
@@ -340,7 +340,15 @@ final class ExpressionConverter {
 
   /** The comparison can widen a date, a REAL or a scale, but the result is {@code value} itself. */
   private Expression convertNullIf(Expression value, Expression other) {
-    Expression call = coercions.createCall("nullif", List.of(value, other));
+    if (value.type().textVariant() != null
+        && !Objects.requireNonNullElse(
+                TypeCoercion.findComparisonType(value.type(), other.type()), value.type())
+            .isChar()) {
+      value = coercions.convertToVariant(value, DataType.TEXT);
+    }
+    Expression call =
+        coercions.createCall(
+            "nullif", List.of(value, coercions.oversizedLiterals.adjustOperand(other, value)));
     if (Coercions.isUntyped(value)) {
       return call;
     } else if (call.type().kind() == TypeKind.NUMERIC) {
@@ -373,6 +381,9 @@ final class ExpressionConverter {
             merged.sources().stream()
                 .map(source -> context.getOuterColumn(source).type())
                 .toList());
+    if (type.kind() == TypeKind.TEXT && value.type().isChar()) {
+      return coercions.convertToVariant(value, type);
+    }
     return type.kind() == value.type().kind()
         ? value
         : coercions.convertType(
@@ -435,7 +446,7 @@ final class ExpressionConverter {
     return coercions.convertType(call, PlanSize.validateType(DataType.ofRow(rowFields)));
   }
 
-  private static Expression accessField(Expression row, String name) {
+  private Expression accessField(Expression row, String name) {
     if (row.type().kind() != TypeKind.ROW) {
       throw new QueryException(
           SqlState.WRONG_OBJECT_TYPE,
@@ -448,7 +459,7 @@ final class ExpressionConverter {
           SqlState.UNDEFINED_COLUMN,
           "column \"%s\" not found in data type %s".formatted(name, row.type()));
     }
-    return new Expression.FieldAccess(row, index);
+    return coercions.modifiers.charLengths.createFieldAccess(row, index);
   }
 
   private Expression convertBetween(List<RexNode> operands, boolean isSymmetric) {
@@ -498,7 +509,7 @@ final class ExpressionConverter {
       converter = converter.addGuard(new Expression.Not(isSelected));
     }
     results.add(converter.convertExpression(operands.getLast()));
-    List<Expression> typedResults = coercions.convertToCommonType(preserveScales(results));
+    List<Expression> typedResults = convertCaseResults(results);
     return coercions.modifiers.recordChoice(
         typedResults,
         new Expression.Case(
@@ -506,5 +517,15 @@ final class ExpressionConverter {
                 .mapToObj(i -> new Expression.When(conditions.get(i), typedResults.get(i)))
                 .toList(),
             typedResults.getLast()));
+  }
+
+  /** As in PostgreSQL, the type of ELSE decides between CHAR, VARCHAR and TEXT. */
+  private List<Expression> convertCaseResults(List<Expression> results) {
+    DataType commonType = TypeCoercion.deriveCommonType(results);
+    if (commonType.kind() != TypeKind.TEXT) {
+      return coercions.convertToCommonType(preserveScales(results));
+    }
+    DataType type = Coercions.isUntyped(results.getLast()) ? commonType : results.getLast().type();
+    return results.stream().map(result -> coercions.convertToVariant(result, type)).toList();
   }
 }

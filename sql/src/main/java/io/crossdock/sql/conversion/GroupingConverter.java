@@ -139,7 +139,10 @@ final class GroupingConverter {
     int keyIndex =
         IntStream.range(0, keys.size())
             .filter(i ->
-                keys.get(i).equals(column) && haveEqualDeclarations(keyExpressions.get(i), value))
+                keys.get(i).equals(column)
+                    && !isSeparateKey(inputIndex)
+                    && !isSeparateKey(keyInputs.get(i).nth(0))
+                    && haveEqualDeclarations(keyExpressions.get(i), value))
             .findFirst()
             .orElse(keys.size());
     if (keyIndex == keys.size()) {
@@ -149,6 +152,10 @@ final class GroupingConverter {
     }
     keyInputs.set(keyIndex, keyInputs.get(keyIndex).set(inputIndex));
     return keyIndex;
+  }
+
+  private boolean isSeparateKey(int inputIndex) {
+    return AlgebraNodes.findConstruct(inputValues.get(inputIndex)) instanceof Construct.SeparateKey;
   }
 
   /** A cast that only changes a modifier or a text type can keep its column, but is another key. */

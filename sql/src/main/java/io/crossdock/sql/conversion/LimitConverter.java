@@ -93,7 +93,8 @@ final class LimitConverter {
                 input.node(),
                 sortKeys,
                 ((ScalarValue.LongValue) rows.getFirst().getFirst()).value(),
-                ((ScalarValue.LongValue) rows.getFirst().getLast()).value()));
+                ((ScalarValue.LongValue) rows.getFirst().getLast()).value(),
+                isOutermost));
   }
 
   private Expression convertRowCount(
@@ -115,7 +116,7 @@ final class LimitConverter {
   }
 
   private PlanNode applyConstantLimit(
-      PlanNode input, List<SortKey> sortKeys, long offset, long count) {
+      PlanNode input, List<SortKey> sortKeys, long offset, long count, boolean isOutermost) {
     PlanNode node = input;
     if (hasTies() && count > 0) {
       Column rank = context.createColumn("rank", DataType.BIGINT);
@@ -129,10 +130,12 @@ final class LimitConverter {
       count = Long.MAX_VALUE;
     }
     node = addSort(node, sortKeys);
-    return offset == 0 && count == Long.MAX_VALUE
-        ? node
-        : new PlanNode.Limit(
-            ElementOrder.orderPrefix(node, LongMath.saturatedAdd(offset, count)), offset, count);
+    if (offset == 0 && count == Long.MAX_VALUE) {
+      // As in PostgreSQL, OFFSET 0 is an optimization fence.
+      return sort.offset == null || isOutermost ? node : new PlanNode.Barrier(node);
+    }
+    return new PlanNode.Limit(
+        ElementOrder.orderPrefix(node, LongMath.saturatedAdd(offset, count)), offset, count);
   }
 
   /** {@code rowCounts} has one row with the offset and the count. */

@@ -116,6 +116,11 @@ final class PlanBuilder {
       if (FunctionRegistry.isDeterministic(typed)) {
         computedColumns.put(expression, column);
       }
+    } else if (!Coercions.isUntyped(expression)) {
+      // Equal expressions can have different modifiers and text variants.
+      column =
+          context.coercions.modifiers.copyModifier(
+              expression, new Column(column.id(), column.name(), expression.type()));
     }
     return column;
   }
@@ -136,7 +141,8 @@ final class PlanBuilder {
    */
   Expression computeArgument(Expression argument, @Nullable Expression filter) {
     Expression folded =
-        context.coercions.modifiers.copyModifier(argument, context.foldConstants(argument));
+        context.coercions.modifiers.copyModifier(
+            argument, DeclaredModifiers.copyLeaf(context.foldConstants(argument)));
     if (folded instanceof Expression.Literal) {
       return folded;
     }

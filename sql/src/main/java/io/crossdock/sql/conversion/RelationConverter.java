@@ -133,13 +133,12 @@ final class RelationConverter {
     switch (resolved.relation()) {
       case Relation.View view -> {
         RelNode query = Objects.requireNonNull(resolved.viewQuery()).root();
-        boolean preservesScales = context.preservesScales;
-        context.preservesScales = false;
+
         ConvertedPlan plan =
             context.withQueries.convertView(
                 relationScan,
                 () -> context.coercions.runInTimeZone(view.timeZone(), () -> convertNode(query)));
-        context.preservesScales = preservesScales;
+
         return plan.withNode(
             new PlanNode.Barrier(
                 view.resolver().hasOtherPrivileges()
@@ -202,8 +201,9 @@ final class RelationConverter {
       }
       context.coercions.modifiers.copyModifier(expression, column);
       if (isOutermost
-          && column.type().isChar()
-          && context.coercions.modifiers.findModifier(column) == null) {
+          && column.type().containsType(DataType::isChar)
+          && (column.type().isNested()
+              || !context.coercions.modifiers.charLengths.hasLengths(column))) {
         Column padded = context.copyColumn(column);
         assignments.put(padded, new Assignment(padded, padResult(expression, builder)));
         paddedColumns.put(column, padded);

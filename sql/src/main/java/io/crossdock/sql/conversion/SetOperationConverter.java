@@ -40,6 +40,9 @@ final class SetOperationConverter {
           context.coercions.modifiers.recordChoice(
               values,
               context.createColumn(field.name(), TypeCoercion.deriveScalePreservingType(values))));
+      if (operation.kind != SqlKind.UNION) {
+        context.coercions.modifiers.charLengths.copyLengths(values.getFirst(), fields.getLast());
+      }
     }
     List<PlanNode> inputs = plans.stream().map(plan -> convertOperand(plan, fields)).toList();
     if (operation.kind != SqlKind.UNION) {

@@ -218,8 +218,13 @@ final class SubqueryConverter {
                 null,
                 LogicalNodes.findOrder(subquery),
                 List.of())));
-    return new Expression.Coalesce(
-        List.of(array, new Literal(array.type(), new ScalarValue.ListValue(List.of()))));
+    CharLengths charLengths = context.coercions.modifiers.charLengths;
+    return charLengths.copyLengths(
+        value,
+        new Expression.Coalesce(
+            List.of(
+                charLengths.copyLengths(value, array),
+                new Literal(array.type(), new ScalarValue.ListValue(List.of())))));
   }
 
   private void joinAggregates(PlanNode input, List<AggregateCall> calls) {

@@ -64,7 +64,7 @@ final class WithQueries {
     ConvertedPlan plan = new RelationConverter(context).convertNode(definition);
     context.volatileCalls.markSingleEvaluation(plan.node());
     if (!query.isRepeated() || Repeatability.isRepeatable(plan.node())) {
-      return plan;
+      return query.isMaterialized() ? plan.withNode(new PlanNode.Barrier(plan.node())) : plan;
     }
     boolean isInvariant =
         workTableReadCount == context.getWorkTableReadCount()

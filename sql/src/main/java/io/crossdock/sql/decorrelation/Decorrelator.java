@@ -28,6 +28,9 @@ public final class Decorrelator {
   /** Above this size, a domain ignores the conditions that follow an earlier domain's source. */
   private static final int MAX_FILTERED_DOMAIN_NODE_COUNT = 40;
 
+  /** The same size for a subquery with a partial function, which can fail for the further rows. */
+  private static final int MAX_FALLIBLE_DOMAIN_NODE_COUNT = 5_000;
+
   private final Set<PlanNode> domainSources = Sets.newIdentityHashSet();
   private final IdAllocator ids;
   private final Materializer materializer;
@@ -101,11 +104,17 @@ public final class Decorrelator {
           "the join type must be INNER or LEFT for a LATERAL reference");
     }
     // PostgreSQL also plans EXISTS and IN as joins, in which the correlation guards nothing.
-    if (preventsErrors && (type == JoinType.INNER || type == JoinType.LEFT)) {
+    boolean isGuardedByCorrelation =
+        preventsErrors && (type == JoinType.INNER || type == JoinType.LEFT);
+    if (isGuardedByCorrelation) {
       right = PartialFunctions.deferAfterCorrelation(right, outerColumns);
     }
+    boolean hasGuardedKey =
+        isGuardedByCorrelation && JoinKeyGuards.hasGuardedKey(right, outerColumns);
     boolean needsDomain =
-        (preventsErrors && guard != null) || volatileCalls.hasUncorrelatedCall(right, outerColumns);
+        hasGuardedKey
+            || (preventsErrors && guard != null)
+            || volatileCalls.hasUncorrelatedCall(right, outerColumns);
     boolean isVolatile = volatileCalls.hasRepeatedCall(right, outerColumns);
     boolean canLift =
         !needsDomain
@@ -131,14 +140,19 @@ public final class Decorrelator {
               isVolatile,
               preventsErrors,
               preventsErrors ? guard : null,
-              PartialFunctions.occurInPlan(right)
-                      || left.findNodes(PlanNode.class).size() <= MAX_FILTERED_DOMAIN_NODE_COUNT
+              left.findNodes(PlanNode.class).size()
+                      <= (PartialFunctions.occurInPlan(right)
+                          ? MAX_FALLIBLE_DOMAIN_NODE_COUNT
+                          : MAX_FILTERED_DOMAIN_NODE_COUNT)
                   ? Set.of()
                   : domainSources,
               ids,
               materializer);
       left = outerRows.node();
       domainSources.add(outerRows.domainSource());
+      if (hasGuardedKey) {
+        right = new JoinKeyGuards(outerRows, outerColumns, ids).addGuards(right);
+      }
       lifted = new DomainPusher(outerRows, ids, volatileCalls).joinDomain(right);
       // Each row has one match. The domain of a later subquery can skip a left join.
       type = isScalar ? JoinType.LEFT : type;

@@ -109,7 +109,7 @@ public final class ElementOrder {
                     && series.count() > MAX_SORTED_SERIES_ROW_COUNT)) {
       return new PlanNode.Sort(node, order);
     }
-    return node instanceof PlanNode.Project
+    return node instanceof PlanNode.Project || node instanceof PlanNode.Barrier
         ? node.mapInputs(input -> orderPrefix(input, rowCount))
         : node;
   }

@@ -109,7 +109,7 @@ public final class PartialFunctions {
                     && !Expressions.findColumns(right).isEmpty());
   }
 
-  private static boolean isPartial(Expression expression) {
+  static boolean isPartial(Expression expression) {
     boolean isCandidate =
         switch (expression) {
           case Expression.Call call -> !ARITHMETIC_OPERATORS.contains(call.name());

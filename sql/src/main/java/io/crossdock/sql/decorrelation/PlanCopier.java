@@ -136,7 +136,7 @@ public final class PlanCopier {
     return columns.stream().map(this::getCopy).toList();
   }
 
-  private Expression copyExpression(Expression expression) {
+  Expression copyExpression(Expression expression) {
     return Expressions.replaceColumns(expression, copies);
   }
 

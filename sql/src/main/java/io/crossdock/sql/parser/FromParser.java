@@ -14,6 +14,7 @@ import io.crossdock.sql.syntax.ScalarFunctionQuery;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.sql.syntax.TableReference;
 import io.crossdock.sql.syntax.TypeName;
+import io.crossdock.sql.syntax.WithItem;
 import io.crossdock.sql.syntax.WorkTable;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -78,9 +79,8 @@ final class FromParser {
     }
     List<String> columnNames = cursor.parseColumnNames();
     cursor.expectTokens("as");
-    if (!cursor.acceptTokens("not", "materialized")) {
-      cursor.acceptTokens("materialized");
-    }
+    boolean isMaterialized = cursor.acceptTokens("materialized");
+    boolean isDeclared = isMaterialized || cursor.acceptTokens("not", "materialized");
     if (cursor.isAt("(")
         && StatementParser.WRITE_COMMANDS.contains(cursor.peekToken().getNext().getKeyword())) {
       throw QueryException.createUnsupported("data-modifying statements in WITH");
@@ -99,7 +99,10 @@ final class FromParser {
       query = renameColumns(query, name, columnNames);
     }
     items.add(
-        new SqlWithItem(ZERO, identifier, null, query, SqlLiteral.createBoolean(false, ZERO)));
+        isDeclared
+            ? new WithItem(identifier, query, isMaterialized)
+            : new SqlWithItem(
+                ZERO, identifier, null, query, SqlLiteral.createBoolean(false, ZERO)));
     withItemSorter.addReferences(items.getLast(), references);
     if (isRecursive && !cursor.isAt(",")) {
       withItemSorter.sortItems(items);

@@ -90,6 +90,9 @@ public sealed interface Construct {
   /** Gives its operand a default column name. */
   record Named(String name) implements Construct {}
 
+  /** A select item that is a key of its own in grouping sets, although another has its value. */
+  record SeparateKey(int outputIndex) implements Construct {}
+
   record Field(String name) implements Construct {}
 
   /**

@@ -122,7 +122,7 @@ final class AlgebraConverter extends SqlToRelConverter {
   }
 
   private WithQuery getWithQuery(SqlWithItem item) {
-    return withQueries.computeIfAbsent(item, _ -> new WithQuery());
+    return withQueries.computeIfAbsent(item, WithQuery::new);
   }
 
   @Override

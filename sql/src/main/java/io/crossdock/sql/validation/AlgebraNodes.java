@@ -2,6 +2,7 @@ package io.crossdock.sql.validation;
 
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructOperator;
+import io.crossdock.sql.syntax.WithItem;
 import io.crossdock.sql.validation.QueryAnalyzer.ResolvedRelation;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexSubQuery;
+import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
@@ -66,10 +68,25 @@ public final class AlgebraNodes {
 
   /** The identity of a WITH query, which all its references share. */
   public static final class WithQuery {
+    private final SqlWithItem item;
     private int evaluationCount;
+    private int referenceCount;
 
+    WithQuery(SqlWithItem item) {
+      this.item = item;
+    }
+
+    /** Adds the evaluations of one reference. */
     void addEvaluations(int count) {
       evaluationCount += count;
+      referenceCount++;
+    }
+
+    /**
+     * Returns true if PostgreSQL computes the query's rows before the conditions of its readers.
+     */
+    public boolean isMaterialized() {
+      return item instanceof WithItem declared ? declared.isMaterialized() : referenceCount > 1;
     }
 
     /** Returns true if the query has several evaluations, which must return the same rows. */

@@ -24,7 +24,20 @@ final class KeyMatcher {
         : expression;
   }
 
+  static boolean isMatchIgnoringCasts(SqlNode left, SqlNode right) {
+    return isMatch(
+        unwrapCalls(left, Construct.Cast.class), unwrapCalls(right, Construct.Cast.class));
+  }
+
+  private static SqlNode unwrapCalls(SqlNode expression, Class<? extends Construct> type) {
+    return expression instanceof ConstructCall call && type.isInstance(call.getConstruct())
+        ? unwrapCalls(call.operand(0), type)
+        : expression;
+  }
+
   static boolean isMatch(SqlNode left, SqlNode right) {
+    left = unwrapCalls(left, Construct.SeparateKey.class);
+    right = unwrapCalls(right, Construct.SeparateKey.class);
     if (removeConversion(left) instanceof ConstructCall leftCall
         && removeConversion(right) instanceof ConstructCall rightCall) {
       return leftCall.getConstruct().equals(rightCall.getConstruct())

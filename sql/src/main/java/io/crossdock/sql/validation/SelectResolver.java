@@ -1,5 +1,6 @@
 package io.crossdock.sql.validation;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import io.crossdock.sql.syntax.Construct;
@@ -14,6 +15,7 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,6 +46,9 @@ final class SelectResolver {
   private final NameResolver nameResolver;
   private final List<VisibleColumn> outputs = new ArrayList<>();
   private final List<SqlNode> groupKeys = new ArrayList<>();
+  private final Set<Integer> keyOutputIndexes = new HashSet<>();
+  private boolean hasGroupingSets;
+  private boolean hasSeparateKey;
 
   /** The values that DISTINCT ON reads and that must not be computed again for the output. */
   private final Set<SqlNode> sharedValues = Sets.newIdentityHashSet();
@@ -77,6 +82,10 @@ final class SelectResolver {
     }
     if (select.getGroup() != null) {
       GroupingSets.validateSetCount(select.getGroup());
+      hasGroupingSets =
+          select.getGroup().stream()
+              .anyMatch(
+                  element -> element instanceof SqlCall && !(element instanceof ConstructCall));
       select.setGroupBy(Queries.createList(resolveGroupingElements(select.getGroup())));
     }
     if (select.getHaving() != null) {
@@ -126,7 +135,7 @@ final class SelectResolver {
   }
 
   private SqlNode substituteGroupKeys(SqlNode value) {
-    return fromColumns.hasMergedColumns() && !groupKeys.isEmpty()
+    return hasSeparateKey || (fromColumns.hasMergedColumns() && !groupKeys.isEmpty())
         ? KeyMatcher.substituteKeys(value, groupKeys)
         : value;
   }
@@ -235,8 +244,48 @@ final class SelectResolver {
         isInputColumn
             ? nameResolver.resolveExpression(element)
             : resolveOutputOrExpression(element, "GROUP BY");
+    if (hasGroupingSets) {
+      key = separateKey(key, isInputColumn ? -1 : findOutputIndex(element));
+    }
     groupKeys.add(key);
     return refuseAggregates(key, "GROUP BY");
+  }
+
+  /** Returns the index of the output that an ordinal or a name denotes, or -1. */
+  private int findOutputIndex(SqlNode element) {
+    if (SyntaxNodes.findConstruct(element) instanceof Construct.Constant constant
+        && constant.type() == null) {
+      return Integer.parseInt(constant.text()) - 1;
+    }
+    return element instanceof SqlIdentifier name && name.isSimple()
+        ? Iterables.indexOf(outputs, output -> output.name().equals(name.getSimple()))
+        : -1;
+  }
+
+  /**
+   * As in PostgreSQL, two select items are two keys, even if they are equal. {@code outputIndex} is
+   * -1 for a key that is written as an expression, which denotes the first such item.
+   */
+  private SqlNode separateKey(SqlNode key, int outputIndex) {
+    if (outputIndex < 0) {
+      int index =
+          Iterables.indexOf(outputs, output -> KeyMatcher.isMatch(output.expression(), key));
+      if (index >= 0) {
+        keyOutputIndexes.add(index);
+      }
+      return key;
+    } else if (!keyOutputIndexes.add(outputIndex)
+        || keyOutputIndexes.stream()
+            .noneMatch(index ->
+                index != outputIndex
+                    && KeyMatcher.isMatchIgnoringCasts(outputs.get(index).expression(), key))) {
+      return key;
+    }
+    SqlNode separate = SyntaxNodes.createCall(new Construct.SeparateKey(outputIndex), key);
+    outputs.set(
+        outputIndex, new VisibleColumn(outputs.get(outputIndex).name(), separate, Set.of()));
+    hasSeparateKey = true;
+    return separate;
   }
 
   private SqlNode resolveSortItem(SqlNode item) {

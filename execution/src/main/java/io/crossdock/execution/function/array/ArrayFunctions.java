@@ -343,7 +343,7 @@ public final class ArrayFunctions {
   }
 
   private static @Nullable Integer findFirstPosition(Arguments row, boolean requiresStart) {
-    if (row.isNull(0)) {
+    if (row.isNull(0) || row.getLength(0) == 0) {
       return null;
     } else if (requiresStart && row.isNull(2)) {
       throw new QueryException(

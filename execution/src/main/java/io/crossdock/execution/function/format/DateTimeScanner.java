@@ -81,8 +81,10 @@ final class DateTimeScanner {
       hour = hour % 12 + 12 * getField("PM", 0);
     }
     long seconds = (hour * 60 + getField("MI", 0)) * 60 + getField("SS", 0) + getField("SSSS", 0);
+    long micros = getField("MS", 0) + getField("US", 0);
     checkRange(
         seconds < 86_400
+            && micros < MICROS_PER_SECOND
             && getField("MI", 0) < 60
             && getField("SS", 0) < 60
             && getField("TZH", 0) < 16
@@ -93,7 +95,7 @@ final class DateTimeScanner {
                 (int) (getField("sign", 1) * (getField("TZH", 0) * 3600 + getField("TZM", 0) * 60)))
             : sessionZone;
     return TimeZones.toUtc(
-        zone, Dates.toTimestamp(getEpochDay(), seconds * MICROS_PER_SECOND + getField("US", 0)));
+        zone, Dates.toTimestamp(getEpochDay(), seconds * MICROS_PER_SECOND + micros));
   }
 
   private long getField(String name, long defaultValue) {
@@ -149,7 +151,8 @@ final class DateTimeScanner {
         setField("HH12", 1L);
       }
       case "DDD" -> setField(keyword, readNumber(keyword, 3, isFixedWidth));
-      case "D", "ID", "Q" -> setField(keyword, readNumber(keyword, 1, isFixedWidth));
+      case "Q" -> readNumber(keyword, 1, isFixedWidth);
+      case "D", "ID" -> setField(keyword, readNumber(keyword, 1, isFixedWidth));
       case "J" -> setField(keyword, readNumber(keyword, 7, isFixedWidth));
       case "SSSS", "SSSSS" -> setField("SSSS", readNumber(keyword, 5, isFixedWidth));
       case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> {
@@ -158,7 +161,7 @@ final class DateTimeScanner {
         checkRange(position - start <= (keyword.equals("MS") ? 3 : 6));
         long unit = Decimals.getPowerOfTen(6 - width);
         setField(
-            "US",
+            keyword.equals("MS") ? "MS" : "US",
             Decimals.divideRounding(digits * Decimals.getPowerOfTen(6 - (position - start)), unit)
                 * unit);
       }

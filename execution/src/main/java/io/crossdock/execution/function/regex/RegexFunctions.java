@@ -210,7 +210,7 @@ public final class RegexFunctions {
     return mapMatches(
         readOptions(5),
         (row, matcher, text) -> {
-          if (checksEndOption && row.getLong(4, 0) > 1) {
+          if (checksEndOption && readAtLeast(row, 4, 0, 0) > 1) {
             throw createInvalidArgument("invalid value for argument 5: " + row.getLong(4));
           }
           int group = findGroup(row, matcher, text, 6);

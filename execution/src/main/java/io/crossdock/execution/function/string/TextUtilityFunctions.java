@@ -10,7 +10,9 @@ import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.Kernels;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.memory.HeapGuard;
 import io.crossdock.vector.text.TextBuffer;
 import io.crossdock.vector.text.Utf8;
@@ -21,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -75,6 +78,13 @@ public final class TextUtilityFunctions {
               checkResultSize((long) count * row.getLength(0));
               return row.getString(0).repeat(count);
             });
+    table
+        .define(
+            "pad_chars",
+            "Internal: appends spaces to each text within the value, up to the length that is given for it.")
+        .addRowFunction(
+            "anyelement, bigint... -> anyelement",
+            row -> padChars(row.getValue(0), row.getVector(0).getType(), row, 1));
     table
         .define("reverse", "Reverses the characters.")
         .addRowFunction(
@@ -178,6 +188,26 @@ public final class TextUtilityFunctions {
     return count.toPlainString() + " " + units.get(unit);
   }
 
+  /** The arguments from {@code lengthIndex} are the lengths of the texts within {@code type}. */
+  private static ScalarValue padChars(
+      ScalarValue value, DataType type, Arguments row, int lengthIndex) {
+    if (value instanceof ScalarValue.ListValue(List<ScalarValue> parts)) {
+      List<ScalarValue> padded = new ArrayList<>(parts.size());
+      boolean isRow = type.kind() == TypeKind.ROW;
+      for (ScalarValue part : parts) {
+        DataType partType = type.fields().get(isRow ? padded.size() : 0).type();
+        padded.add(padChars(part, partType, row, lengthIndex));
+        lengthIndex += isRow ? partType.listTextTypes().size() : 0;
+      }
+      return new ScalarValue.ListValue(padded);
+    } else if (value.isNull() || type.kind() != TypeKind.TEXT) {
+      return value;
+    }
+    String text = value.toString();
+    long length = Math.max(row.getLong(lengthIndex), text.codePointCount(0, text.length()));
+    return ScalarValue.ofText(padText(text, length, " ", false));
+  }
+
   /** Precedes the construction of a string that can be much larger than the arguments. */
   private static void checkResultSize(long byteCount) {
     TextBuffer.checkValueSize(byteCount);
@@ -185,8 +215,8 @@ public final class TextUtilityFunctions {
   }
 
   private static String padText(String text, long length, String fill, boolean padsLeft) {
-    TextBuffer.checkValueSize(length);
-    int missingCount = (int) Math.max(length, 0) - text.codePointCount(0, text.length());
+    int missingCount =
+        Math.clamp(length, 0, Integer.MAX_VALUE) - text.codePointCount(0, text.length());
     if (missingCount <= 0 || fill.isEmpty()) {
       return text.substring(0, text.offsetByCodePoints(text.length(), Math.min(missingCount, 0)));
     }
