@@ -18,8 +18,7 @@ function kept its whole frame.
 - The first pass records the range of the offsets. `lag`, `lead` and `nth_value` keep only the rows within it, and `nth_value` from the
   partition's start keeps a copy of the first values.
 
-**Still open:** the rows within the largest offset, and the frame of a value function with `EXCLUDE`, must fit in memory. An arbitrary
-offset needs a join of the partition with itself.
+The last of these was [replaced](distant-window-values-did-not-spill.md), because large offsets and `EXCLUDE` still failed.
 
 **Test.** `WorkerLimitsTest.percentileOfUnderestimatedInputSpills` and `windowPartitionWhoseLastRowsAreWideSpills`;
-`WindowOperatorTest.spillsPartitionsWithVariableOffsets`. `WorkerLimitsTest.windowWhoseOffsetSpansThePartitionSpills` is an expected failure.
+`WindowOperatorTest.spillsPartitionsWithVariableOffsets`.

@@ -25,7 +25,15 @@ public interface SpillFile extends AutoCloseable {
    * Returns the rows of {@code partition} in the order of appending. Can be called repeatedly after
    * {@link #seal}.
    */
-  SourceOperator openPartition(int partition);
+  default SourceOperator openPartition(int partition) {
+    return openPartitions(partition, partition + 1);
+  }
+
+  /**
+   * Like {@link #openPartition}, for the partitions from {@code start} to before {@code end}, which
+   * must have been written one after another.
+   */
+  SourceOperator openPartitions(int start, int end);
 
   /** Deletes the rows. */
   @Override

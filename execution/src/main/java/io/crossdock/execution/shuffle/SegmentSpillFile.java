@@ -70,14 +70,14 @@ public final class SegmentSpillFile implements SpillFile {
   }
 
   @Override
-  public SourceOperator openPartition(int partition) {
+  public SourceOperator openPartitions(int start, int end) {
     List<SegmentRef> segments =
         List.of(Objects.requireNonNull(segment, "the spill file is not sealed"));
     return new ShuffleReadOperator(
         store.getClient(),
         segments,
         types,
-        new ReadOptions(partition, partition + 1, ioClass, true, PREFETCH_BYTES),
+        new ReadOptions(start, end, ioClass, true, PREFETCH_BYTES),
         context.createReservation());
   }
 

@@ -30,10 +30,15 @@ final class ArgumentWidth {
 
   /** Returns the number of rows whose arguments fit in {@link RowBatch#MAX_BYTES}, at least 1. */
   int getRowsPerBatch() {
+    return (int) Math.max(1, RowBatch.MAX_BYTES / getMaxRowBytes(partitions.getBatch()));
+  }
+
+  /** Returns an upper bound of the size of the arguments in one row of {@code batch}. */
+  long getMaxRowBytes(RowBatch batch) {
     long rowBytes = literalBytes;
     for (int index : columnIndexes) {
-      rowBytes += partitions.getBatch().getColumn(index).getBase().getMaxEntryBytes();
+      rowBytes += batch.getColumn(index).getBase().getMaxEntryBytes();
     }
-    return (int) Math.max(1, RowBatch.MAX_BYTES / rowBytes);
+    return rowBytes;
   }
 }

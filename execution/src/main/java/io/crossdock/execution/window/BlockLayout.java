@@ -35,6 +35,10 @@ final class BlockLayout {
     return startPositions.getSize();
   }
 
+  boolean isBlockStart(int block, long position) {
+    return block < getBlockCount() && startPositions.getLong(block) == position;
+  }
+
   /** Returns the block that contains the row at {@code position}. */
   int findBlock(long position) {
     if (position == rowCount) {

@@ -6,19 +6,19 @@ import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.OperatorMemory;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.SourceOperator;
-import io.crossdock.execution.operator.SpillFile;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates one partition that does not fit in memory. The first pass spills its rows, counts them
  * and lets each aggregate summarize them by block. The second pass slides over the rows and keeps
- * only those that the calls still need.
+ * only those that the calls still need. A value function reads any other row from its page.
  */
 final class SpilledPartition implements SourceOperator {
   /** The blocks around the current row, and the read-ahead. Every call can need them. */
@@ -28,7 +28,8 @@ final class SpilledPartition implements SourceOperator {
   private final BlockLayout layout = new BlockLayout();
 
   private final WindowCalls calls;
-  private final SpillFile file;
+  private final SpilledPages pages;
+  private final List<SpilledValues> spilledValues;
   private final OperatorMemory memory;
   private final RowQueue rows;
   private @Nullable SourceOperator reader;
@@ -40,10 +41,15 @@ final class SpilledPartition implements SourceOperator {
   private int readyCount;
   private int nextRow;
   private long nextEvaluationBytes;
+  private boolean hasRequestedValues;
 
   SpilledPartition(WindowCalls calls, List<DataType> types, OperatorContext context) {
     this.calls = calls;
-    file = context.createSpillFile(types, 1);
+    pages = new SpilledPages(types, context);
+    spilledValues =
+        calls.listValueEvaluators().stream()
+            .map(evaluator -> evaluator.startSpilledPartition(pages, layout))
+            .toList();
     memory = new OperatorMemory(context);
     rows = new RowQueue(types);
   }
@@ -56,8 +62,8 @@ final class SpilledPartition implements SourceOperator {
     RowBuffer slice = new RowBuffer(batch.columns().stream().map(ColumnVector::getType).toList());
     for (int start = 0; start < batch.rowCount(); start += slice.getRowCount()) {
       slice.clear();
-      slice.appendRange(batch, start, batch.countRowsWithin(start, RowBatch.MAX_BYTES));
-      file.append(0, slice.getBatch());
+      slice.appendRange(batch, start, batch.countRowsWithin(start, SpilledPages.MAX_PAGE_BYTES));
+      pages.appendPage(slice.getBatch());
       calls.evaluators.forEach(
           evaluator -> evaluator.summarizeRows(slice.getBatch(), totalRowCount, layout));
       totalRowCount += slice.getRowCount();
@@ -65,8 +71,8 @@ final class SpilledPartition implements SourceOperator {
   }
 
   void seal() {
-    file.seal();
-    reader = file.openPartition(0);
+    pages.seal();
+    reader = pages.openAllPages();
   }
 
   boolean isSealed() {
@@ -78,7 +84,7 @@ final class SpilledPartition implements SourceOperator {
     if (nextRow == readyCount && memory.getBlockingFuture() == null) {
       readRows(requireNonNull(reader));
     }
-    if (nextRow == readyCount) {
+    if (nextRow == readyCount || !loadValues()) {
       return null;
     }
     RowBatch output = calls.evaluateRows(nextRow, readyCount);
@@ -89,6 +95,15 @@ final class SpilledPartition implements SourceOperator {
     return output;
   }
 
+  /** Returns whether the values for the next output batch are loaded. */
+  private boolean loadValues() {
+    if (!hasRequestedValues) {
+      calls.requestValues(nextRow, readyCount);
+    }
+    hasRequestedValues = !spilledValues.stream().allMatch(SpilledValues::loadValues);
+    return !hasRequestedValues;
+  }
+
   @Override
   public boolean isFinished() {
     return isSealed() && droppedRowCount + nextRow == totalRowCount;
@@ -97,10 +112,14 @@ final class SpilledPartition implements SourceOperator {
   @Override
   public @Nullable CompletableFuture<?> getBlockingFuture() {
     if (reader == null) {
-      return file.getBlockingFuture();
+      return pages.getBlockingFuture();
     }
     if (nextRow < readyCount || isFinished()) {
-      return null;
+      return spilledValues.stream()
+          .map(SpilledValues::getBlockingFuture)
+          .filter(Objects::nonNull)
+          .findFirst()
+          .orElse(null);
     }
     CompletableFuture<?> memoryFuture = memory.getBlockingFuture();
     return memoryFuture != null ? memoryFuture : reader.getBlockingFuture();
@@ -108,7 +127,9 @@ final class SpilledPartition implements SourceOperator {
 
   @Override
   public void close() {
-    Resources.closeAll(reader, file, memory);
+    calls.listValueEvaluators().forEach(ValueEvaluator::endSpilledPartition);
+    spilledValues.forEach(SpilledValues::close);
+    Resources.closeAll(reader, pages, memory);
   }
 
   private void readRows(SourceOperator source) {
@@ -121,7 +142,7 @@ final class SpilledPartition implements SourceOperator {
     rows.appendBatch(batch);
     long requiredBytes =
         rows.getRequiredBytes()
-            + calls.evaluators.stream().mapToLong(WindowEvaluator::getRetainedBytes).sum();
+            + spilledValues.stream().mapToLong(SpilledValues::getRetainedBytes).sum();
     if (retainedBlockCount <= MIN_RETAINED_BLOCK_COUNT) {
       // A wait could deadlock on the memory of this task's sort.
       memory.forceReserve(requiredBytes);

@@ -51,8 +51,23 @@ final class WindowCalls {
     }
   }
 
-  /** Returns one batch of the rows from {@code firstRow} to before {@code endRow}, with results. */
-  RowBatch evaluateRows(int firstRow, int endRow) {
+  List<ValueEvaluator> listValueEvaluators() {
+    return evaluators.stream()
+        .filter(ValueEvaluator.class::isInstance)
+        .map(ValueEvaluator.class::cast)
+        .toList();
+  }
+
+  /**
+   * Requests the spilled values for the batch that {@link #evaluateRows} returns for the same
+   * arguments.
+   */
+  void requestValues(int firstRow, int endRow) {
+    int count = selectOutputRows(firstRow, endRow);
+    listValueEvaluators().forEach(evaluator -> evaluator.requestValues(outputRows, count));
+  }
+
+  private int selectOutputRows(int firstRow, int endRow) {
     int count = Math.min(outputRows.length, endRow - firstRow);
     for (int i = 0; i < count; i++) {
       outputRows[i] = firstRow + i;
@@ -60,6 +75,12 @@ final class WindowCalls {
     for (WindowEvaluator evaluator : evaluators) {
       count = evaluator.limitRowCount(outputRows, count);
     }
+    return count;
+  }
+
+  /** Returns one batch of the rows from {@code firstRow} to before {@code endRow}, with results. */
+  RowBatch evaluateRows(int firstRow, int endRow) {
+    int count = selectOutputRows(firstRow, endRow);
     List<ColumnVector> columns =
         new ArrayList<>(
             outputSelector.selectRows(partitions.getBatch(), outputRows, count).columns());

@@ -27,9 +27,4 @@ interface WindowEvaluator {
 
   /** Sees each row of a spilled partition once, in order, before any is evaluated. */
   default void summarizeRows(RowBatch batch, long firstRow, BlockLayout layout) {}
-
-  /** Returns the size of the values that it keeps of a spilled partition's dropped rows. */
-  default long getRetainedBytes() {
-    return 0;
-  }
 }

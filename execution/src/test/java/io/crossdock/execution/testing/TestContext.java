@@ -112,9 +112,10 @@ public final class TestContext implements OperatorContext {
       }
 
       @Override
-      public SourceOperator openPartition(int partition) {
+      public SourceOperator openPartitions(int start, int end) {
         assertThat(isSealed).isTrue();
-        return new BatchSource(partitions.get(partition).iterator());
+        return new BatchSource(
+            partitions.subList(start, end).stream().flatMap(List::stream).iterator());
       }
 
       @Override

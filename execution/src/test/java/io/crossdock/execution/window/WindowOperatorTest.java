@@ -235,6 +235,71 @@ class WindowOperatorTest {
         });
   }
 
+  /** A row is (key, id, text, ordinal, offset). The texts of the middle rows are NULL. */
+  @ParameterizedTest
+  @CsvSource({
+    "ROWS, 0, 4, CURRENT_ROW",
+    "RANGE, 0, 4, TIES",
+    "GROUPS, 0, 4, GROUP",
+    "RANGE, 0, 1, GROUP",
+    "ROWS, 0, 2, TIES",
+    "GROUPS, 2, 4, CURRENT_ROW",
+    "ROWS, 3, 4, NO_OTHERS"
+  })
+  void spillsPartitionsWhoseCallsReadDistantRows(
+      FrameMode mode, int startKindIndex, int endKindIndex, Exclusion exclusion) {
+    Random random = new Random(5L * startKindIndex + endKindIndex);
+    List<List<Object>> rows = new ArrayList<>();
+    for (long id = 0; id < 40_000; id++) {
+      boolean isNull = random.nextInt(9) == 0 || (id > 15_000 && id < 25_000);
+      rows.add(
+          TestRows.createRow(
+              id / 3,
+              id,
+              isNull ? null : id + "x".repeat(id % 9_000 == 1 ? 20_000 : 200),
+              random.nextInt(9) == 0 ? null : random.nextLong(1, 41_000),
+              random.nextLong(-30_000, 30_000)));
+    }
+    Frame frame =
+        new Frame(
+            mode,
+            createBound(mode, startKindIndex, random),
+            createBound(mode, endKindIndex, random),
+            exclusion);
+    List<DataType> types = new ArrayList<>(Collections.nCopies(5, DataType.BIGINT));
+    types.set(2, DataType.VARCHAR);
+
+    assertSameRowsWithSpill(
+        4 << 20,
+        runner -> {
+          PlanNode input = runner.createTable(types, rows);
+          List<Column> columns = input.getOutputColumns();
+          List<WindowCall> calls = new ArrayList<>();
+          for (String name : List.of("first_value", "last_value", "nth_value", "lag", "lead")) {
+            List<Expression> arguments =
+                switch (name) {
+                  case "nth_value" -> List.of(columns.get(2), columns.get(3));
+                  case "lag" -> List.of(columns.get(2), columns.get(4), columns.get(2));
+                  case "lead" ->
+                      List.of(columns.get(2), Expression.Literal.ofLong(DataType.BIGINT, 26_000));
+                  default -> List.of(columns.get(2));
+                };
+            for (boolean ignoresNulls : List.of(false, true)) {
+              calls.add(
+                  new WindowCall(
+                      runner.createColumn(DataType.VARCHAR),
+                      name,
+                      arguments,
+                      null,
+                      ignoresNulls,
+                      frame));
+            }
+          }
+          return new PlanNode.Window(
+              input, List.of(), List.of(SortKey.ofAscending(columns.getFirst())), calls);
+        });
+  }
+
   private static void assertSameRowsWithSpill(
       long poolBytes, Function<PlanRunner, PlanNode> planFactory) {
     PlanRunner unlimited = new PlanRunner(new TestContext(), 1);

@@ -8,7 +8,6 @@ import io.crossdock.bench.cluster.ClusterNode;
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.query.SqlClient;
-import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -86,9 +85,8 @@ class WorkerLimitsTest {
         .containsExactly((30_000L * 3_200 + 400L * 524_288) + "|" + (30_400L * 30_401 / 2));
   }
 
-  /** The setting keeps the sort small, which shortens the wait for memory before the failure. */
+  /** The setting keeps the sort small, which shortens the wait for memory before a failure. */
   @Test
-  @ExpectedFailure("out of memory")
   void windowWhoseOffsetSpansThePartitionSpills() throws SQLException {
     cluster.executeSql(
         "SET operator_memory_kb = 4096",
