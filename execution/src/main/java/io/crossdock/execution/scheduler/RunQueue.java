@@ -48,6 +48,9 @@ final class RunQueue<T> {
   /** Per thread. With this debt, a job that ran alone does not delay a burst of short ones. */
   private static final long MAX_JOB_DEBT_NANOS = 25_000_000;
 
+  /** Per thread. Without it, one long quantum would let the oldest job run ahead for seconds. */
+  private static final long MAX_JOB_CREDIT_NANOS = 5_000_000;
+
   /** A batch job is short until it has used this CPU time on the worker. */
   private static final long SHORT_BATCH_JOB_NANOS = 250_000_000;
 
@@ -163,9 +166,10 @@ final class RunQueue<T> {
       job.interactiveQuantumCount--;
       chargedClass = INTERACTIVE;
     }
-    findFirstJob(chargedClass, BY_AGE, job).creditNanos +=
-        (long) (cpuNanos * OLDEST_JOB_SHARES[chargedClass]);
+    Job oldestJob = findFirstJob(chargedClass, BY_AGE, job);
+    oldestJob.creditNanos += (long) (cpuNanos * OLDEST_JOB_SHARES[chargedClass]);
     job.creditNanos = Math.max(job.creditNanos - cpuNanos, -MAX_JOB_DEBT_NANOS * threadCount);
+    oldestJob.creditNanos = Math.min(oldestJob.creditNanos, MAX_JOB_CREDIT_NANOS * threadCount);
     for (int i = 0; i < creditNanos.length; i++) {
       boolean earnsCredit = i == chargedClass || i == INTERACTIVE || isWaiting(i);
       boolean spendsCredit = i == chargedClass && (i != INTERACTIVE || isWaiting(STREAM));

@@ -58,6 +58,21 @@ class RunQueueTest {
   }
 
   @Test
+  void longQuantumOfAnotherJobDoesNotLetTheOldestJobDelayNewQueries() {
+    RunQueue.Job oldJob = addJob(WorkloadClass.INTERACTIVE);
+    runQuanta(50);
+    RunQueue.Job slowJob = addJob(WorkloadClass.INTERACTIVE);
+    assertThat(queue.pollTask(false)).isSameAs(slowJob);
+    queue.chargeQuantum(slowJob, 30_000 * QUANTUM_NANOS);
+    RunQueue.Job newJob = addJob(WorkloadClass.INTERACTIVE);
+
+    runQuanta(50);
+
+    assertThat(newJob.cpuNanos / QUANTUM_NANOS).isGreaterThan(25);
+    assertThat(oldJob.cpuNanos / QUANTUM_NANOS).isGreaterThan(60);
+  }
+
+  @Test
   void shortWritesAdvanceBeyondTheShareOfBatchJobs() {
     List<RunQueue.Job> writes =
         Stream.generate(() -> addJob(WorkloadClass.BATCH)).limit(9).toList();
