@@ -1,13 +1,14 @@
-# A busy worker hides a stalled task
+# A busy worker hid a stalled task
 
 **Who found it.** The project's own record, by reading the code.
 
-**How it showed.** It has not been observed.
+**How it showed.** In a test, the read of a table file hung while other requests on the worker waited for memory. The task was not retried, and the query ended at its timeout of 60 s.
 
-**Cause.** A blocked task counts as advancing while any task of its worker waits for memory, or while the I/O queue of its class is not empty and moves.
+**Cause.** A blocked task counted as advancing while any task of its worker waited for memory, or while the I/O queue of its class was not empty and moved.
 
-**Fix.** None; it is open. S3 requests and the exchange store end such a wait with their own timeouts. A hung read of a
-warehouse directory has none, so it is detected only once the worker has had neither queue for 5 s, or 15 s for a batch job. A fix needs each queued operation and
-each memory request to name its task; it was not attempted. The similar [fault of checkpoints](progress-reports-hid-stalled-checkpoint.md) is fixed.
+**Fix.** A read or write of a table file in a directory names its job. Once it has run for 5 s, the worker's queues no longer count for that job's tasks.
 
-**Test.** None.
+A busy worker still hides a wait for S3 or the exchange store, which ends at their timeouts, and a hung read of a local CSV or JSON file, which runs as a remote operation. Those can wait for
+admission or for other operations, so their duration alone shows no fault.
+
+**Test.** `StalledTaskTest.retriesAHungTaskWhileOtherWorkOfItsWorkerWaitsForMemory`.

@@ -1,12 +1,27 @@
 package io.crossdock.master;
 
 import static io.crossdock.master.InProcessCluster.runSql;
+import static io.crossdock.master.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.master.session.Session;
+import io.crossdock.vector.memory.MemoryClass;
+import io.crossdock.vector.memory.MemoryReservation;
+import io.crossdock.worker.context.WorkerContext;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,6 +29,57 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class StalledTaskTest {
   @TempDir Path directory;
+
+  @Test
+  void retriesAHungTaskWhileOtherWorkOfItsWorkerWaitsForMemory() throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1);
+        Session session = cluster.openSession("master-1");
+        ScheduledExecutorService executor = Executors.newScheduledThreadPool(2)) {
+      runSql(session, "CREATE TABLE numbers AS SELECT n FROM generate_series(1, 100) AS g(n)");
+      Path dataFile;
+      try (Stream<Path> paths = Files.walk(directory.resolve("warehouse"))) {
+        dataFile =
+            paths.filter(path -> path.toString().endsWith(".parquet")).findAny().orElseThrow();
+      }
+      // Opening a FIFO blocks until it has a writer, like a file of a hung mount.
+      Path savedFile = Files.move(dataFile, directory.resolve("saved"));
+      Path fifo = directory.resolve("fifo");
+      assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
+      Files.createLink(dataFile, fifo);
+      WorkerContext worker = cluster.getWorker("worker-1").getContext();
+
+      try (MemoryReservation holder = worker.memoryPool().createReservation(MemoryClass.BATCH);
+          Session observer = cluster.openSession("master-1")) {
+        runSql(session, "SET statement_timeout = '60s'");
+        Future<List<String>> result =
+            executor.submit(() -> runSql(session, "SELECT sum(n * n) FROM numbers"));
+        waitUntil(() ->
+            runSql(observer, "SELECT job_id FROM system.jobs").stream()
+                .anyMatch(jobId ->
+                    worker.ioScheduler().hasOverdueOperation(jobId, Duration.ofSeconds(1))));
+        holder.forceResize(128 << 20);
+        var _ =
+            executor.scheduleWithFixedDelay(
+                () -> {
+                  var _ =
+                      worker
+                          .memoryPool()
+                          .createReservation(MemoryClass.BATCH)
+                          .resizeAsync(129 << 20);
+                },
+                0,
+                1,
+                TimeUnit.SECONDS);
+        Files.move(savedFile, dataFile, StandardCopyOption.ATOMIC_MOVE);
+        cluster.startWorker("worker-2");
+
+        assertThat(result.get()).containsExactly("338350");
+        assertThat(worker.memoryPool().hasWaiters()).isTrue();
+      } finally {
+        FileChannel.open(fifo, StandardOpenOption.READ, StandardOpenOption.WRITE).close();
+      }
+    }
+  }
 
   @Test
   void commitsAWriteOnceWhileOneWorkersIoIsHung() throws IOException {

@@ -1,9 +1,11 @@
 package io.crossdock.storage;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +36,8 @@ public final class IoScheduler implements AutoCloseable {
   private static final int YIELDING_THREAD_DIVISOR = 32;
 
   private final Map<IoClass, Queue<Operation<?>>> queues = new EnumMap<>(IoClass.class);
+  private final IdentityHashMap<Operation<?>, Long> startNanosByRunningOperation =
+      new IdentityHashMap<>();
   private final int[] runningCounts = new int[CLASSES.length];
   private final long[] finishedCounts = new long[CLASSES.length];
   private final List<LongAdder> remoteProgressCounts =
@@ -60,10 +64,19 @@ public final class IoScheduler implements AutoCloseable {
   }
 
   /** Queues {@code action}. The future completes on an I/O thread. */
-  public synchronized <T extends @Nullable Object> CompletableFuture<T> submit(
-      IoClass requestedClass, Callable<T> action) {
+  public <T extends @Nullable Object> CompletableFuture<T> submit(
+      IoClass ioClass, Callable<T> action) {
+    return submitLocal(ioClass, "", action);
+  }
+
+  /**
+   * Like {@link #submit}, for an operation that {@link #hasOverdueOperation} attributes to {@code
+   * jobId}.
+   */
+  public synchronized <T extends @Nullable Object> CompletableFuture<T> submitLocal(
+      IoClass requestedClass, String jobId, Callable<T> action) {
     IoClass ioClass = Defence.IO_PRIORITY.isEnabled() ? requestedClass : IoClass.QUERY;
-    Operation<T> operation = new Operation<>(ioClass, action, new CompletableFuture<>());
+    Operation<T> operation = new Operation<>(ioClass, jobId, action, new CompletableFuture<>());
     if (closed) {
       return CompletableFuture.failedFuture(new IOException("the I/O scheduler is closed"));
     }
@@ -83,7 +96,7 @@ public final class IoScheduler implements AutoCloseable {
    */
   public <T extends @Nullable Object> CompletableFuture<T> submitRemote(
       IoClass ioClass, String jobId, Callable<T> action) {
-    Operation<T> operation = new Operation<>(ioClass, action, new CompletableFuture<>());
+    Operation<T> operation = new Operation<>(ioClass, jobId, action, new CompletableFuture<>());
     new RemoteOperation(
             ioClass, jobId, operation.result(), remoteProgressCounts.get(ioClass.ordinal()))
         .startThread(operation::run);
@@ -95,7 +108,7 @@ public final class IoScheduler implements AutoCloseable {
       String location, IoClass ioClass, String jobId, Callable<T> action) {
     return BlobStores.isRemote(location)
         ? submitRemote(ioClass, jobId, action)
-        : submit(ioClass, action);
+        : submitLocal(ioClass, jobId, action);
   }
 
   /** Like {@link #submitForLocation}, for an action that has no result. */
@@ -126,6 +139,15 @@ public final class IoScheduler implements AutoCloseable {
         + remoteProgressCounts.get(ioClass.ordinal()).sum();
   }
 
+  /** Returns whether a local operation of {@code jobId} has been running for {@code timeout}. */
+  public synchronized boolean hasOverdueOperation(String jobId, Duration timeout) {
+    long nowNanos = System.nanoTime();
+    return startNanosByRunningOperation.entrySet().stream()
+        .anyMatch(entry ->
+            entry.getKey().jobId().equals(jobId)
+                && nowNanos - entry.getValue() >= timeout.toNanos());
+  }
+
   private Queue<Operation<?>> getQueue(IoClass ioClass) {
     return Objects.requireNonNull(queues.get(ioClass));
   }
@@ -139,6 +161,7 @@ public final class IoScheduler implements AutoCloseable {
   }
 
   private synchronized @Nullable Operation<?> finishOperation(Operation<?> operation) {
+    startNanosByRunningOperation.remove(operation);
     runningCounts[operation.ioClass().ordinal()]--;
     finishedCounts[operation.ioClass().ordinal()]++;
     activeThreadCount--;
@@ -167,7 +190,9 @@ public final class IoScheduler implements AutoCloseable {
     }
     runningCounts[selected.ordinal()]++;
     activeThreadCount++;
-    return getQueue(selected).remove();
+    Operation<?> operation = getQueue(selected).remove();
+    startNanosByRunningOperation.put(operation, System.nanoTime());
+    return operation;
   }
 
   private int getConcurrencyLimit(IoClass ioClass) {
@@ -204,7 +229,7 @@ public final class IoScheduler implements AutoCloseable {
   }
 
   private record Operation<T extends @Nullable Object>(
-      IoClass ioClass, Callable<T> action, CompletableFuture<T> result) {
+      IoClass ioClass, String jobId, Callable<T> action, CompletableFuture<T> result) {
     void run() {
       if (result.isDone()) {
         return;

@@ -19,6 +19,7 @@ import io.crossdock.vector.WorkloadClass;
 import io.crossdock.worker.context.TaskContext;
 import io.crossdock.worker.context.TaskFailures;
 import io.crossdock.worker.context.WorkerContext;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * One attempt on this worker. It builds its operators in its first quantum, on a scheduler thread.
  */
 final class TaskAttempt implements CooperativeTask {
+  private static final Duration HUNG_IO_THRESHOLD = Duration.ofSeconds(5);
+
   private final WorkerContext worker;
   private final DeployedStage stage;
   private final TaskAssignment assignment;
@@ -133,17 +136,20 @@ final class TaskAttempt implements CooperativeTask {
 
   /**
    * Requires a started attempt. A wait behind other operations in an I/O queue that advances is
-   * backpressure and counts as progress, as does the write or replication of the output.
+   * backpressure and counts as progress, as does the write or replication of the output. The queues
+   * are the whole worker's, so they do not count while an operation of this job is hung.
    */
   StallDetector.Sample sampleProgress() {
     TaskHandle started = Objects.requireNonNull(handle);
+    boolean hasHungIo =
+        worker.ioScheduler().hasOverdueOperation(getId().jobId(), HUNG_IO_THRESHOLD);
     return new StallDetector.Sample(
         getId(),
         getWorkloadClass(),
-        started.isBlocked() && !worker.memoryPool().hasWaiters(),
+        started.isBlocked() && (hasHungIo || !worker.memoryPool().hasWaiters()),
         started.getCpuNanos()
             + worker.segmentStore().getTransferredBytes(getId().getOutputSegmentId())
-            + worker.ioScheduler().getQueueProgress(context.getIoClass()));
+            + (hasHungIo ? 0 : worker.ioScheduler().getQueueProgress(context.getIoClass())));
   }
 
   private boolean isInputSegment(SegmentId id) {

@@ -320,7 +320,7 @@ final class FileLoader {
         };
     return isRemote
         ? ioScheduler.submitRemote(ioClass, jobId, action)
-        : ioScheduler.submit(ioClass, action);
+        : ioScheduler.submitLocal(ioClass, jobId, action);
   }
 
   long getReadBytes() {
