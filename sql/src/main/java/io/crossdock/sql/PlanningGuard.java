@@ -67,6 +67,16 @@ public final class PlanningGuard {
   }
 
   /**
+   * Like {@link #checkLimits}, which checks only at some calls, for a step that can allocate
+   * megabytes. A join copies the columns of all joins below it.
+   */
+  public static void checkLimitsNow() {
+    if (CURRENT.isBound()) {
+      CURRENT.get().checkPhase();
+    }
+  }
+
+  /**
    * Like {@link #checkLimits}, before an expression is created. The count refuses a query that
    * cannot fit before it fills the heap, which would also fail other statements.
    */
@@ -82,9 +92,12 @@ public final class PlanningGuard {
   }
 
   private void countStep() {
-    if (++stepCount % STEPS_PER_CHECK != 0) {
-      return;
+    if (++stepCount % STEPS_PER_CHECK == 0) {
+      checkPhase();
     }
+  }
+
+  private void checkPhase() {
     CancellationCheck.throwIfCancelled();
     long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes;
     if (allocatedBytes - checkedBytes >= ALLOCATED_BYTES_PER_HEAP_CHECK) {

@@ -82,6 +82,13 @@ class MasterLimitsTest {
   }
 
   @Test
+  void longChainOfJoinsIsRefused() {
+    String joins = joinItems(6_000, " ", "JOIN parcels p%d USING (id)"::formatted);
+
+    assertThat(executeForSqlState("SELECT count(*) FROM parcels " + joins)).isEqualTo("53200");
+  }
+
+  @Test
   void planThatCannotBeEncodedIsRefused() {
     String codes = joinItems(50_000, ",", "c%030d"::formatted);
     assertThat(

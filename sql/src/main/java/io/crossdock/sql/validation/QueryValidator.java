@@ -123,10 +123,21 @@ final class QueryValidator extends SqlValidatorImpl {
         && nameQualifier.apply(writtenName).equals(name);
   }
 
+  /** Calcite adds each FROM item to the scope of every join above it. */
+  @Override
+  protected void registerNamespace(
+      @Nullable SqlValidatorScope usingScope,
+      @Nullable String alias,
+      SqlValidatorNamespace namespace,
+      boolean forceNullable) {
+    PlanningGuard.checkLimitsNow();
+    super.registerNamespace(usingScope, alias, namespace, forceNullable);
+  }
+
   @Override
   protected void validateFrom(SqlNode item, RelDataType targetRowType, SqlValidatorScope scope) {
     super.validateFrom(item, targetRowType, scope);
-    PlanningGuard.checkLimits();
+    PlanningGuard.checkLimitsNow();
     if (item.getKind() == SqlKind.AS) {
       aliases.put(getItemNamespace(item), SyntaxNodes.getAlias(item));
     }

@@ -1,5 +1,6 @@
 package io.crossdock.sql.validation;
 
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
@@ -11,12 +12,22 @@ import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.rel.type.RelDataTypeSystem;
+import org.apache.calcite.rel.type.StructKind;
 import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
 import org.apache.calcite.sql.type.SqlTypeName;
 
 /** Calcite's row types. Their field names must be unique, so a repeated name gets a suffix. */
 final class RowTypes {
-  static final RelDataTypeFactory TYPE_FACTORY = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
+  /** Checks the heap, because the row types of a chain of joins are quadratic in its length. */
+  static final RelDataTypeFactory TYPE_FACTORY =
+      new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT) {
+        @Override
+        public RelDataType createStructType(
+            StructKind kind, List<RelDataType> types, List<String> fieldNames) {
+          PlanningGuard.checkLimitsNow();
+          return super.createStructType(kind, types, fieldNames);
+        }
+      };
 
   /**
    * The type of every value. Calcite requires BOOLEAN of conditions and nothing of other values.
