@@ -149,6 +149,24 @@ class ViewBindingTest {
     assertThat(runSql(session, "DROP VIEW v")).containsExactly("DROP VIEW");
   }
 
+  /** The plan is built in a loop, so only the recursions over the finished plan overflow. */
+  @Test
+  void viewThatOverflowsTheStackDoesNotFailColumnChanges() {
+    String creation =
+        "CREATE VIEW v AS SELECT id FROM gates WHERE true" + " AND EXISTS (SELECT 0)".repeat(8000);
+    CompletableFuture.runAsync(
+            () -> runSql(session, creation), action -> MasterThreads.startThread("session", action))
+        .join();
+
+    List<String> tags =
+        CompletableFuture.supplyAsync(
+                () -> runSql(session, "ALTER TABLE gates DROP COLUMN width; DROP VIEW v"),
+                action -> Thread.ofPlatform().stackSize(3 << 20).start(action))
+            .join();
+
+    assertThat(tags).containsExactly("ALTER TABLE", "DROP VIEW");
+  }
+
   private StatementServices getServices() {
     return FieldSupport.EXTRACTION.fieldValue("services", StatementServices.class, session);
   }

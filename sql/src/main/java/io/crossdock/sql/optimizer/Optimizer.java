@@ -28,6 +28,7 @@ import io.crossdock.sql.optimizer.stage.PartitionCacheAdvisor;
 import io.crossdock.sql.optimizer.stage.StagePlanner;
 import io.crossdock.sql.optimizer.stage.SubplanSharing;
 import io.crossdock.sql.optimizer.stage.TopNAggregationRewriter;
+import io.crossdock.vector.QueryException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -123,10 +124,14 @@ public final class Optimizer {
 
   /** Returns the table columns on which the result of a logical plan depends, in plan order. */
   public static List<TableColumn> listReadColumns(PlanNode plan) {
-    return ColumnPruner.prunePlan(plan).findNodes(PlanNode.TableScan.class).stream()
-        .flatMap(scan -> scan.columns().stream())
-        .map(PlanNode.ScanColumn::source)
-        .toList();
+    try {
+      return ColumnPruner.prunePlan(plan).findNodes(PlanNode.TableScan.class).stream()
+          .flatMap(scan -> scan.columns().stream())
+          .map(PlanNode.ScanColumn::source)
+          .toList();
+    } catch (StackOverflowError e) {
+      throw QueryException.from(e);
+    }
   }
 
   private PlanNode pushPredicates(PlanNode plan) {
