@@ -15,7 +15,7 @@ masters repeat their check ten times to let it do so.
 
 A copy that starts before the original's next start or renewal is still accepted. Its log, settings and warehouse equal those of a
 restart or a restore byte for byte, so no check of them can refuse it. Inode numbers were considered again: the documented restore
-changes them, and a snapshot of a volume does not.
+changes them, and a snapshot of a volume does not. A [later fix](copy-displaced-running-original.md) protects an original that still runs.
 
 **Test.** `WarehouseOwnershipTest.refusesACopyOfARunningCluster` and `refusesAnOlderLogWhoseIndexElectionsHaveAdvanced`.
 `BackupTest.keepsTheOriginalsTablesIfACopyStartsFirst` shows the remaining case, and is expected to fail.

@@ -2,6 +2,7 @@ package io.crossdock.master;
 
 import io.crossdock.catalog.TableStore;
 import io.crossdock.master.catalog.SnapshotPins;
+import io.crossdock.master.catalog.WarehouseLease;
 import io.crossdock.master.cluster.Membership;
 import io.crossdock.master.job.JobOwnership;
 import io.crossdock.master.metadata.MetadataLog;
@@ -22,7 +23,8 @@ public record MasterContext(
     MetadataLog log,
     SnapshotPins pins,
     Membership membership,
-    JobOwnership ownership) {
+    JobOwnership ownership,
+    WarehouseLease warehouseLease) {
 
   /** Returns the directory for the files of the relation {@code relationId}. */
   public String getRelationDirectory(String relationId) {

@@ -128,8 +128,18 @@ public final class MasterServer implements AutoCloseable {
     LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);
     TableStore tableStore =
         TableMetadataBroadcast.createTableStore(blobStore, transport, masters::getPeerConnections);
+    WarehouseOwnership warehouse = new WarehouseOwnership(config, log, blobStore, System::nanoTime);
     MasterContext context =
-        new MasterContext(config, transport, blobStore, tableStore, log, pins, workers, leases);
+        new MasterContext(
+            config,
+            transport,
+            blobStore,
+            tableStore,
+            log,
+            pins,
+            workers,
+            leases,
+            warehouse.getLease());
     GarbageCollector collector =
         new GarbageCollector(
             log,
@@ -190,7 +200,6 @@ public final class MasterServer implements AutoCloseable {
     streams.getSystemTables().forEach(systemCatalog::addTable);
 
     OverloadController overload = new OverloadController(masters, streams, admission, scheduler);
-    WarehouseOwnership warehouse = new WarehouseOwnership(config, log, blobStore);
     UuidFileUpgrade uuidUpgrade = new UuidFileUpgrade(services);
     PeriodicTask warehouseClaim = new PeriodicTask();
     PeriodicTask supervisor = new PeriodicTask();
@@ -223,13 +232,13 @@ public final class MasterServer implements AutoCloseable {
         "warehouse-claim",
         CLAIM_RETRY_DELAY,
         () -> {
-          if (tryClaimWarehouse(warehouse)) {
+          if (tryClaimWarehouse(warehouse, masters)) {
             new CatalogUpgrade(services).upgradeCatalog();
             warehouseClaim.close();
             warehouse.startRenewal(failure::complete);
             masters.start();
             leases.start();
-            collector.start();
+            collector.start(warehouse.getLease());
             expirer.start();
             durableJobs.start();
             overload.start();
@@ -259,9 +268,9 @@ public final class MasterServer implements AutoCloseable {
     masters.getFirstRegistration().thenRun(initializer::requestRun);
   }
 
-  private boolean tryClaimWarehouse(WarehouseOwnership warehouse) {
+  private boolean tryClaimWarehouse(WarehouseOwnership warehouse, MasterGroup masters) {
     try {
-      warehouse.claimWarehouse();
+      warehouse.claimWarehouse(masters::hasRegisteredPeer);
       return true;
     } catch (WarehouseOwnership.ForeignWarehouseException e) {
       failure.complete(e);

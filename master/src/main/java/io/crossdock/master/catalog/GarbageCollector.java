@@ -111,8 +111,15 @@ public final class GarbageCollector implements AutoCloseable {
     deletionListener = listener;
   }
 
-  public void start() {
-    task.start("garbage-collector", INTERVAL, this::runRound);
+  public void start(WarehouseLease lease) {
+    task.start(
+        "garbage-collector",
+        INTERVAL,
+        () -> {
+          if (lease.checkValidity()) {
+            runRound();
+          }
+        });
   }
 
   void runRound() {

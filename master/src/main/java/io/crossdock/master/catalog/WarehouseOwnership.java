@@ -25,7 +25,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +38,9 @@ import org.slf4j.LoggerFactory;
  * Each master stores a claim there when it starts, and stops if it contradicts the existing claims.
  * The leader renews its claim, which makes every earlier copy of the log contradict it. A restore
  * replaces the claims together with the log, so it passes.
+ *
+ * <p>A copy that is newer than the last renewal waits for the {@link TakeoverDelay}. An original
+ * that was suspended for that long has lost its {@link WarehouseLease}.
  */
 public final class WarehouseOwnership implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarehouseOwnership.class);
@@ -71,6 +76,8 @@ public final class WarehouseOwnership implements AutoCloseable {
    * Where a master last started, and the index that its cluster's log had reached then.
    *
    * @param generation that of the last renewal; 0 in the claims of earlier releases
+   * @param directoryId see {@link TakeoverDelay#readDirectoryId}; null in the claims of earlier
+   *     releases
    */
   record Claim(
       ClusterId clusterId,
@@ -78,9 +85,10 @@ public final class WarehouseOwnership implements AutoCloseable {
       String host,
       String dataDirectory,
       long logIndex,
-      long generation) {
+      long generation,
+      @Nullable String directoryId) {
     Claim withGeneration(long value) {
-      return new Claim(clusterId, masterName, host, dataDirectory, logIndex, value);
+      return new Claim(clusterId, masterName, host, dataDirectory, logIndex, value, directoryId);
     }
   }
 
@@ -94,6 +102,8 @@ public final class WarehouseOwnership implements AutoCloseable {
   private final String markerLocation;
 
   private final PeriodicTask renewal = new PeriodicTask();
+  private final TakeoverDelay takeoverDelay;
+  private final WarehouseLease lease;
 
   /** Held during the write of a renewal, and permanently after {@link #close}. */
   private final Semaphore writePermit = new Semaphore(1);
@@ -101,7 +111,10 @@ public final class WarehouseOwnership implements AutoCloseable {
   private volatile @Nullable Claim ownClaim;
   private int postponementCount;
 
-  public WarehouseOwnership(MasterConfig config, MetadataLog log, BlobStore blobStore) {
+  public WarehouseOwnership(
+      MasterConfig config, MetadataLog log, BlobStore blobStore, LongSupplier nanoClock) {
+    takeoverDelay = new TakeoverDelay(nanoClock);
+    lease = new WarehouseLease(nanoClock, renewal::requestRun);
     this.config = config;
     this.log = log;
     this.blobStore = blobStore;
@@ -110,11 +123,19 @@ public final class WarehouseOwnership implements AutoCloseable {
     markerLocation = claimDirectory + "/warehouse";
   }
 
+  public WarehouseLease getLease() {
+    return lease;
+  }
+
   /**
    * Checks the claims and stores this master's. Call it before the master writes to the log or to
    * the warehouse.
+   *
+   * @param hasRegisteredPeer whether another master of this cluster has passed this check and still
+   *     runs
    */
-  public void claimWarehouse() throws IOException {
+  public void claimWarehouse(BooleanSupplier hasRegisteredPeer) throws IOException {
+    WarehouseLease.CheckTime checkStart = lease.readClocks();
     // Another master can store a claim meanwhile, so the log is read second.
     Map<String, Claim> claims = readClaims();
     MetadataSnapshot snapshot = log.readSnapshot();
@@ -149,6 +170,14 @@ public final class WarehouseOwnership implements AutoCloseable {
     } else if (claimedGeneration < loggedGeneration && !(claims.isEmpty() && hasMarker())) {
       checkTablesExist(snapshot);
     }
+    String directoryId = TakeoverDelay.readDirectoryId(config.dataDirectory());
+    if (mayBeCopy(claims, directoryId)
+        && !takeoverDelay.hasEnded()
+        && !hasRegisteredPeer.getAsBoolean()) {
+      throw new IOException(
+          "%s was copied or restored, or its machine has rebooted. An original that still runs has %d s to renew its claim"
+              .formatted(dataDirectory, TakeoverDelay.DELAY.toSeconds()));
+    }
 
     // The write advances the log index beyond that of every earlier backup.
     long generation =
@@ -164,10 +193,20 @@ public final class WarehouseOwnership implements AutoCloseable {
             host,
             dataDirectory,
             log.getLocalSnapshot().getIndex(),
-            generation);
+            generation,
+            directoryId);
     blobStore.writeAll(markerLocation, new byte[0]);
     blobStore.replaceAll(ownClaimLocation, RecordCodec.encode(claim));
     ownClaim = claim;
+    lease.extendLease(checkStart);
+  }
+
+  private boolean mayBeCopy(Map<String, Claim> claims, String directoryId) {
+    return config.startupMode() != MasterConfig.StartupMode.TRUST_LOCAL_LOG
+        && claims.values().stream()
+            .filter(claim -> claim.masterName().equals(config.name()))
+            .anyMatch(
+                claim -> claim.directoryId() != null && !claim.directoryId().equals(directoryId));
   }
 
   /**
@@ -192,24 +231,20 @@ public final class WarehouseOwnership implements AutoCloseable {
         });
   }
 
+  /** Checks the claims, and on the leader also renews its own. */
   void renewClaim() throws IOException {
+    WarehouseLease.CheckTime checkStart = lease.readClocks();
+    long claimedGeneration = getHighestGeneration(readClaims());
+    if (claimedGeneration > getGeneration(log.getLocalSnapshot()).value()) {
+      checkGeneration(claimedGeneration);
+    }
+    lease.extendLease(checkStart);
+
     // A claim below an empty mount point would make the next start accept that directory.
     if (!log.isLeader() || !hasMarker()) {
       return;
     }
-    long claimedGeneration = getHighestGeneration(readClaims());
-    long generation =
-        log.updateAndGet(transaction -> {
-          Generation logged = getGeneration(transaction);
-          // Only a commit proves that the generation of a refused log was current.
-          transaction.put(GENERATIONS, ID_KEY, logged);
-          return logged.value() < claimedGeneration
-              ? logged.value()
-              : advanceGeneration(transaction, 0, true);
-        });
-    if (generation < claimedGeneration) {
-      throw createOlderLogRefusal(generation, claimedGeneration);
-    }
+    long generation = log.updateAndGet(transaction -> advanceGeneration(transaction, 0, true));
     if (writePermit.tryAcquire()) {
       try {
         blobStore.writeAll(
@@ -218,6 +253,22 @@ public final class WarehouseOwnership implements AutoCloseable {
       } finally {
         writePermit.release();
       }
+    }
+  }
+
+  private void checkGeneration(long claimedGeneration) throws ForeignWarehouseException {
+    long loggedGeneration =
+        log.updateAndGet(transaction -> {
+          Generation logged = getGeneration(transaction);
+          // Only a commit proves that the generation of a refused log was current.
+          transaction.put(GENERATIONS, ID_KEY, logged);
+          return logged.value();
+        });
+    if (loggedGeneration < claimedGeneration) {
+      ForeignWarehouseException refusal =
+          createOlderLogRefusal(loggedGeneration, claimedGeneration);
+      lease.revokeLease(requireNonNull(refusal.getMessage()));
+      throw refusal;
     }
   }
 

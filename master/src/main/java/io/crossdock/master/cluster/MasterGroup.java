@@ -36,11 +36,18 @@ import org.slf4j.LoggerFactory;
 public final class MasterGroup implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MasterGroup.class);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration INCARNATION_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_SILENT_ROUNDS = 20;
   private static final int MAX_REFUSED_PROBES = 2;
 
   /** The probe between masters. */
   public record GetMasterStatus() {}
+
+  /** Asks a master for its {@link Incarnation}. */
+  public record GetIncarnation() {}
+
+  /** The result of {@link #getIncarnation}. */
+  public record Incarnation(long value) {}
 
   /** The reply to a probe; see {@link SnapshotPins#getPinnedFiles}. */
   public record MasterStatus(
@@ -104,6 +111,8 @@ public final class MasterGroup implements AutoCloseable {
         .forEach(name -> peers.put(name, new Peer()));
     transport.registerHandler(
         GetMasterStatus.class, (_, context) -> context.reply(getLocalStatus()));
+    transport.registerHandler(
+        GetIncarnation.class, (_, context) -> context.reply(new Incarnation(incarnation)));
   }
 
   public void start() {
@@ -131,6 +140,16 @@ public final class MasterGroup implements AutoCloseable {
   /** Returns this process's latest incarnation, or 0 before its first registration. */
   public long getIncarnation() {
     return incarnation;
+  }
+
+  /** Returns whether another master answers that it has registered since its start. Blocks. */
+  public boolean hasRegisteredPeer() {
+    return peers.keySet().stream()
+        .anyMatch(name ->
+            getConnection(name)
+                .request(Lane.CONTROL, new GetIncarnation(), Incarnation.class, INCARNATION_TIMEOUT)
+                .handle((response, failure) -> failure == null && response.message().value() > 0)
+                .join());
   }
 
   /** Returns the last status that {@code masterName} reported. */

@@ -14,6 +14,7 @@ import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.Role;
 import io.crossdock.master.catalog.SnapshotPins;
+import io.crossdock.master.catalog.WarehouseLease;
 import io.crossdock.master.catalog.WriteIntent;
 import io.crossdock.master.job.Cancellation;
 import io.crossdock.master.job.JobRegistry.TrackedJob;
@@ -92,6 +93,7 @@ public final class SqlTransaction {
   private final MetadataLog log;
   private final SnapshotPins pins;
   private final BlobStore blobStore;
+  private final WarehouseLease warehouseLease;
 
   private final CommitQueue commitQueue;
   private final Instant startTime;
@@ -138,6 +140,7 @@ public final class SqlTransaction {
     log = context.log();
     pins = context.pins();
     blobStore = context.blobStore();
+    warehouseLease = context.warehouseLease();
     reads = new TransactionReads(context.tableStore());
     fileWrites = new FileWrites(this, context.tableStore());
     commitQueue =
@@ -469,6 +472,7 @@ public final class SqlTransaction {
     boolean mayBeCommitted = true;
     try {
       commitQueue.commitInOrder(attempt, nextAttempt);
+      warehouseLease.confirmCommit();
     } catch (QueryException e) {
       mayBeCommitted = e.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
       throw e;

@@ -26,6 +26,7 @@ class WarehouseOwnershipTest {
 
   @TempDir Path directory;
   private final MetadataLog log = new InMemoryMetadataLog();
+  private long nowNanos;
 
   @BeforeEach
   void startOriginal() throws IOException {
@@ -170,6 +171,56 @@ class WarehouseOwnershipTest {
     copy.renewClaim();
   }
 
+  /** Returns a master with a copy of the log, in another directory at the original's path. */
+  private WarehouseOwnership createCopy() throws IOException {
+    Files.move(directory.resolve("original"), directory.resolve("moved"));
+    return createOwnership(copyLog(), HOST, "original", MasterConfig.StartupMode.JOIN);
+  }
+
+  private static void assertDelayed(WarehouseOwnership copy) {
+    assertThatThrownBy(() -> copy.claimWarehouse(() -> false))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("20 s to renew");
+  }
+
+  @Test
+  void refusesACopyThatStartsBeforeTheOriginalsNextRenewal() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    WarehouseOwnership copy = createCopy();
+
+    assertDelayed(copy);
+    nowNanos += TakeoverDelay.DELAY.toNanos() - 1;
+    assertDelayed(copy);
+    original.renewClaim();
+    nowNanos++;
+
+    assertThatThrownBy(() -> copy.claimWarehouse(() -> false)).hasMessageContaining("older copy");
+    assertThat(original.getLease().checkValidity()).isTrue();
+  }
+
+  @Test
+  void doesNotDelayAMasterThatJoinsItsRunningCluster() throws IOException {
+    WarehouseOwnership replacement = createCopy();
+
+    replacement.claimWarehouse(() -> true);
+
+    assertThat(replacement.getLease().checkValidity()).isTrue();
+  }
+
+  @Test
+  void resumedOriginalNeitherDeletesNorAcknowledgesAfterATakeover() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    WarehouseOwnership copy = createCopy();
+    assertDelayed(copy);
+    nowNanos += TakeoverDelay.DELAY.toNanos();
+    copy.claimWarehouse(() -> false);
+
+    assertThat(original.getLease().checkValidity()).isFalse();
+    assertThatThrownBy(original::renewClaim).hasMessageContaining("older copy");
+    assertThatThrownBy(original.getLease()::confirmCommit).hasMessageContaining("older copy");
+    assertThat(copy.getLease().checkValidity()).isTrue();
+  }
+
   @Test
   void refusesAWarehouseWithoutClaimsAndTables() throws IOException {
     Path warehouse = directory.resolve("warehouse");
@@ -229,6 +280,14 @@ class WarehouseOwnershipTest {
   private WarehouseOwnership claimWarehouse(
       MetadataLog masterLog, String host, String dataDirectoryName, MasterConfig.StartupMode mode)
       throws IOException {
+    WarehouseOwnership ownership = createOwnership(masterLog, host, dataDirectoryName, mode);
+    ownership.claimWarehouse(() -> false);
+    return ownership;
+  }
+
+  private WarehouseOwnership createOwnership(
+      MetadataLog masterLog, String host, String dataDirectoryName, MasterConfig.StartupMode mode)
+      throws IOException {
     MasterConfig config =
         new MasterConfig(
             "a",
@@ -241,9 +300,6 @@ class WarehouseOwnershipTest {
             "test-password",
             mode,
             MasterConfig.AdmissionLimits.DEFAULT);
-    WarehouseOwnership ownership =
-        new WarehouseOwnership(config, masterLog, BlobStores.create(null));
-    ownership.claimWarehouse();
-    return ownership;
+    return new WarehouseOwnership(config, masterLog, BlobStores.create(null), () -> nowNanos);
   }
 }
