@@ -50,7 +50,7 @@ public record TextFormat(
   }
 
   /**
-   * AUTO is TRUE, but fails if the header looks like data. MATCH requires the columns' names, and
+   * AUTO is TRUE, but fails if the header can be data. MATCH requires the columns' names, and
    * for JSON a column for every key.
    */
   public enum Header {

@@ -94,8 +94,7 @@ public final class DelimitedReader implements BatchReader {
   }
 
   private boolean isTitleOrHeader(TextRecord record) {
-    TextRecord header = layout.header();
-    return header != null && record.line() <= header.line();
+    return record.line() <= layout.lastSkippedLine();
   }
 
   private boolean isDataRecord(TextRecord record) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param ignoresSpaces false for COPY, unless the header or the option has a space after the
  *     delimiter
  * @param header lines before it are a title
+ * @param lastSkippedLine a record that starts after this line is data
  * @param sampleRows the sample's records after the header that are not blank
  */
 record FileLayout(
@@ -28,6 +29,7 @@ record FileLayout(
     boolean ignoresSpaces,
     int columnCount,
     @Nullable TextRecord header,
+    long lastSkippedLine,
     List<TextRecord> sampleRows) {
   /** In order of preference. */
   private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
@@ -55,10 +57,14 @@ record FileLayout(
     }
     int columnCount = columns.isEmpty() ? findColumnCount(records) : columns.size();
     if (format.header() == Header.FALSE) {
-      return new FileLayout(delimiter, ignoresSpaces, columnCount, null, records);
+      boolean declaresDelimiter =
+          !format.isCopy()
+              && input.getSample().lines().limit(1).anyMatch(("sep=" + delimiter)::equals);
+      int lastSkippedLine = declaresDelimiter ? 1 : 0;
+      return new FileLayout(delimiter, ignoresSpaces, columnCount, null, lastSkippedLine, listRecordsAfter(records, lastSkippedLine));
     } else if (records.isEmpty()) {
       return new FileLayout(
-          delimiter, ignoresSpaces, columnCount, HeaderFinder.BLANK_HEADER, records);
+          delimiter, ignoresSpaces, columnCount, HeaderFinder.BLANK_HEADER, 1, records);
     }
     List<String> names =
         columns.stream().map(column -> TextRecord.normalizeName(column.name())).toList();
@@ -78,12 +84,24 @@ record FileLayout(
       ignoresSpaces = true;
       records = readSample(input, format, delimiter, ignoresSpaces, SAMPLE_RECORD_COUNT);
     }
-    return new FileLayout(
+    FileLayout layout = new FileLayout(
         delimiter,
         ignoresSpaces,
         columnCount,
         header,
-        records.stream().filter(record -> record.line() > header.line()).toList());
+        header.line(),
+        listRecordsAfter(records, header.line()));
+    // With inferred columns, a second file can confirm the header, so InputSampler decides.
+    if (format.header() == Header.AUTO
+        && !columns.isEmpty()
+        && !HeaderEvidence.isConfirmed(layout, columns)) {
+      throw HeaderEvidence.createError(input, header);
+    }
+    return layout;
+  }
+
+  private static List<TextRecord> listRecordsAfter(List<TextRecord> records, long line) {
+    return records.stream().filter(record -> record.line() > line).toList();
   }
 
   private static boolean keepsSpaces(DataType type) {

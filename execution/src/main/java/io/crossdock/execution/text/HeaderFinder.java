@@ -136,8 +136,7 @@ final class HeaderFinder {
             ? 1
             : 0;
     for (int column = 0; column < columnCount; column++) {
-      List<String> values = TextRecord.listValues(rows, column);
-      if (!values.isEmpty() && values.stream().noneMatch(AmbiguousColumns::isPlainText)) {
+      if (HeaderEvidence.hasOnlyTypedValues(TextRecord.listValues(rows, column))) {
         count++;
       }
     }

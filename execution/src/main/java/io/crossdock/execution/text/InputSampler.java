@@ -1,5 +1,6 @@
 package io.crossdock.execution.text;
 
+import io.crossdock.vector.QueryException;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.DateOrder;
 import io.crossdock.plan.TextFormat.Header;
@@ -29,6 +30,9 @@ public final class InputSampler {
   private int fileCount;
   private long charCount;
 
+  /** Not null while the header of the only sampled file can be data. */
+  private @Nullable QueryException headerFailure;
+
   /** {@code declaredColumns} is empty if the columns are to be inferred. */
   public InputSampler(TextFormat format, List<TableColumn> declaredColumns) {
     this.format = format;
@@ -40,11 +44,11 @@ public final class InputSampler {
   /** Returns whether a decision is open and the limits of the sample permit another file. */
   public boolean needsFile() {
     List<TableColumn> columns = getColumns();
-    return fileCount < MAX_FILE_COUNT
+    return headerFailure != null || (fileCount < MAX_FILE_COUNT
         && charCount < TextInput.SAMPLE_CHARS
         && (columns.isEmpty()
             || !listEmptyColumnNames().isEmpty()
-            || columns.stream().anyMatch(column -> isSpellingUndecided(column.type())));
+            || columns.stream().anyMatch(column -> isSpellingUndecided(column.type()))));
   }
 
   private boolean isSpellingUndecided(DataType type) {
@@ -65,6 +69,7 @@ public final class InputSampler {
     } else {
       FileLayout layout = FileLayout.detectLayout(input, getFormat(), getColumns());
       if (declaredColumns.isEmpty()) {
+        examineHeader(input, layout);
         addTypes(input, ColumnInference.inferDelimitedTypes(input, layout, this::isTypeUndecided));
       }
       if (decimalSeparator == null) {
@@ -77,6 +82,24 @@ public final class InputSampler {
       hasDatesWithoutOrder |=
           !dates.isEmpty()
               && dates.stream().noneMatch(DateSpelling.YEAR_LAST_DATE.asMatchPredicate());
+    }
+  }
+
+  /** A later file has been required to repeat the first one's header, which confirms it. */
+  private void examineHeader(TextInput input, FileLayout layout) {
+    TextRecord header = layout.header();
+    if (format.header() == Header.AUTO && header != null && header.countValues() > 0) {
+      headerFailure =
+          inferredTypes.isEmpty() && !HeaderEvidence.isConfirmed(layout, List.of())
+              ? HeaderEvidence.createError(input, header)
+              : null;
+    }
+  }
+
+  /** Call this after the last file. Throws 22P04 if the inferred names can be a row of data. */
+  public void checkHeader() {
+    if (headerFailure != null) {
+      throw headerFailure;
     }
   }
 

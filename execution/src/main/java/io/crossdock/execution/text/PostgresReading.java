@@ -44,7 +44,7 @@ final class PostgresReading {
                         .allMatch(i -> isValidValue(row.findField(i), columns.get(i).type())));
   }
 
-  private static boolean isValidValue(@Nullable String field, DataType type) {
+  static boolean isValidValue(@Nullable String field, DataType type) {
     try {
       if (field != null) {
         ValueText.parse(type, field, ZoneOffset.UTC);

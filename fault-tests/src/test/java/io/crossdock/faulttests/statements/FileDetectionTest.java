@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.statements;
 
+import io.crossdock.faulttests.ExpectedFailure;
 import static io.crossdock.faulttests.statements.StatementCluster.assertSqlState;
 import static io.crossdock.faulttests.statements.StatementCluster.executeSql;
 import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
@@ -88,6 +89,64 @@ class FileDetectionTest {
     assertThat(copyFiles("id int, weight int", CSV_HEADER, "\"\",\"\"\n1,20\n2,30\n"))
         .containsExactly("1|20", "2|30");
     assertRefused(() -> copyFiles("id int, weight int", CSV_HEADER, ";\n1;20\n2;30\n"), "title");
+  }
+
+  @Test
+  void firstRowOfTextIsNotDroppedAsHeader() throws Exception {
+    for (String content :
+        List.of(
+            "Kiel,north\nUlm,south\n",
+            "Kiel,north\n",
+            "Hubs\n\nKiel,north\nUlm,south\n",
+            "sep=;\nKiel;north\nUlm;south\n",
+            "box,small\npallet,extra large\n",
+            "box,fragile\npallet,\n",
+            "Kiel,true\nUlm,false\n",
+            "Kiel,n/a\nUlm,5\n",
+            "Kansas City,north\nUlm,south\n",
+            "Kiel,city\nDenmark,country\n")) {
+      assertRefused(() -> readCsv("*", content), "header to true or false");
+      assertRefused(
+          () -> copyFiles(TEXT_COLUMNS, CSV_HEADER + " 'auto'", content), "header to true or false");
+    }
+    assertRefused(() -> readCsv("*", "Kiel,north\n", "\n"), "header to true or false");
+    assertRefused(() -> readCsv("*", "Kiel,north\n", "Ulm,south\n"), "header");
+  }
+
+  @Test
+  void headerAboveOnlyTextIsRecognizedByItsNames() throws Exception {
+    for (String header :
+        List.of(
+            "hub,zone",
+            "Hub Name,Side",
+            "hubId,x",
+            "origin_city,x",
+            "Hubs\n\nCITY,REGION",
+            "sep=,\nname,x")) {
+      assertThat(readCsv("*", header + "\nKiel,north\n")).as(header).containsExactly("Kiel|north");
+    }
+    assertThat(readCsv("*", "ort,tore\nKiel,4\n")).containsExactly("Kiel|4");
+    assertThat(readCsv("ort", "ort,lage\n", "ort,lage\nKiel,Nord\n")).containsExactly("Kiel");
+    assertThat(copyFiles("ort text, side text", CSV_HEADER + " 'auto'", "ort,lage\nKiel,Nord\n"))
+        .containsExactly("Kiel|Nord");
+    assertThat(copyFiles("a text, b time", CSV_HEADER + " 'auto'", "ort,ab\nKiel,10:00\n"))
+        .containsExactly("Kiel|10:00:00");
+  }
+
+  @Test
+  @ExpectedFailure("Expecting code to raise a throwable")
+  void firstRowThatResemblesNamesIsNotDropped() {
+    assertRefused(() -> readCsv("*", "kiel,north\nUlm,south\n"), "header to true or false");
+  }
+
+  @Test
+  void lineThatDeclaresTheDelimiterIsNoRow() throws Exception {
+    assertThat(
+            queryRows(
+                connection,
+                "SELECT column1 + 1, column2 FROM read_csv('%s', header => false)"
+                    .formatted(writeFiles("sep=;\n1;Kiel\n"))))
+        .containsExactly("2|Kiel");
   }
 
   @Test

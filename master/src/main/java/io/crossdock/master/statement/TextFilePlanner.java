@@ -89,6 +89,7 @@ final class TextFilePlanner {
             SqlState.IO_ERROR, "could not read '%s': %s".formatted(path, failure), failure);
       }
     }
+    sampler.checkHeader();
     return sampler;
   }
 
