@@ -1,5 +1,8 @@
 package io.crossdock.catalog;
 
+import org.apache.iceberg.PartitionField;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.parquet.format.ColumnBounds;
@@ -25,7 +28,7 @@ import org.apache.parquet.format.ColumnMetaData;
 
 /**
  * Detects an overwritten file whose manifest entry has no checksum, if the entry's metrics would
- * prune rows that the file now has.
+ * prune rows that the file now has. Throws XX001 if its identity partition would.
  */
 final class FooterComparison {
   /** Writers truncate the bounds of footers and manifests to different lengths beyond this. */
@@ -85,18 +88,36 @@ final class FooterComparison {
           storedFields.stream()
               .filter(stored -> ParquetFooter.findField(List.of(stored), column) != null)
               .toList();
-      if (matches.size() == 1
-          && hasComparableBounds(matches.getFirst(), column)
-          && exceedsBounds(
-              footer,
-              matches.getFirst(),
-              column.type(),
-              ColumnSummary.decodeMetrics(file, field).bounds())) {
+      if (matches.size() != 1 || !hasComparableBounds(matches.getFirst(), column)) {
+        continue;
+      }
+      ParquetField stored = matches.getFirst();
+      if (exceedsBounds(
+          footer, stored, column.type(), ColumnSummary.decodeMetrics(file, field).bounds())) {
         return true;
+      } else if (exceedsBounds(footer, stored, column.type(), getPartitionBounds(file, field))) {
+        throw new QueryException(
+            SqlState.DATA_CORRUPTED,
+            "column \"%s\" of file %s has values other than that of the file's partition; copy the rows with read_parquet"
+                .formatted(column.name(), file.location()));
       }
     }
     return footer.rowGroups().stream().mapToLong(RowGroupMetadata::rowCount).sum()
         != file.recordCount();
+  }
+
+  private ColumnBounds getPartitionBounds(DataFile file, NestedField source) {
+    List<PartitionField> partitionFields = table.getMetadata().spec(file.specId()).fields();
+    for (int i = 0; i < partitionFields.size(); i++) {
+      PartitionField field = partitionFields.get(i);
+      if (field.sourceId() == source.fieldId()
+          && field.transform().isIdentity()
+          && PartitionBounds.isOrdered(field, source.type())) {
+        return ColumnBounds.ofConstant(
+            IcebergTypes.toSqlValue(source.type(), file.partition().get(i, Object.class)));
+      }
+    }
+    return ColumnBounds.UNKNOWN;
   }
 
   private static boolean hasComparableBounds(ParquetField stored, TableColumn column) {

@@ -223,13 +223,15 @@ class ImportedFileTest {
 
   private String registerFile(
       Path file, List<WrittenFile.ColumnMetrics> metrics, String nameMapping) throws Exception {
-    String foreign =
-        store.prepareCommit(
-            createTable("net_price"),
-            TableChange.ofAppend(
-                List.of(
-                    new WrittenFile(
-                        file.toString(), Files.size(file), 1, List.of(), List.of(), metrics))));
+    return registerFile(
+        createTable("net_price"),
+        new WrittenFile(file.toString(), Files.size(file), 1, List.of(), List.of(), metrics),
+        nameMapping);
+  }
+
+  private String registerFile(String emptyLocation, WrittenFile file, String nameMapping)
+      throws Exception {
+    String foreign = store.prepareCommit(emptyLocation, TableChange.ofAppend(List.of(file)));
     TableMetadata metadata =
         TableMetadata.buildFrom(TableMetadataParser.fromJson(Files.readString(Path.of(foreign))))
             .setProperties(
@@ -354,5 +356,25 @@ class ImportedFileTest {
     String content = Files.readString(file, ISO_8859_1);
     assertThat(content).contains(original);
     Files.writeString(file, content.replace(original, replacement), ISO_8859_1);
+  }
+
+  private String registerInPartition(Path file, long partitionValue) throws Exception {
+    return registerFile(
+        store.createTable(
+            createRootDirectory(),
+            List.of(TableColumn.of("day", DataType.INTEGER)),
+            Map.of("partitioning", "day")),
+        new WrittenFile(
+            file.toString(), Files.size(file), 1, List.of(new LongValue(partitionValue)), List.of(), List.of()),
+        "[{'field-id': 1, 'names': ['day']}]");
+  }
+
+  @Test
+  void refusesFileWhoseValuesContradictItsPartition() throws Exception {
+    Path file = writeFile("a.parquet", "SELECT 7 AS day");
+    assertThat(readTable(registerInPartition(file, 7))).containsExactly(List.of(new LongValue(7)));
+    String location = registerInPartition(file, 1);
+    assertThatThrownBy(() -> readTable(location))
+        .hasMessageContainingAll(file.toString(), "\"day\"", "partition");
   }
 }

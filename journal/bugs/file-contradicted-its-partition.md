@@ -1,0 +1,13 @@
+# A registered file contradicted its partition
+
+**Who found it.** An independent model-run test of the dependencies at 39e6f95, as a lead.
+
+**How it showed.** A file in the partition `d = 1` stored 7 in `d`. A scan returned 7, and `WHERE d = 7` omitted the row.
+
+**Cause.** Pruning uses the partition, and a scan prefers the stored column.
+
+**Fix.** The comparison of footers with manifest entries also covers identity partitions, and fails with XX001. Returning the
+partition's value, as Spark does, was rejected: the file's column bounds would then prune the row. Only tables with a name mapping
+are compared, which Spark's `add_files` stores; Iceberg's own writers derive the partition from the rows.
+
+**Test.** `ImportedFileTest.refusesFileWhoseValuesContradictItsPartition`.
