@@ -28,6 +28,10 @@
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>apache5-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>url-connection-client</artifactId>
+    </dependency>
     <!-- The SDK loads it by reflection to assume a role. -->
     <dependency>
       <groupId>software.amazon.awssdk</groupId>

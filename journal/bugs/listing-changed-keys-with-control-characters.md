@@ -6,6 +6,6 @@
 
 **Cause.** XML normalizes the first character and cannot represent the second.
 
-**Fix.** Listings request `encoding-type=url`. A key with `//` still fails with 58030 on Garage, which rejects the signature of the request. It omits no rows silently.
+**Fix.** Listings request `encoding-type=url`.
 
-**Test.** `S3BlobStoreTest.listsKeysThatXmlCannotRepresent`, and the expected failure `AddedObjectTest.exportsToAKeyWithAnEmptySegment`.
+**Test.** `S3BlobStoreTest.listsKeysThatXmlCannotRepresent`.

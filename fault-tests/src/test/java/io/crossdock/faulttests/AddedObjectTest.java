@@ -43,11 +43,15 @@ class AddedObjectTest {
   }
 
   @Test
-  @ExpectedFailure("Invalid signature")
   void exportsToAKeyWithAnEmptySegment() throws Exception {
     cluster.executeSql("COPY (SELECT 7 AS id) TO 's3://crossdock/out//a.csv' (FORMAT csv, HEADER)");
     assertThat(cluster.queryRows("SELECT * FROM read_csv('s3://crossdock/out')"))
         .containsExactly("7");
+    cluster.executeSql("COPY (SELECT 7 WHERE false) TO 's3://crossdock/out//a.csv' (FORMAT csv)");
+    assertThat(
+            cluster.queryRows(
+                "SELECT * FROM read_csv('s3://crossdock/out//a.csv', columns => 'id int')"))
+        .isEmpty();
   }
 
   @Test

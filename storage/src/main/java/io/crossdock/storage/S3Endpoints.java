@@ -19,7 +19,6 @@ import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -76,15 +75,7 @@ final class S3Endpoints implements AutoCloseable {
     }
   }
 
-  /** The congestion windows limit the connections, so that no request waits for the pool. */
-  private final SdkHttpClient httpClient =
-      Apache5HttpClient.builder()
-          .maxConnections(Integer.MAX_VALUE)
-          .connectionTimeout(Duration.ofSeconds(2))
-          .socketTimeout(Duration.ofSeconds(10))
-          .expectContinueEnabled(false)
-          .build();
-
+  private final SdkHttpClient httpClient = new S3HttpClient();
   private final List<Endpoint> endpoints = new ArrayList<>();
   private boolean isClosed;
 

@@ -1,5 +1,8 @@
 package io.crossdock.storage;
 
+import java.time.Duration;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import static io.crossdock.storage.S3Requests.requireInReply;
 
 import io.crossdock.storage.RequestQueue.Permit;
@@ -34,6 +37,7 @@ final class S3Upload extends BlobWriter {
 
   private static final int MAX_PART_BYTES = 1 << 30;
 
+  private static final Duration DUPLICATE_PART_TIMEOUT = Duration.ofSeconds(20);
   private static final Counter WRITTEN_BYTES = Counter.forName("store_written_bytes");
 
   /** The user metadata by which a multipart upload recognizes its object. */
@@ -103,6 +107,11 @@ final class S3Upload extends BlobWriter {
 
   private void startPart() throws IOException {
     if (uploadId == null) {
+      if (name.key().chars().anyMatch(code -> code < ' ' && "\t\n\r".indexOf(code) < 0)) {
+        throw new IOException(
+            "the key of %s has a control character that the XML of a multipart upload cannot represent"
+                .formatted(location));
+      }
       uploadId =
           requests.sendWrite(
               location,
@@ -196,10 +205,8 @@ final class S3Upload extends BlobWriter {
             .multipartUpload(upload -> upload.parts(completedParts))
             .build();
     try {
-      requests.sendWrite(
-          location,
-          0,
-          client -> requireInReply(client.completeMultipartUpload(request).eTag(), "ETag"));
+      long startNanos = System.nanoTime();
+      requests.sendWrite(location, 0, client -> completeUpload(client, request, startNanos));
     } catch (NoSuchFileException unknownUpload) {
       // A retry reports an unknown upload if the first attempt completed it and lost the reply.
       if (store
@@ -210,6 +217,24 @@ final class S3Upload extends BlobWriter {
       }
     }
     uploadId = null;
+  }
+
+  /** Returns the entity tag. {@link S3Requests} repeats the request after an IOException. */
+  private String completeUpload(
+      S3Client client, CompleteMultipartUploadRequest request, long startNanos) throws IOException {
+    try {
+      return requireInReply(client.completeMultipartUpload(request).eTag(), "ETag");
+    } catch (S3Exception reply) {
+      // Garage reports InvalidPart while it receives a delayed duplicate of a part. A task then
+      // writes another file, but nothing repeats an export.
+      if (isReplacing
+          && reply.awsErrorDetails() != null
+          && "InvalidPart".equals(reply.awsErrorDetails().errorCode())
+          && System.nanoTime() - startNanos < DUPLICATE_PART_TIMEOUT.toNanos()) {
+        throw new IOException(reply.getMessage(), reply);
+      }
+      throw reply;
+    }
   }
 
   /**

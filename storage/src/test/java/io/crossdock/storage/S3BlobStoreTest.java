@@ -232,6 +232,20 @@ class S3BlobStoreTest {
   }
 
   @Test
+  void exportOutlastsADuplicateOfItsPart() throws IOException {
+    server.errorRepliesToCompletions.add(new FakeS3Server.ErrorReply(400, "InvalidPart"));
+    store.replaceAll("s3://bucket/export", new byte[] {1});
+    assertThat(store.readAll("s3://bucket/export")).containsExactly(1);
+  }
+
+  @Test
+  void startsNoUploadOfAKeyThatXmlCannotRepresent() {
+    assertThatThrownBy(() -> store.replaceAll("s3://bucket/a\u0001b", new byte[1]))
+        .hasMessageContaining("control character");
+    assertThat(server.uploads).isEmpty();
+  }
+
+  @Test
   void listsKeysThatXmlCannotRepresent() throws IOException {
     server.objects.put("d/a\rb +%41", new byte[1]);
     assertThat(store.list("s3://bucket/d"))
