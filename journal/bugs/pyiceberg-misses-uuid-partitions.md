@@ -16,7 +16,10 @@ returned no row, which showed the second cause. PyIceberg would read `bytes` onl
 
 A table need not use the identity transform, though. `partitioning = 'tenant_id'` now creates `bucket(tenant_id, 1073741824)`
 for a UUID column, which both readers prune correctly, also for Spark's `>`. Two values rarely share a partition, which changes no
-result. The cost is that ranges of UUIDs prune nothing. A table of an earlier release keeps its identity partition until it is created again.
+result. The cost is that ranges of UUIDs prune nothing.
+
+A table of an earlier release keeps its identity partition, so the REST catalog shows that field with the transform `void`, by
+which no reader prunes. That needs no rewrite. It excludes tables with added files, which can take the column from the partition.
 
 **Test.** `PortableBoundsTest` and `IcebergCatalogTest.pyIcebergFindsTheRowOfAUuidPartition`. Its
-`pyIcebergFindsTheRowOfAnExistingIdentityPartitionOfUuids` is expected to fail.
+`pyIcebergFindsTheRowOfAnExistingIdentityPartitionOfUuids` covers the older tables.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.data.SqlResources;
-import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.Prerequisites;
 import io.crossdock.faulttests.statements.EmptyTables;
 import java.nio.file.Files;
@@ -244,7 +243,6 @@ class IcebergCatalogTest {
   }
 
   @Test
-  @ExpectedFailure("Expecting actual:\\s+\\[\\]")
   void pyIcebergFindsTheRowOfAnExistingIdentityPartitionOfUuids(@TempDir Path directory)
       throws Exception {
     String value = "079c3e09-677c-4bbd-a479-3f349cb785e7";

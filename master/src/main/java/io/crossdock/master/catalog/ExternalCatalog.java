@@ -1,5 +1,6 @@
 package io.crossdock.master.catalog;
 
+import io.crossdock.catalog.PortableMetadata;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -67,7 +68,10 @@ public final class ExternalCatalog implements AutoCloseable {
     leases.acquireLease();
     String location = authorizeRead(userName, schemaName, tableName);
     try {
-      return new TableVersion(location, new String(context.blobStore().readAll(location), UTF_8));
+      String json = new String(context.blobStore().readAll(location), UTF_8);
+      return new TableVersion(
+          location,
+          PortableMetadata.hideUuidPartitions(context.tableStore().loadTable(location), json));
     } catch (IOException failure) {
       throw new QueryException(
           SqlState.IO_ERROR,
