@@ -28,8 +28,8 @@ public final class TableHistory {
   private static final Duration DEFAULT_RETENTION = Duration.ofDays(3);
   private static final String POINTS_PROPERTY = PROPERTY_PREFIX + "restore-points";
 
-  /** The number of the last version in which a stream added rows. */
-  private static final String STREAM_VERSION_PROPERTY = PROPERTY_PREFIX + "last-stream-version";
+  /** The number of the last version in which a stream added rows that no rollback has undone. */
+  static final String STREAM_VERSION_PROPERTY = PROPERTY_PREFIX + "last-stream-version";
 
   /** The first and the last number of consecutive versions that have the same rows and columns. */
   private static final String FIRST_EQUAL_PROPERTY = PROPERTY_PREFIX + "first-equal-version";

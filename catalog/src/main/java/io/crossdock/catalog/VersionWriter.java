@@ -30,7 +30,8 @@ final class VersionWriter {
       List.of(
           ColumnTotals.PROPERTY_PREFIX,
           DistinctCounts.PROPERTY_PREFIX,
-          ImportedFiles.REPLACED_PROPERTY);
+          ImportedFiles.REPLACED_PROPERTY,
+          TableHistory.STREAM_VERSION_PROPERTY);
 
   /** The number of the version that the last search for orphaned metadata files examined. */
   private static final String ORPHAN_SEARCH_PROPERTY = "crossdock.orphan-search-version.v1";

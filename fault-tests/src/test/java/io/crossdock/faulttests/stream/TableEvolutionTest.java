@@ -155,6 +155,17 @@ class TableEvolutionTest {
     fixture.executeSql("INSERT INTO scanned SELECT * FROM scanned FOR VERSION AS OF " + snapshotId);
     fixture.assertRows("SELECT count(*), min(id) FROM scanned", "23|-1");
 
+    // Only a rollback that discards the sink's rows needs the third argument.
+    String sinkSnapshotId = findSnapshotId("scanned", "append");
+    fixture.executeSql(
+        "CALL system.rollback_to_snapshot('scanned', %s, true)".formatted(snapshotId),
+        "INSERT INTO scanned VALUES (-2)",
+        "CALL system.rollback_to_snapshot('scanned', %s)".formatted(snapshotId),
+        "CALL system.rollback_to_snapshot('scanned', %s)".formatted(sinkSnapshotId));
+    fixture.assertRows("SELECT count(*) FROM scanned", "22");
+    assertSqlState(
+        "55006", "CALL system.rollback_to_snapshot('scanned', %s)".formatted(snapshotId));
+
     fixture.executeSql(
         "CALL system.rollback_to_snapshot('scanned', %s, true)".formatted(snapshotId),
         "CALL system.expire_snapshots('scanned')",

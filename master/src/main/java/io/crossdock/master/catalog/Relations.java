@@ -100,6 +100,7 @@ public final class Relations {
   public static void dropRelation(MetadataTransaction transaction, Relation relation) {
     removeRelation(transaction, relation);
     ReplacedTables.expireEntries(transaction, relation, Instant.MAX);
+    transaction.remove(ReplacedTables.KEYSPACE, relation.id());
     if (relation.directory() != null) {
       Garbage.addDirectory(transaction, relation.directory());
     }

@@ -1,5 +1,8 @@
 package io.crossdock.master.catalog;
 
+import io.crossdock.catalog.RestorePoint;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.metadata.Keyspace;
@@ -16,8 +19,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The predecessors of a table under CREATE OR REPLACE, the oldest first. Their directories stay for
  * the table's snapshot retention.
+ *
+ * @param expiredUntil the latest replacement time of the predecessors that have expired
  */
-public record ReplacedTables(List<Entry> entries) {
+public record ReplacedTables(List<Entry> entries, @Nullable Instant expiredUntil) {
   /** By the id of the current table. */
   public static final Keyspace<ReplacedTables> KEYSPACE =
       new Keyspace<>("replaced_tables", ReplacedTables.class);
@@ -70,6 +75,30 @@ public record ReplacedTables(List<Entry> entries) {
     return view.get(KEYSPACE, table.id()).map(ReplacedTables::entries).orElse(List.of());
   }
 
+  private static @Nullable Instant findExpiredUntil(MetadataView view, Relation table) {
+    return view.get(KEYSPACE, table.id()).map(ReplacedTables::expiredUntil).orElse(null);
+  }
+
+  /**
+   * Returns {@code point} of {@code table} or of a predecessor, without the time before the last
+   * replacement that it spans. Earlier releases did not record when a rollback made a predecessor's
+   * last version current again.
+   */
+  public static RestorePoint correctStart(MetadataView view, Relation table, RestorePoint point) {
+    Instant now = Instant.now();
+    return streamReplacementTimes(listEntries(view, table), findExpiredUntil(view, table))
+        // A time in the future is from a clock that was ahead.
+        .filter(time -> point.isValidAt(time) && !time.isAfter(now))
+        .max(Comparator.naturalOrder())
+        .map(point::withStart)
+        .orElse(point);
+  }
+
+  private static Stream<Instant> streamReplacementTimes(
+      List<Entry> entries, @Nullable Instant expiredUntil) {
+    return Stream.concat(entries.stream().map(Entry::replacedAt), Stream.ofNullable(expiredUntil));
+  }
+
   /**
    * Makes {@code replaced} and its predecessors those of {@code successor}, which can be one of
    * them. If the transaction has created {@code replaced}, it is deleted instead.
@@ -93,9 +122,10 @@ public record ReplacedTables(List<Entry> entries) {
       }
       entries.add(index, restored);
     }
+    Instant expiredUntil = findExpiredUntil(transaction, replaced);
     transaction.remove(KEYSPACE, replaced.id());
     if (!entries.isEmpty()) {
-      transaction.put(KEYSPACE, successor.id(), new ReplacedTables(entries));
+      transaction.put(KEYSPACE, successor.id(), new ReplacedTables(entries, expiredUntil));
     }
     removeEntries(
         transaction, successor, entry -> entries.indexOf(entry) < entries.size() - MAX_ENTRY_COUNT);
@@ -119,7 +149,7 @@ public record ReplacedTables(List<Entry> entries) {
         new ReplacedTables(
             listEntries(transaction, table).stream()
                 .map(entry -> entry.table().id().equals(updated.table().id()) ? updated : entry)
-                .toList()));
+                .toList(), findExpiredUntil(transaction, table)));
   }
 
   /** Schedules the deletion of the predecessors that were replaced before {@code cutoff}. */
@@ -139,10 +169,11 @@ public record ReplacedTables(List<Entry> entries) {
         .filter(isRemoved)
         .forEach(
             entry -> Garbage.addDirectory(transaction, requireNonNull(entry.table().directory())));
-    if (retained.isEmpty()) {
-      transaction.remove(KEYSPACE, table.id());
-    } else {
-      transaction.put(KEYSPACE, table.id(), new ReplacedTables(retained));
-    }
+    Instant expiredUntil =
+        streamReplacementTimes(
+                entries.stream().filter(isRemoved).toList(), findExpiredUntil(transaction, table))
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
+    transaction.put(KEYSPACE, table.id(), new ReplacedTables(retained, expiredUntil));
   }
 }

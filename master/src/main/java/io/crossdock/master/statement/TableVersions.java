@@ -53,33 +53,30 @@ final class TableVersions {
     this.table = table;
     this.scope = scope;
     TableStore store = scope.services().context().tableStore();
-    Instant start = Instant.MIN;
     for (ReplacedTables.Entry entry : ReplacedTables.listEntries(scope.transaction(), table)) {
       addVersions(
           entry.table(),
-          start,
           entry.replacedAt(),
           store.hasSameContent(entry.getCommittedLocation(), entry.table().metadataLocation()));
-      start = entry.replacedAt();
     }
-    addVersions(table, start, null, true);
+    addVersions(table, null, true);
   }
 
   /**
-   * Adds the versions of a table that has last had the name from {@code start} until {@code end}.
+   * Adds the versions of a table that has last had the name until {@code end}.
    *
    * @param isLastVisible false if the transaction that replaced the table wrote its last version
    */
   private void addVersions(
-      Relation source, Instant start, @Nullable Instant end, boolean isLastVisible) {
+      Relation source, @Nullable Instant end, boolean isLastVisible) {
     TableHistory history = scope.loadTable(source).getHistory();
     List<RestorePoint> points =
         end == null
             ? history.listVersions()
             : history.listVersionsUntil(TableEdit.Operation.REPLACE, end, isLastVisible);
-    // Earlier releases did not record when a rollback made a predecessor's last version current.
-    points.forEach(point ->
-        versions.add(new Version(source, point.isValidAt(start) ? point.withStart(start) : point)));
+    for (RestorePoint point : points) {
+      versions.add(new Version(source, ReplacedTables.correctStart(scope.transaction(), table, point)));
+    }
     history
         .findVersionAfterStreamCommits()
         .map(point ->
