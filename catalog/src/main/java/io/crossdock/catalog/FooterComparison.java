@@ -1,8 +1,5 @@
 package io.crossdock.catalog;
 
-import org.apache.iceberg.PartitionField;
-import io.crossdock.vector.QueryException;
-import io.crossdock.vector.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.parquet.format.ColumnBounds;
@@ -15,7 +12,9 @@ import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
 import io.crossdock.vector.ValueOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.parquet.format.ColumnMetaData;
 

@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -236,26 +237,33 @@ public final class TableStore implements ScanPlanner {
   }
 
   /**
-   * Returns whether one of the table's own data files has a dropped column. Reads footers, because
-   * manifests need not have metrics for every column.
+   * Returns the table's own files that store a dropped column. Reads their footers, because a write
+   * that commits after the drop has the values but no metrics for them.
    */
-  public boolean storesDroppedColumn(IcebergTable table) {
+  public List<String> findFilesWithDroppedColumn(IcebergTable table) {
     Set<Integer> droppedIds =
         table.getMetadata().schemas().stream()
             .flatMap(schema -> schema.columns().stream())
             .map(NestedField::fieldId)
             .filter(id -> table.getMetadata().schema().findField(id) == null)
             .collect(Collectors.toSet());
-    return !droppedIds.isEmpty()
-        && ConcurrentCalls.mapLazily(
-                table
-                    .streamDataFiles()
-                    .filter(file -> file.location().startsWith(table.getRootDirectory()))
-                    .toList(),
-                file ->
-                    ParquetFooter.readFooter(blobStore, file.location(), file.fileSizeInBytes()))
-            .flatMap(footer -> footer.fields().stream())
-            .anyMatch(field -> droppedIds.contains(field.fieldId()));
+    if (droppedIds.isEmpty()) {
+      return List.of();
+    }
+    return ConcurrentCalls.mapLazily(
+            table
+                .streamDataFiles()
+                .filter(file -> file.location().startsWith(table.getRootDirectory()))
+                .toList(),
+            file ->
+                Optional.of(file.location())
+                    .filter(location ->
+                        ParquetFooter.readFooter(blobStore, location, file.fileSizeInBytes())
+                            .fields()
+                            .stream()
+                            .anyMatch(field -> droppedIds.contains(field.fieldId()))))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   private VersionWriter startVersion(String baseLocation) {

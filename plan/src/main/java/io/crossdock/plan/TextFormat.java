@@ -50,8 +50,8 @@ public record TextFormat(
   }
 
   /**
-   * AUTO is TRUE, but fails if the header can be data. MATCH requires the columns' names, and
-   * for JSON a column for every key.
+   * AUTO is TRUE, but fails if the header can be data. MATCH requires the columns' names, and for
+   * JSON a column for every key.
    */
   public enum Header {
     FALSE,

@@ -365,7 +365,12 @@ class ImportedFileTest {
             List.of(TableColumn.of("day", DataType.INTEGER)),
             Map.of("partitioning", "day")),
         new WrittenFile(
-            file.toString(), Files.size(file), 1, List.of(new LongValue(partitionValue)), List.of(), List.of()),
+            file.toString(),
+            Files.size(file),
+            1,
+            List.of(new LongValue(partitionValue)),
+            List.of(),
+            List.of()),
         "[{'field-id': 1, 'names': ['day']}]");
   }
 

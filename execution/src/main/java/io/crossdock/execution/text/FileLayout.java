@@ -61,7 +61,13 @@ record FileLayout(
           !format.isCopy()
               && input.getSample().lines().limit(1).anyMatch(("sep=" + delimiter)::equals);
       int lastSkippedLine = declaresDelimiter ? 1 : 0;
-      return new FileLayout(delimiter, ignoresSpaces, columnCount, null, lastSkippedLine, listRecordsAfter(records, lastSkippedLine));
+      return new FileLayout(
+          delimiter,
+          ignoresSpaces,
+          columnCount,
+          null,
+          lastSkippedLine,
+          listRecordsAfter(records, lastSkippedLine));
     } else if (records.isEmpty()) {
       return new FileLayout(
           delimiter, ignoresSpaces, columnCount, HeaderFinder.BLANK_HEADER, 1, records);
@@ -84,13 +90,14 @@ record FileLayout(
       ignoresSpaces = true;
       records = readSample(input, format, delimiter, ignoresSpaces, SAMPLE_RECORD_COUNT);
     }
-    FileLayout layout = new FileLayout(
-        delimiter,
-        ignoresSpaces,
-        columnCount,
-        header,
-        header.line(),
-        listRecordsAfter(records, header.line()));
+    FileLayout layout =
+        new FileLayout(
+            delimiter,
+            ignoresSpaces,
+            columnCount,
+            header,
+            header.line(),
+            listRecordsAfter(records, header.line()));
     // With inferred columns, a second file can confirm the header, so InputSampler decides.
     if (format.header() == Header.AUTO
         && !columns.isEmpty()

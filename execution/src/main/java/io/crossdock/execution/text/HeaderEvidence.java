@@ -1,12 +1,12 @@
 package io.crossdock.execution.text;
 
-import java.util.function.Predicate;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** Tells a header from a first row of only text, which {@code header auto} must not skip. */
 final class HeaderEvidence {
@@ -17,7 +17,8 @@ final class HeaderEvidence {
               + "|(?:first|last|full|user|sur)name|key|value|label|title|notes?|comments?|url|phone"
               + "|city|country|region|origin|destination|date|time|timestamp");
 
-  private static final Pattern CAMEL_CASE_NAME = Pattern.compile("[A-Za-z]*[a-z](?:Id|ID|Name|Code)");
+  private static final Pattern CAMEL_CASE_NAME =
+      Pattern.compile("[A-Za-z]*[a-z](?:Id|ID|Name|Code)");
   private static final Predicate<String> IS_LOWER_CASE_NAME =
       Pattern.compile("[\\p{Ll}_][\\p{Ll}\\d_]*").asMatchPredicate();
 
@@ -41,7 +42,8 @@ final class HeaderEvidence {
     }
     boolean isLowerCase =
         header.fields().stream()
-            .allMatch(field -> field == null || field.isBlank() || IS_LOWER_CASE_NAME.test(field.strip()));
+            .allMatch(field ->
+                field == null || field.isBlank() || IS_LOWER_CASE_NAME.test(field.strip()));
     for (int index = 0; index < layout.columnCount(); index++) {
       String field = Objects.requireNonNullElse(header.findField(index), "").strip();
       if (field.isEmpty() || MISSING_VALUE.matcher(TextRecord.normalizeName(field)).matches()) {

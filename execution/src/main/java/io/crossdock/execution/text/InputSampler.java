@@ -1,11 +1,11 @@
 package io.crossdock.execution.text;
 
-import io.crossdock.vector.QueryException;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.DateOrder;
 import io.crossdock.plan.TextFormat.Header;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -44,11 +44,12 @@ public final class InputSampler {
   /** Returns whether a decision is open and the limits of the sample permit another file. */
   public boolean needsFile() {
     List<TableColumn> columns = getColumns();
-    return headerFailure != null || (fileCount < MAX_FILE_COUNT
-        && charCount < TextInput.SAMPLE_CHARS
-        && (columns.isEmpty()
-            || !listEmptyColumnNames().isEmpty()
-            || columns.stream().anyMatch(column -> isSpellingUndecided(column.type()))));
+    return headerFailure != null
+        || (fileCount < MAX_FILE_COUNT
+            && charCount < TextInput.SAMPLE_CHARS
+            && (columns.isEmpty()
+                || !listEmptyColumnNames().isEmpty()
+                || columns.stream().anyMatch(column -> isSpellingUndecided(column.type()))));
   }
 
   private boolean isSpellingUndecided(DataType type) {

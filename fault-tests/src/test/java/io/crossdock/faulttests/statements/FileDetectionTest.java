@@ -1,12 +1,12 @@
 package io.crossdock.faulttests.statements;
 
-import io.crossdock.faulttests.ExpectedFailure;
 import static io.crossdock.faulttests.statements.StatementCluster.assertSqlState;
 import static io.crossdock.faulttests.statements.StatementCluster.executeSql;
 import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossdock.faulttests.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -107,7 +107,8 @@ class FileDetectionTest {
             "Kiel,city\nDenmark,country\n")) {
       assertRefused(() -> readCsv("*", content), "header to true or false");
       assertRefused(
-          () -> copyFiles(TEXT_COLUMNS, CSV_HEADER + " 'auto'", content), "header to true or false");
+          () -> copyFiles(TEXT_COLUMNS, CSV_HEADER + " 'auto'", content),
+          "header to true or false");
     }
     assertRefused(() -> readCsv("*", "Kiel,north\n", "\n"), "header to true or false");
     assertRefused(() -> readCsv("*", "Kiel,north\n", "Ulm,south\n"), "header");

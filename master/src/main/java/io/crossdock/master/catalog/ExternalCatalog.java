@@ -1,10 +1,10 @@
 package io.crossdock.master.catalog;
 
-import io.crossdock.catalog.PortableMetadata;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
+import io.crossdock.catalog.PortableMetadata;
 import io.crossdock.master.MasterContext;
 import io.crossdock.master.cluster.PeriodicTask;
 import io.crossdock.master.metadata.MetadataSnapshot;

@@ -1,19 +1,19 @@
 package io.crossdock.master.catalog;
 
-import io.crossdock.catalog.RestorePoint;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.catalog.RestorePoint;
 import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataSnapshot;
 import io.crossdock.master.metadata.MetadataTransaction;
 import io.crossdock.master.metadata.MetadataView;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,7 +149,8 @@ public record ReplacedTables(List<Entry> entries, @Nullable Instant expiredUntil
         new ReplacedTables(
             listEntries(transaction, table).stream()
                 .map(entry -> entry.table().id().equals(updated.table().id()) ? updated : entry)
-                .toList(), findExpiredUntil(transaction, table)));
+                .toList(),
+            findExpiredUntil(transaction, table)));
   }
 
   /** Schedules the deletion of the predecessors that were replaced before {@code cutoff}. */

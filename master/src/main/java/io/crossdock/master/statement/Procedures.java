@@ -1,7 +1,5 @@
 package io.crossdock.master.statement;
 
-import static io.crossdock.sql.QualifiedName.quoteIdentifier;
-
 import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.ParquetFileSet;
 import io.crossdock.catalog.PortableFiles;
@@ -12,7 +10,6 @@ import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
 import io.crossdock.master.catalog.ReplacedTables;
 import io.crossdock.master.stream.ViewErasure;
-import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
@@ -45,31 +42,11 @@ final class Procedures {
         .map(SqlParser::parseName);
   }
 
-  /**
-   * Returns the UPDATE that must precede {@code call}, if that expires all snapshots of a table
-   * whose files have the values of a dropped column.
-   */
-  static Optional<ParsedStatement> findRequiredRewrite(Statement.Call call, StatementScope scope) {
-    if (!call.name().toString().equals(EXPIRY) || call.arguments().size() != 1) {
-      return Optional.empty();
-    }
-    QualifiedName name = SqlParser.parseName(call.arguments().getFirst());
-    Relation relation =
-        Relations.getRelation(scope.transaction(), scope.resolveSchema(name), name.name());
-    if (relation.kind() != Relation.Kind.TABLE
-        || !scope
-            .services()
-            .context()
-            .tableStore()
-            .storesDroppedColumn(scope.loadTable(relation))) {
-      return Optional.empty();
-    }
-    String column = quoteIdentifier(scope.loadTable(relation).getColumns().getFirst().name());
-    String schemaPrefix = name.schema() == null ? "" : quoteIdentifier(name.schema()) + ".";
-    String sql =
-        "UPDATE %s%s SET %s = %s"
-            .formatted(schemaPrefix, quoteIdentifier(name.name()), column, column);
-    return Optional.of(SqlParser.parseStatements(sql).getFirst());
+  /** Returns the erasure that must precede {@code call}, if that expires all snapshots. */
+  static Optional<ColumnErasure> findColumnErasure(Statement.Call call) {
+    return call.name().toString().equals(EXPIRY) && call.arguments().size() == 1
+        ? Optional.of(new ColumnErasure(SqlParser.parseName(call.arguments().getFirst())))
+        : Optional.empty();
   }
 
   /** Returns the rewrite that the statement must also execute, if any. */

@@ -148,8 +148,9 @@ public final class StatementExecutor {
           MaterializedResult.ofCommand("CANCEL JOB");
       default -> {
         if (parsed.statement() instanceof Statement.Call call) {
-          Procedures.findRequiredRewrite(call, scope)
-              .ifPresent(rewrite -> executeWrite(rewrite, List.of(), scope, cancellation));
+          Procedures.findColumnErasure(call)
+              .ifPresent(
+                  erasure -> eraseDroppedColumns(parsed.sql(), erasure, scope, cancellation));
         }
         // A staged change resolves its names again after a conflict, so it is authorized again.
         transaction.stageChange(view ->
@@ -305,6 +306,27 @@ public final class StatementExecutor {
         scope,
         cancellation,
         copiedTables::addScans);
+  }
+
+  private void eraseDroppedColumns(
+      String sql, ColumnErasure erasure, StatementScope firstScope, Cancellation cancellation) {
+    StatementScope scope = firstScope;
+    List<String> locations = erasure.findFiles(scope);
+    // A separate commit changes no row, but would conflict with what this transaction has done.
+    if (!locations.isEmpty()
+        && !transaction.hasChanges()
+        && !transaction.holdsResources()
+        && !transaction.getReads().hasQueried(scope.getWritableTable(erasure.tableName()))) {
+      transaction.getStatementPin().narrowTo(List.of());
+      erasure.commitRewrites(sql, locations, scope, cancellation);
+      transaction.getStatementPin().widen();
+      transaction.getReads().discardStatementReads();
+      scope = scope.withTransaction(transaction.refreshView());
+      locations = erasure.findFiles(scope);
+    }
+    if (!locations.isEmpty()) {
+      var _ = executeWrite(erasure.buildUpdate(scope), List.of(), scope, cancellation);
+    }
   }
 
   /** Runs and stages {@code rewrite}, as a job whose statement is shown as {@code sql}. */

@@ -67,15 +67,15 @@ final class TableVersions {
    *
    * @param isLastVisible false if the transaction that replaced the table wrote its last version
    */
-  private void addVersions(
-      Relation source, @Nullable Instant end, boolean isLastVisible) {
+  private void addVersions(Relation source, @Nullable Instant end, boolean isLastVisible) {
     TableHistory history = scope.loadTable(source).getHistory();
     List<RestorePoint> points =
         end == null
             ? history.listVersions()
             : history.listVersionsUntil(TableEdit.Operation.REPLACE, end, isLastVisible);
     for (RestorePoint point : points) {
-      versions.add(new Version(source, ReplacedTables.correctStart(scope.transaction(), table, point)));
+      versions.add(
+          new Version(source, ReplacedTables.correctStart(scope.transaction(), table, point)));
     }
     history
         .findVersionAfterStreamCommits()

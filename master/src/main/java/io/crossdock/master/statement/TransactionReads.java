@@ -60,6 +60,12 @@ final class TransactionReads {
     return Optional.ofNullable(committedByLocation.get(location));
   }
 
+  /** Lets the current statement, which has used no row yet, start again on a later snapshot. */
+  void discardStatementReads() {
+    readsById.values().removeIf(read -> read.statementIndex() == statementIndex);
+    readsByName.values().removeIf(read -> read.statementIndex() == statementIndex);
+  }
+
   /**
    * Ends the current statement.
    *

@@ -20,18 +20,31 @@ class ReplacedTablesTest {
 
   private static Relation createTable(String id) {
     return new Relation(
-        id, "public", "t", Relation.Kind.TABLE, "admin", id, id + "/metadata/1", null, null, null, null);
+        id,
+        "public",
+        "t",
+        Relation.Kind.TABLE,
+        "admin",
+        id,
+        id + "/metadata/1",
+        null,
+        null,
+        null,
+        null);
   }
 
   private void replaceTable(Relation replaced, Relation successor, int epochSecond) {
     log.update(transaction -> {
-      ReplacedTables.addPredecessor(transaction, replaced, successor, Instant.ofEpochSecond(epochSecond));
+      ReplacedTables.addPredecessor(
+          transaction, replaced, successor, Instant.ofEpochSecond(epochSecond));
       Relations.putRelation(transaction, successor);
     });
   }
 
   private long getStartSecond(Relation table) {
-    return ReplacedTables.correctStart(log.readSnapshot(), table, RESTORED_VERSION).validFrom().getEpochSecond();
+    return ReplacedTables.correctStart(log.readSnapshot(), table, RESTORED_VERSION)
+        .validFrom()
+        .getEpochSecond();
   }
 
   @BeforeEach

@@ -161,6 +161,33 @@ class TimeTravelTest {
   }
 
   @Test
+  void erasesADroppedColumnBesideARowChange() throws IOException {
+    List<Path> erasedFiles =
+        writeFiles(
+            ".parquet",
+            "CREATE TABLE t WITH (partitioning = 'id') AS SELECT generate_series(1, 2) AS id, 7 AS pin");
+    runSql("ALTER TABLE t DROP COLUMN pin");
+    runSql("BEGIN; CALL system.expire_snapshots('t')");
+    try (Session other = cluster.openSession("master-1")) {
+      InProcessCluster.runSql(other, "UPDATE t SET id = 3 WHERE id = 2");
+    }
+    runSql("COMMIT");
+    assertThat(readRows("")).containsExactly("1", "3");
+    waitUntil(() -> erasedFiles.stream().noneMatch(Files::exists));
+  }
+
+  @Test
+  void erasureOfAColumnDoesNotConflictWithItsOwnTransaction() throws IOException {
+    runSql("CREATE TABLE t AS SELECT 1 AS id, 7 AS pin, 8 AS tan; ALTER TABLE t DROP COLUMN pin");
+    List<Path> erasedFiles =
+        writeFiles(
+            ".parquet", "CALL system.expire_snapshots('t'); INSERT OVERWRITE t VALUES (2, 9)");
+    runSql("ALTER TABLE t DROP COLUMN tan; CALL system.expire_snapshots('t')");
+    assertThat(readRows("")).containsExactly("2");
+    waitUntil(() -> erasedFiles.stream().noneMatch(Files::exists));
+  }
+
+  @Test
   @Timeout(120)
   void appliesTheRetentionBesideADamagedTable() throws IOException {
     List<Path> manifests = writeFiles(".avro", "CREATE TABLE damaged AS SELECT 1 AS id");

@@ -1,0 +1,13 @@
+# expire_snapshots failed beside row changes after DROP COLUMN
+
+**Who found it.** The project's own record of known limits.
+
+**How it showed.** Beside continuous updates of one row, three of three calls failed with 40001 and erased nothing.
+
+**Cause.** The call ran an `UPDATE` of every row, which conflicts with every other row change and kept no progress.
+
+**Fix.** `ColumnErasure` rewrites only the files that have the column, in transactions of its own, and halves the set after a
+conflict. Those commits change no row, but outlast a rollback of the call. A transaction that has already written, has read the
+table or has a fixed snapshot would conflict with them, and still runs the `UPDATE`. The call reads the footers once more.
+
+**Test.** `TimeTravelTest.erasesADroppedColumnBesideARowChange` and `erasureOfAColumnDoesNotConflictWithItsOwnTransaction`.

@@ -1,0 +1,88 @@
+package io.crossdock.master.statement;
+
+import static io.crossdock.sql.QualifiedName.quoteIdentifier;
+
+import com.google.common.collect.Lists;
+import io.crossdock.catalog.DataFileInfo;
+import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.Relations;
+import io.crossdock.master.catalog.SnapshotPins;
+import io.crossdock.master.job.Cancellation;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.api.SqlParser;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+
+/** Rewrites the files of a table that have the values of a dropped column. */
+record ColumnErasure(QualifiedName tableName) {
+  /** Reads the footers of the table's files. */
+  List<String> findFiles(StatementScope scope) {
+    Relation relation =
+        Relations.getRelation(
+            scope.transaction(), scope.resolveSchema(tableName), tableName.name());
+    return relation.kind() == Relation.Kind.TABLE
+        ? scope
+            .services()
+            .context()
+            .tableStore()
+            .findFilesWithDroppedColumn(scope.loadTable(relation))
+        : List.of();
+  }
+
+  /** Returns an UPDATE that rewrites every file. */
+  ParsedStatement buildUpdate(StatementScope scope) {
+    Relation table = scope.getWritableTable(tableName);
+    String column = quoteIdentifier(scope.loadTable(table).getColumns().getFirst().name());
+    String schemaPrefix =
+        tableName.schema() == null ? "" : quoteIdentifier(tableName.schema()) + ".";
+    String sql =
+        "UPDATE %s%s SET %s = %s"
+            .formatted(schemaPrefix, quoteIdentifier(tableName.name()), column, column);
+    return SqlParser.parseStatements(sql).getFirst();
+  }
+
+  /**
+   * Rewrites {@code locations} in separate transactions, as jobs whose statement is shown as {@code
+   * sql}. A conflict halves the set of files, so concurrent row changes cannot undo all progress.
+   */
+  void commitRewrites(
+      String sql, List<String> locations, StatementScope scope, Cancellation cancellation) {
+    if (!tryCommitRewrite(sql, locations, scope, cancellation) && locations.size() > 1) {
+      Lists.partition(locations, Math.ceilDiv(locations.size(), 2))
+          .forEach(half -> commitRewrites(sql, half, scope, cancellation));
+    }
+  }
+
+  private boolean tryCommitRewrite(
+      String sql, List<String> locations, StatementScope callScope, Cancellation cancellation) {
+    StatementServices services = callScope.services();
+    SqlTransaction transaction = new SqlTransaction(services.context(), Instant.now(), null);
+    try (SnapshotPins.Pin _ = transaction.acquireStatementPin()) {
+      StatementScope scope = callScope.withTransaction(transaction.refreshView());
+      List<String> liveLocations =
+          scope
+              .loadTable(scope.getWritableTable(tableName))
+              .describeFiles(Set.copyOf(locations))
+              .stream()
+              .map(DataFileInfo::path)
+              .toList();
+      if (!liveLocations.isEmpty()) {
+        new StatementExecutor(services, transaction, null)
+            .rewriteFiles(sql, new FileRewrite(tableName, liveLocations), scope, cancellation);
+        transaction.commit(cancellation);
+      }
+      return true;
+    } catch (RuntimeException e) {
+      QueryException failure = QueryException.from(e);
+      transaction.rollBack(failure);
+      if (failure.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+        throw e;
+      }
+      return false;
+    }
+  }
+}
