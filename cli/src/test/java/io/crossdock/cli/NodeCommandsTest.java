@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /** The errors of {@code master} and {@code worker} that precede any listening. */
 class NodeCommandsTest {
@@ -24,6 +25,14 @@ class NodeCommandsTest {
     assertThat(runMaster("name=from-file")).contains("no entry for --name from-file");
     assertThat(runMaster("name=from-file", "--name=from-flag"))
         .contains("no entry for --name from-flag");
+  }
+
+  @Test
+  void createsDataDirectoryForItsOwnerOnly() throws IOException {
+    Path dataDirectory = directory.resolve("data");
+    assertThat(runMaster("name=m1", "--data-directory=" + dataDirectory)).contains("missing-secret");
+    assertThat(Files.getPosixFilePermissions(dataDirectory))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   @Test

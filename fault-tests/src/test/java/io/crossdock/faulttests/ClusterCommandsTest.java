@@ -136,6 +136,8 @@ class ClusterCommandsTest {
   }
 
   private static void assertSecretsAreProtected(TestCluster cluster) throws IOException {
+    assertThat(Files.getPosixFilePermissions(cluster.getCommands().getDirectory().resolve("nodes")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     for (Path secretFile :
         MoreFiles.listFiles(cluster.getCommands().getDirectory().resolve("secrets"))) {
       assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secretFile)))

@@ -35,6 +35,7 @@ final class ClusterDirectory {
           .build();
 
   private static final String LOCK_FILE_NAME = "lock";
+  private static final String NODES_DIRECTORY_NAME = "nodes";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   enum Secret {
@@ -57,7 +58,14 @@ final class ClusterDirectory {
   }
 
   Path getDataDirectory(Node node) {
-    return root.resolve("nodes").resolve(node.getName());
+    return root.resolve(NODES_DIRECTORY_NAME).resolve(node.getName());
+  }
+
+  /** The nodes' files have rows, events and password verifiers, and Garage and Kafka choose their modes. */
+  void restrictDataDirectories() throws IOException {
+    Files.setPosixFilePermissions(
+        Files.createDirectories(root.resolve(NODES_DIRECTORY_NAME)),
+        PosixFilePermissions.fromString("rwx------"));
   }
 
   Path getConfigFile(Node node) {

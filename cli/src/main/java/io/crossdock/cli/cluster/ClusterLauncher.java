@@ -51,6 +51,7 @@ final class ClusterLauncher {
   void startNodes(List<Node> nodes) throws IOException, InterruptedException {
     List<Node> stoppedNodes = new ArrayList<>(nodes);
     stoppedNodes.removeAll(processes.listRunningNodes(nodes));
+    directory.restrictDataDirectories();
     try {
       launchNodes(stoppedNodes);
     } catch (IOException | InterruptedException | RuntimeException exception) {

@@ -128,7 +128,7 @@ public final class MasterCommand implements Callable<Integer> {
             new MasterConfig(
                 node.name,
                 node.parseMasterAddresses(),
-                node.dataDirectory,
+                node.createDataDirectory(),
                 warehouseLocation.matches("\\w+:.*")
                     ? warehouseLocation
                     : Path.of(warehouseLocation).toAbsolutePath().toString(),

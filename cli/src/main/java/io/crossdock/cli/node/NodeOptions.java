@@ -16,6 +16,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /** The options that masters and workers share. Secrets are read from files, never from flags. */
 final class NodeOptions {
@@ -108,6 +109,15 @@ final class NodeOptions {
               + " is not a loopback address and traffic is not encrypted; pass --tls-keystore-file or, on a trusted network, --allow-plaintext");
     }
     return host;
+  }
+
+  /** Returns the data directory. A missing one is created with mode 0700. */
+  Path createDataDirectory() throws IOException {
+    if (!Files.exists(dataDirectory)) {
+      Files.setPosixFilePermissions(
+          Files.createDirectories(dataDirectory), PosixFilePermissions.fromString("rwx------"));
+    }
+    return dataDirectory;
   }
 
   Map<String, NodeAddress> parseMasterAddresses() {

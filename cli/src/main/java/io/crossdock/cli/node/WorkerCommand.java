@@ -94,7 +94,7 @@ public final class WorkerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    long freeBytes = WorkerServer.reclaimDiskSpace(node.dataDirectory);
+    long freeBytes = WorkerServer.reclaimDiskSpace(node.createDataDirectory());
     WorkerServer worker =
         WorkerServer.start(
             new WorkerConfig(
