@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.util.PGInterval;
+import org.postgresql.PGConnection;
 
 /** psql, pgjdbc, psycopg and the SQL shell against one real cluster. */
 @Timeout(300)
@@ -282,6 +283,18 @@ class ClientsTest {
       ResultSet rows = openPortal(connection, "SELECT generate_series(1, 3)");
       statement.execute(sql);
       assertThatThrownBy(rows::next).hasMessageContaining("does not exist");
+    }
+  }
+
+  @Test
+  void ignoresCancelRequestOfIdleConnection() throws SQLException {
+    try (Connection connection = cluster.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 3000000); FETCH c");
+      // This returns after the server has handled the request and closed its socket.
+      connection.unwrap(PGConnection.class).cancelQuery();
+      assertThat(statement.executeUpdate("MOVE ALL c")).isEqualTo(2_999_999);
     }
   }
 

@@ -33,6 +33,7 @@ final class ClientConnection {
   private final int cancelKey = RANDOM.nextInt();
   private final long loginDeadlineNanos = System.nanoTime() + LOGIN_TIMEOUT.toNanos();
   private volatile @Nullable Session session;
+  private volatile @Nullable QueryProcessor processor;
 
   // These are replaced when TLS starts, which is before the session is published.
   private Socket protocolSocket;
@@ -75,7 +76,9 @@ final class ClientConnection {
     try {
       writer.beginMessage('R').putInt(0).endMessage();
       writer.beginMessage('K').putInt(connectionId).putInt(cancelKey).endMessage();
-      new QueryProcessor(openedSession, reader, writer).processMessages();
+      QueryProcessor openedProcessor = new QueryProcessor(openedSession, reader, writer);
+      processor = openedProcessor;
+      openedProcessor.processMessages();
     } finally {
       server.closeSession(openedSession);
     }
@@ -142,9 +145,9 @@ final class ClientConnection {
   }
 
   void cancelStatement(int offeredKey) {
-    Session currentSession = session;
-    if (currentSession != null && offeredKey == cancelKey) {
-      currentSession.cancel();
+    QueryProcessor currentProcessor = processor;
+    if (currentProcessor != null && offeredKey == cancelKey) {
+      currentProcessor.cancelStatement();
     }
   }
 
@@ -158,7 +161,10 @@ final class ClientConnection {
   void disconnectClient() {
     try {
       socket.close();
-      cancelStatement(cancelKey);
+      Session currentSession = session;
+      if (currentSession != null) {
+        currentSession.cancel();
+      }
     } catch (IOException | RuntimeException exception) {
       LOGGER.warn("Cannot close connection {}", connectionId, exception);
     }

@@ -37,6 +37,7 @@ final class QueryProcessor {
   private final Map<String, String> reportedSettings = new HashMap<>();
   private boolean isSkippingUntilSync;
   private long arrivedBytesAtParse;
+  private volatile boolean isIdle;
 
   QueryProcessor(Session session, MessageReader reader, MessageWriter writer) {
     this.session = session;
@@ -52,6 +53,7 @@ final class QueryProcessor {
       while (true) {
         Message message =
             reader.readMessage(MessageReader.MAX_MESSAGE_BYTES, session.getIdleTimeout());
+        isIdle = false;
         session.setPipelined(reader.getConsumedByteCount() <= arrivedBytesAtParse);
         char type = message.getType();
         if (type == 'X') {
@@ -68,6 +70,16 @@ final class QueryProcessor {
     } finally {
       reader.releaseMessage();
       closePortalsFrom(0);
+    }
+  }
+
+  /**
+   * Handles a cancel request, on any thread. One that arrives after ReadyForQuery is ignored, so
+   * that it does not end an open cursor or portal.
+   */
+  void cancelStatement() {
+    if (!isIdle) {
+      session.cancel();
     }
   }
 
@@ -343,6 +355,7 @@ final class QueryProcessor {
           case IN_TRANSACTION -> 'T';
           case FAILED -> 'E';
         };
+    isIdle = true;
     writer.beginMessage('Z').putByte(status).endMessage();
     writer.flush();
   }
