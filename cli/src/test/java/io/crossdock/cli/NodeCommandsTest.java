@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.attribute.PosixFilePermissions;
 
 /** The errors of {@code master} and {@code worker} that precede any listening. */
 class NodeCommandsTest {
@@ -30,7 +30,8 @@ class NodeCommandsTest {
   @Test
   void createsDataDirectoryForItsOwnerOnly() throws IOException {
     Path dataDirectory = directory.resolve("data");
-    assertThat(runMaster("name=m1", "--data-directory=" + dataDirectory)).contains("missing-secret");
+    assertThat(runMaster("name=m1", "--data-directory=" + dataDirectory))
+        .contains("missing-secret");
     assertThat(Files.getPosixFilePermissions(dataDirectory))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }

@@ -34,8 +34,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.postgresql.util.PGInterval;
 import org.postgresql.PGConnection;
+import org.postgresql.util.PGInterval;
 
 /** psql, pgjdbc, psycopg and the SQL shell against one real cluster. */
 @Timeout(300)

@@ -61,7 +61,10 @@ final class ClusterDirectory {
     return root.resolve(NODES_DIRECTORY_NAME).resolve(node.getName());
   }
 
-  /** The nodes' files have rows, events and password verifiers, and Garage and Kafka choose their modes. */
+  /**
+   * The nodes' files have rows, events and password verifiers, and Garage and Kafka choose their
+   * modes.
+   */
   void restrictDataDirectories() throws IOException {
     Files.setPosixFilePermissions(
         Files.createDirectories(root.resolve(NODES_DIRECTORY_NAME)),

@@ -322,6 +322,11 @@ UNION ALL SELECT pg_get_viewdef(oid) FROM pg_class WHERE relname = 'salted'
               "42704")
           .forEach(
               (sql, state) -> assertSqlState(admin, sql, state).hasMessageNotContaining("hunter2"));
+      for (String sql :
+          List.of(
+              "CREATE SECRET 'hunter2'", source.formatted("sasl_password = SECRET 'hunter2'"))) {
+        assertSqlState(admin, sql, "42601").hasMessageNotContaining("hunter2");
+      }
       assertThat(queryRows(admin, "SELECT * FROM system.jobs"))
           .noneMatch(row -> row.contains("hunter2"));
       executeSql(admin, "DROP SECRET broker");

@@ -89,6 +89,14 @@ final class AccessParser {
     return limit;
   }
 
+  /** A string in this position is probably the secret's value. */
+  String parseSecretName() throws ParseException {
+    if (cursor.peekToken().category == SqlToken.Category.STRING) {
+      throw TokenCursor.createSyntaxError("expected a name instead of a string after SECRET");
+    }
+    return cursor.parseIdentifier();
+  }
+
   Credential parseSecretValue() throws ParseException {
     Credential value = cursor.acceptTokens("as") ? parseCredential("AS") : null;
     if (value == null || !cursor.isAtEnd()) {

@@ -233,8 +233,10 @@ final class DefinitionParser {
   }
 
   private QualifiedName parseObjectName(ObjectKind kind) throws ParseException {
-    return EnumSet.of(ObjectKind.JOB, ObjectKind.SCHEMA, ObjectKind.ROLE, ObjectKind.SECRET)
-            .contains(kind)
+    if (kind == ObjectKind.SECRET) {
+      return new QualifiedName(null, new AccessParser(cursor).parseSecretName());
+    }
+    return EnumSet.of(ObjectKind.JOB, ObjectKind.SCHEMA, ObjectKind.ROLE).contains(kind)
         ? new QualifiedName(null, cursor.parseIdentifier())
         : cursor.parseQualifiedName();
   }
@@ -393,7 +395,7 @@ final class DefinitionParser {
             : cursor.parseLabel();
     cursor.expectTokens("=");
     return allowsSecrets && cursor.acceptTokens("secret")
-        ? new Option(name, cursor.parseIdentifier(), true)
+        ? new Option(name, new AccessParser(cursor).parseSecretName(), true)
         : new Option(name, statementParser.parseValue(), false);
   }
 }
