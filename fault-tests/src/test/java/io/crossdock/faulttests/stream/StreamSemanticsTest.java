@@ -84,6 +84,17 @@ class StreamSemanticsTest {
   }
 
   @Test
+  void padsTheCharColumnsOfAView() throws Exception {
+    fixture.createSource("codes", 1, "code TEXT");
+    String query = "SELECT code::char(3), max(code::char(2)) AS prefix FROM codes GROUP BY 1";
+    fixture.executeSql("CREATE MATERIALIZED VIEW codes_view AS " + query);
+    fixture.sendEvents("codes", 0, "{'ts': '2026-03-01 10:00:00', 'code': 'a'}");
+    fixture.waitUntilCommitted("codes_view");
+    assertRows(query, "a  |a ");
+    assertRows("SELECT * FROM codes_view", "a  |a ");
+  }
+
+  @Test
   void returnsTheSameFormOfEqualKeysInAnyOrder() throws Exception {
     fixture.createSource("forms", 1, "k INTEGER, x DOUBLE, duration INTERVAL");
     fixture.executeSql(

@@ -20,6 +20,7 @@ import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.QualifiedName;
@@ -33,6 +34,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -125,7 +127,12 @@ final class OutputCreator {
     String outputId = staged.getNewObjectId();
     history.startOutput(outputId, plan);
     Relation table =
-        createTable(name, Relation.Kind.MATERIALIZED_VIEW, logical.fields(), findJobId(plan));
+        createTable(
+            name,
+            Relation.Kind.MATERIALIZED_VIEW,
+            logical.fields(),
+            logical.modifiers(),
+            findJobId(plan));
     return createOutput(
         outputId,
         null,
@@ -214,6 +221,7 @@ final class OutputCreator {
         new QualifiedName(name.schema(), getErrorTableName(name.name())),
         Relation.Kind.TABLE,
         OutputSpec.ERROR_FIELDS,
+        Map.of(),
         findJobId(plan));
   }
 
@@ -284,13 +292,21 @@ final class OutputCreator {
   }
 
   private Relation createTable(
-      QualifiedName name, Relation.Kind kind, List<DataType.Field> fields, String jobId) {
+      QualifiedName name,
+      Relation.Kind kind,
+      List<DataType.Field> fields,
+      Map<Integer, TypeModifier> modifiers,
+      String jobId) {
     String schemaName = requireNonNull(name.schema());
     Relations.checkNameAvailable(transaction, schemaName, name.name());
-    StagedStatement.CreatedTable created =
-        staged.createTable(
-            name,
-            fields.stream().map(field -> TableColumn.of(field.name(), field.type())).toList());
+    List<TableColumn> columns = new ArrayList<>();
+    for (DataType.Field field : fields) {
+      // Only the length of a CHAR changes what a query reads.
+      columns.add(
+          TableColumn.of(field.name(), field.type())
+              .withModifier(field.type().isChar() ? modifiers.get(columns.size()) : null));
+    }
+    StagedStatement.CreatedTable created = staged.createTable(name, columns);
     Relation relation =
         new Relation(
             created.id(),
