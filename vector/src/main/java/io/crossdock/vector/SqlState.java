@@ -109,6 +109,11 @@ public enum SqlState {
     this.code = code;
   }
 
+  /** Returns whether rows cause the failure: a cardinality violation or a data exception. */
+  public boolean isDataError() {
+    return code.startsWith("21") || code.startsWith("22");
+  }
+
   public String getCode() {
     return code;
   }

@@ -37,6 +37,9 @@ public final class ExpressionCompiler {
   /** The function that returns its argument, and replaces the message of its data errors. */
   public static final String REDACT_ERRORS = "redact_errors";
 
+  /** The function that returns whether a condition is true or has a data error. */
+  public static final String IS_TRUE_OR_ERROR = "is_true_or_error";
+
   private final Map<Integer, Integer> indexesByColumnId;
   private final EvaluationContext context;
   // False below an expression that is already evaluated per dictionary entry.
@@ -84,6 +87,8 @@ public final class ExpressionCompiler {
       }
       case Expression.Call call when call.name().equals(REDACT_ERRORS) ->
           redactErrors(createEvaluator(call.arguments().getFirst()));
+      case Expression.Call call when call.name().equals(IS_TRUE_OR_ERROR) ->
+          new TrueOrErrorEvaluator(() -> compileFilter(call.arguments().getFirst()));
       case Expression.Call call ->
           createKernelEvaluator(call, FunctionRegistry.bindKernel(call, context));
       case Expression.Cast(Expression operand, DataType type) when operand.type().equals(type) ->

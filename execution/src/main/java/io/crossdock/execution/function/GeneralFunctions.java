@@ -51,6 +51,9 @@ final class GeneralFunctions {
             _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount),
             INFALLIBLE);
     table
+        .define("is_true_or_error", "Internal: whether the condition is true or has a data error.")
+        .add("boolean -> boolean", _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount), ACCEPTS_NULL);
+    table
         .define(
             "check_row_count",
             "Internal: the row count of the clause `'LIMIT'` or `'OFFSET'`, or error 2201W or 2201X if it is negative.")

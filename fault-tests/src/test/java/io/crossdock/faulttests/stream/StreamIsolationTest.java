@@ -279,10 +279,31 @@ class StreamIsolationTest {
   }
 
   @Test
+  void rejectsOnlyTheEventsThatMatchAnInvalidJoinedRow() throws Exception {
+    fixture.createSource("zoned", 1, "v INTEGER");
+    fixture.sendValues("zoned", 1, 2, 3, 4);
+    fixture.executeSql("CREATE TABLE zones AS SELECT * FROM (VALUES (1, '1'), (2, '0'), (3, 'x'), (5, 'y')) t(id, code)");
+    List<Map.Entry<String, String>> expectedSums = List.of(
+        Map.entry("JOIN zones ON v = id WHERE code::int > 0", "1"),
+        Map.entry("LEFT JOIN zones ON v = id AND code::int > 0 WHERE id IS NULL", "6"),
+        Map.entry("WHERE v IN (SELECT id FROM zones WHERE code::int > 0)", "1"),
+        Map.entry("WHERE v NOT IN (SELECT id + 0 FROM zones WHERE code::int > 0)", "6"),
+        Map.entry("WHERE v IN (SELECT id FROM zones a JOIN zones b USING (id) WHERE a.code::int > 0 AND b.code::int < 9)", "1"));
+    for (int i = 0; i < expectedSums.size(); i++) {
+      fixture.executeSql("CREATE MATERIALIZED VIEW zoned_%d AS SELECT sum(v) FROM zoned %s".formatted(i, expectedSums.get(i).getKey()));
+    }
+    for (int i = 0; i < expectedSums.size(); i++) {
+      fixture.waitUntilCommitted("zoned_" + i);
+      fixture.assertRows("TABLE zoned_" + i, expectedSums.get(i).getValue());
+      fixture.assertRows("SELECT \"offset\" FROM zoned_%d_errors".formatted(i), "2");
+    }
+  }
+
+  @Test
   void resumesSinkAfterItsJoinedRowIsCorrectedUnlessItHasASuccessor() throws Exception {
     fixture.createSource("coded", 1, "v INTEGER");
     fixture.sendValues("coded", 1);
-    String query = "SELECT v FROM coded JOIN codes USING (v) WHERE code::int > 0";
+    String query = "SELECT coded.v FROM coded JOIN codes ON coded.v = code::int";
     fixture.executeSql(
         "CREATE TABLE codes AS SELECT 1 AS v, 'x' AS code",
         "CREATE TABLE corrected_rows (v INTEGER)",

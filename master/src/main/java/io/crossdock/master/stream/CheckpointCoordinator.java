@@ -56,8 +56,7 @@ final class CheckpointCoordinator {
   private static final int MAX_OUTPUT_FAILURE_COUNT = 5;
   private static final String RESOURCE_ERROR_CLASS = "53";
 
-  /** The SQLSTATE classes of failures that rows cause: cardinality violation and data exception. */
-  private static final Set<String> DATA_ERROR_CLASSES = Set.of("21", "22");
+  
 
   private static final long IDLE_CHECK_MILLIS = 1000;
 
@@ -493,7 +492,7 @@ final class CheckpointCoordinator {
     }
     Long loadId = failure.loadCheckpointId();
     if (loadId != null
-        && DATA_ERROR_CLASSES.contains(failure.sqlState().getCode().substring(0, 2))) {
+        && failure.sqlState().isDataError()) {
       failedJoins.putAll(
           Maps.filterKeys(
               getDeployment().joinedTables().getVersions(loadId), failure.outputIds()::contains));

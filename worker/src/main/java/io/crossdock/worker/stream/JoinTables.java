@@ -36,11 +36,13 @@ final class JoinTables implements AutoCloseable {
   private static final int MAX_POOL_PERCENT = 75;
 
   private final WorkerContext worker;
-  private final PlanNode plan;
+  
   private final TaskContext context;
   private final Map<PlanNode.Join, JoinTableBuilder> builders = new HashMap<>();
   private final Map<Integer, SplitOperatorFactory.BoundScan> scansById = new HashMap<>();
-  private final StepQueue steps = new StepQueue();
+  private PlanNode plan;
+  private boolean hasDeferredConditions;
+  private StepQueue steps = new StepQueue();
   private List<CheckpointInterval.JoinedTable> newTables = List.of();
   private boolean hasNewTables;
   private long newCheckpointId;
@@ -52,6 +54,11 @@ final class JoinTables implements AutoCloseable {
     this.worker = worker;
     this.plan = plan;
     this.context = context;
+  }
+
+  /** Returns the plan whose joins have the tables. A load can replace it. */
+  PlanNode getPlan() {
+    return plan;
   }
 
   JoinTable getTable(PlanNode.Join join) {
@@ -93,8 +100,17 @@ final class JoinTables implements AutoCloseable {
       }
       return future == null ? null : future.handle((_, _) -> true);
     } catch (RuntimeException e) {
-      throw new JoinLoadException(
-          loadCheckpointId, TaskFailures.toQueryException(Failures.unwrap(e)));
+      QueryException error = TaskFailures.toQueryException(Failures.unwrap(e));
+      if (hasDeferredConditions || !error.getSqlState().isDataError()) {
+        throw new JoinLoadException(loadCheckpointId, error);
+      }
+      // Only after a failure, because the hash tables then need the columns of the conditions.
+      hasDeferredConditions = true;
+      plan = DeferredConditions.rewritePlan(plan);
+      close();
+      steps = new StepQueue();
+      addBuildSteps(Set.of());
+      return null;
     }
   }
 
@@ -111,6 +127,10 @@ final class JoinTables implements AutoCloseable {
     }
     hasNewTables = false;
     loadCheckpointId = newCheckpointId;
+ addBuildSteps(changedScanIds);
+ }
+
+ private void addBuildSteps(Set<Integer> changedScanIds) {
     for (PlanNode step : StreamPlan.listSteps(plan)) {
       if (step instanceof PlanNode.Join join
           && (!builders.containsKey(join)

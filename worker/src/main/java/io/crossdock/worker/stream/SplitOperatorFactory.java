@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 
 /** Runs a plan that has no exchanges in one task, on a fixed list of splits for each scan. */
 final class SplitOperatorFactory implements TaskOperatorFactory {
-  /** A scan to run instead of the plan's scan with the same id. */
+  /** A scan whose source and columns replace those of the plan's scan with the same id. */
   record BoundScan(PlanNode.TableScan scan, List<Split> splits) {}
 
   private final Connectors connectors;
@@ -60,7 +60,7 @@ final class SplitOperatorFactory implements TaskOperatorFactory {
   @Override
   public SourceOperator createScan(PlanNode.TableScan scan, List<RuntimeFilter> runtimeFilters) {
     BoundScan bound = requireNonNull(scans.get(scan.scanId()));
-    return connectors.createScan(bound.scan(), bound.splits(), runtimeFilters, context);
+    return connectors.createScan(new PlanNode.TableScan(scan.scanId(), bound.scan().source(), bound.scan().columns(), scan.filter(), scan.outputs(), bound.scan().isReplicated()), bound.splits(), runtimeFilters, context);
   }
 
   @Override
