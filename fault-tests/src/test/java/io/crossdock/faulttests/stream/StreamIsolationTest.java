@@ -1,5 +1,8 @@
 package io.crossdock.faulttests.stream;
 
+import java.util.HashMap;
+import java.util.Random;
+import java.util.Base64;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -371,6 +374,52 @@ class StreamIsolationTest {
     fixture.sendValues("listed", 1);
     assertThat(fixture.waitForFailure("at_gate")).contains("-m0.avro");
     fixture.waitUntilCommitted("all_listed");
+  }
+
+  @Test
+  void commitsOtherOutputsDuringTheRescaleOfALargeView() throws Exception {
+    int eventCount = 60;
+    fixture.createSource("wide", 1, "v INTEGER, payload TEXT");
+    Random random = new Random(1);
+    byte[] payload = new byte[600_000];
+    for (int v = 0; v < eventCount; v++) {
+      random.nextBytes(payload);
+      fixture.sendEvents("wide", 0, "{'ts': '2026-03-15 10:00:00', 'v': %d, 'payload': '%s'}".formatted(v, Base64.getEncoder().encodeToString(payload)));
+    }
+    fixture.executeSql("CREATE MATERIALIZED VIEW wide_count AS SELECT count(*) FROM wide");
+    List<Path> directories = fixture.createTables("CREATE MATERIALIZED VIEW rescaled WITH (parallelism = 1) AS SELECT v, count(*) AS n, length(max(payload)) AS size FROM wide GROUP BY v");
+    fixture.waitUntilCommitted("rescaled", "wide_count");
+    fixture.executeSql("PAUSE JOB rescaled; ALTER MATERIALIZED VIEW rescaled SET (parallelism = 16)");
+    // Without local copies, the rewrite blocks when it opens a named pipe.
+    fixture.getCluster().destroyNode("worker-1");
+    Map<Path, byte[]> segments = new HashMap<>();
+    try {
+      for (Path directory : directories) {
+        for (Path segment : listFiles(directory, ".segment")) {
+          segments.put(segment, Files.readAllBytes(segment));
+          Files.delete(segment);
+          assertThat(new ProcessBuilder("mkfifo", segment.toString()).start().waitFor()).isZero();
+        }
+      }
+      fixture.getCluster().startNodes("worker-1");
+      fixture.executeSql("RESUME JOB rescaled");
+      for (int i = 0; i < 3; i++) {
+        fixture.sendValues("wide", 0);
+        fixture.waitUntilCommitted("wide_count");
+      }
+      fixture.assertRows("SELECT sum(n) FROM rescaled UNION ALL TABLE wide_count", "60", "63");
+    } finally {
+      fixture.getCluster().killNode("worker-1");
+      for (Map.Entry<Path, byte[]> segment : segments.entrySet()) {
+        Files.deleteIfExists(segment.getKey());
+        Files.createDirectories(segment.getKey().getParent());
+        Files.write(segment.getKey(), segment.getValue());
+      }
+      fixture.getCluster().startNodes("worker-1");
+    }
+    fixture.waitUntilCommitted("rescaled");
+    fixture.assertRows("SELECT count(*), sum(n), min(size) FROM rescaled", "60|63|800000");
+    fixture.executeSql("DROP SOURCE wide CASCADE");
   }
 
   private static List<Path> listFiles(Path directory, String suffix) throws IOException {

@@ -1,5 +1,6 @@
 package io.crossdock.master.stream;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -277,8 +278,8 @@ final class CheckpointCoordinator {
             maxWorkerCount,
             keyGroupWorkers,
             intervalMillis,
-            new JoinedTableTracker(log, tables, outputs),
-            new CompactionScheduler(log, tables, job, epochStart));
+            new JoinedTableTracker(log, tables, outputs.stream().filter(output -> !epochStart.rewrites().containsKey(output.getId())).toList()),
+ new CompactionScheduler(log, tables, job, epochStart), new StateRewrites(epochStart.rewrites(), keyGroupWorkers, environment.getMonotonicMillis()));
     history
         .getRetentionClock()
         .restoreValue(
@@ -351,7 +352,7 @@ final class CheckpointCoordinator {
             interval.nowMicros(),
             startMillis,
             current.workers().size(),
-            current.keyGroupWorkers());
+            current.keyGroupWorkers(), current.rewrites().getOutputIds());
     StreamCommand trigger = new StreamCommand.TriggerCheckpoint(job, pending.getId(), interval);
     current.workers().forEach(worker -> environment.sendCommand(worker, trigger));
     transitionTo(
@@ -363,7 +364,8 @@ final class CheckpointCoordinator {
     if (!isDeployed() || !report.job().equals(job)) {
       return;
     }
-    switch (report) {
+    getDeployment().rewrites().recordReport(report, environment.getMonotonicMillis());
+ switch (report) {
       case StreamReport.TaskFailed failure -> handleTaskFailure(failure);
       case StreamReport.FilesCompacted result -> getDeployment().compactions().recordResult(result);
       case StreamReport.CheckpointProgressed progress -> {
@@ -390,7 +392,8 @@ final class CheckpointCoordinator {
 
   private void commitCheckpoint(PendingCheckpoint checkpoint) {
     Deployment current = getDeployment();
-    Supplier<CheckpointSummary> summary =
+    checkpoint.addRewrites(current.rewrites().getResults());
+ Supplier<CheckpointSummary> summary =
         () -> checkpoint.buildSummary(environment.getEpochMillis(), null);
     List<String> advancedOutputIds = checkpoint.listAdvancedOutputIds(log.getLocalSnapshot());
     try {
@@ -421,16 +424,17 @@ final class CheckpointCoordinator {
         .max()
         .ifPresent(millis ->
             history.getRetentionClock().recordKafkaTime(millis, environment.getMonotonicMillis()));
-    if (Defence.SLOW_WORKER_AVOIDANCE.isEnabled()) {
+    // A new epoch would repeat a rewrite, whose load also distorts the times of the tasks.
+    boolean hasRewrites = !current.rewrites().getOutputIds().isEmpty();
+    if (!hasRewrites && Defence.SLOW_WORKER_AVOIDANCE.isEnabled()) {
       for (int index :
           slowWorkers.findSlowWorkers(checkpoint.listKeyedTimes(), checkpoint.listSourceTimes())) {
         LOGGER.warn("Stream job {} avoids the slow worker {}", job, current.workers().get(index));
         history.excludeSlowWorker(current.workers().get(index), environment.getMonotonicMillis());
       }
     }
-    if (resumeFailedJoins()) {
-      return;
-    }
+    if (hasRewrites ? finishRewrites() : resumeFailedJoins()) {
+ return; }
     // Only the tasks of a new epoch can use an earlier retention clock.
     if (pollStartOffsets()
         || current.isOutdated(getUsableWorkers())
@@ -470,6 +474,23 @@ final class CheckpointCoordinator {
       return false;
     }
     checkpointLog.resolveOutputs(startOffsets.resultNow());
+    return true;
+  }
+
+  /** Ends the epoch and returns true if its rewrites have committed or stalled. */
+  private boolean finishRewrites() {
+    StateRewrites rewrites = getDeployment().rewrites();
+    if (!rewrites.getResults().isEmpty()) {
+      endEpoch();
+      return true;
+    }
+    long nowMillis = environment.getMonotonicMillis();
+    List<NodeAddress> stalledWorkers = rewrites.findStalledWorkerIndexes(nowMillis).stream().map(getDeployment().workers()::get).toList();
+    if (stalledWorkers.isEmpty()) {
+      return false;
+    }
+    stalledWorkers.forEach(worker -> history.excludeWorker(worker, nowMillis));
+    abortEpoch("the rewrite of a view's state has stalled on workers " + stalledWorkers);
     return true;
   }
 

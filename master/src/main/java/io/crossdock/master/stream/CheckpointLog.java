@@ -49,8 +49,7 @@ final class CheckpointLog {
   /** The job as of its last completed checkpoint. {@code outputs} are running and have offsets. */
   record EpochStart(
       SourceDefinition source,
-      List<StreamOutput> outputs,
-      JobProgress progress,
+      List<StreamOutput> outputs, Map<String, UncommittedRewrite> rewrites, JobProgress progress,
       MetadataSnapshot snapshot) {}
 
   /** A finished compaction of the table {@code tableId}. {@code changes} is null if it failed. */
@@ -124,10 +123,12 @@ final class CheckpointLog {
               previous.nowMicros(),
               previous.lastCheckpoint());
       transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
+      outputs.removeIf(output -> !output.isRunning());
+      Map<String, UncommittedRewrite> rewrites = StateRewrites.planRewrites(snapshot, outputs, progress.nextCheckpointId());
+ rewrites.forEach((outputId, rewrite) -> transaction.put(StreamCatalog.REWRITES, outputId, rewrite));
       return new EpochStart(
           snapshot.get(StreamCatalog.SOURCES, lease.jobId()).orElseThrow(),
-          outputs.stream().filter(StreamOutput::isRunning).toList(),
-          progress,
+          List.copyOf(outputs), rewrites, progress,
           snapshot);
     });
   }
@@ -368,6 +369,9 @@ final class CheckpointLog {
             file);
       }
       obsoletePaths.addAll(keyed.changes().obsoletePaths());
+      if (transaction.getSnapshot().get(StreamCatalog.REWRITES, keyed.outputId()).isPresent()) {
+        transaction.remove(StreamCatalog.REWRITES, keyed.outputId());
+      }
     }
     Garbage.addFiles(transaction, obsoletePaths);
   }

@@ -25,7 +25,7 @@ record Deployment(
     Map<String, List<Integer>> keyGroupWorkers,
     long intervalMillis,
     JoinedTableTracker joinedTables,
-    CompactionScheduler compactions) {
+    CompactionScheduler compactions, StateRewrites rewrites) {
 
   /** Returns true if the job should leave a worker, or can use more of {@code usableWorkers}. */
   boolean isOutdated(List<NodeAddress> usableWorkers) {
@@ -54,7 +54,7 @@ record Deployment(
                 output.spec(),
                 offsets,
                 workerIndexes,
-                state.selectKeyGroups(output.spec(), keyGroup -> workerIndexes.get(keyGroup) == i)))
+                state.selectKeyGroups(output.spec(), keyGroup -> workerIndexes.get(keyGroup) == i), rewrites.getOutputIds().contains(output.getId())))
         .toList();
   }
 }

@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the acknowledgements of one checkpoint. Not thread-safe. */
 final class PendingCheckpoint {
-  private record KeyGroupId(String outputId, int keyGroup) {}
+  record KeyGroupId(String outputId, int keyGroup) {}
 
   private final long id;
   private final long nowMicros;
   private final long startMillis;
   private final Map<String, List<Integer>> keyGroupWorkers;
   private final Set<Integer> pendingSources = new TreeSet<>();
-  private final Map<KeyGroupId, Integer> pendingKeyGroupWorkers = new HashMap<>();
+  private final Map<KeyGroupId, Integer> pendingKeyGroupWorkers;
   private final List<SourceCheckpointed> sources = new ArrayList<>();
   private final List<KeyGroupCheckpointed> keyGroups = new ArrayList<>();
 
@@ -39,17 +39,27 @@ final class PendingCheckpoint {
       long nowMicros,
       long startMillis,
       int workerCount,
-      Map<String, List<Integer>> keyGroupWorkers) {
-    this.id = id;
+      Map<String, List<Integer>> keyGroupWorkers, Set<String> rewritingOutputIds) {
+ this.id = id;
     this.keyGroupWorkers = keyGroupWorkers;
     this.nowMicros = nowMicros;
     this.startMillis = startMillis;
     IntStream.range(0, workerCount).forEach(pendingSources::add);
+    pendingKeyGroupWorkers = indexKeyGroups(keyGroupWorkers);
+    pendingKeyGroupWorkers.keySet().removeIf(key -> rewritingOutputIds.contains(key.outputId()));
+  }
+
+  /** Returns the worker index of each key group, in a mutable map. */
+  static Map<KeyGroupId, Integer> indexKeyGroups(Map<String, List<Integer>> keyGroupWorkers) {
+    Map<KeyGroupId, Integer> workers = new HashMap<>();
     keyGroupWorkers.forEach((outputId, workerIndexes) -> {
       for (int keyGroup = 0; keyGroup < workerIndexes.size(); keyGroup++) {
-        pendingKeyGroupWorkers.put(new KeyGroupId(outputId, keyGroup), workerIndexes.get(keyGroup));
-      }
-    });
+        workers.put(new KeyGroupId(outputId, keyGroup), workerIndexes.get(keyGroup)); } });
+    return workers;
+  }
+
+  void addRewrites(List<KeyGroupCheckpointed> results) {
+    keyGroups.addAll(results);
   }
 
   /** Returns false for a duplicate, or an acknowledgement of another checkpoint. */

@@ -65,6 +65,9 @@ final class StreamCatalog {
   static final Keyspace<JoinedVersions> FAILED_JOINS =
       new Keyspace<>("stream_failed_joins", JoinedVersions.class);
 
+  /** By output id. See {@link StateRewrites}. */
+  static final Keyspace<UncommittedRewrite> REWRITES = new Keyspace<>("stream_rewrites", UncommittedRewrite.class);
+
   private StreamCatalog() {}
 
   static String buildStateKey(String outputId, String name) {
@@ -163,9 +166,12 @@ final class StreamCatalog {
   static void discardUncommittedFiles(
       MetadataTransaction transaction, OutputSpec spec, JobProgress progress) {
     List<String> directories = new ArrayList<>();
+    Optional<UncommittedRewrite> rewrite = transaction.get(REWRITES, spec.outputId());
+    rewrite.ifPresent(_ -> transaction.remove(REWRITES, spec.outputId()));
     for (String parent :
         List.of(spec.table().directory(), spec.errorTable().directory(), spec.stateDirectory())) {
       directories.add(spec.getCompactionDirectory(parent, progress.nextCompactionId()));
+ rewrite.ifPresent(aborted -> directories.add(spec.getKeyedDirectory(parent, aborted.checkpointId())));
       for (int i = 0; i < JobProgress.UNCOMMITTED_CHECKPOINT_COUNT; i++) {
         directories.add(spec.getSourceDirectory(parent, progress.nextCheckpointId() + i));
         directories.add(spec.getKeyedDirectory(parent, progress.nextCheckpointId() + i));

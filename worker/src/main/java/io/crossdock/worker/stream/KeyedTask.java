@@ -50,6 +50,7 @@ final class KeyedTask extends StreamTask {
   private long lastReportNanos = System.nanoTime();
   private int stepCount;
   private boolean hasUnspilledInput;
+  private boolean hasFinishedRewrite;
 
   private record OpenState(
       InputGate gate,
@@ -94,6 +95,10 @@ final class KeyedTask extends StreamTask {
     state = new OpenState(gate, aggregation, migration, context.createReservation(), context);
     state.memory().setRevocationListener(this::wakeUp);
     budget.addTask();
+    if (output.isRewriting()) {
+      OpenState open = state;
+      steps.addAction(() -> addCheckpointSteps(open, new GateEvent.AlignedBarrier(interval.checkpointId(), 0, 0), interval));
+    }
   }
 
   @Override
@@ -101,6 +106,10 @@ final class KeyedTask extends StreamTask {
     OpenState open = requireNonNull(state);
     if (steps.isEmpty() || ++stepCount % STEPS_PER_RESERVATION == 0) {
       open.memory().forceResize(open.aggregation().getRetainedBytes());
+    }
+    if (hasFinishedRewrite) {
+      // No checkpoint would commit the merges that follow.
+      return false;
     }
     if (!steps.isEmpty()) {
       return continueSteps(blockers);
@@ -168,10 +177,14 @@ final class KeyedTask extends StreamTask {
           "barrier %d does not match the trigger of checkpoint %d"
               .formatted(aligned.checkpointId(), trigger.checkpointId()));
     }
+    addCheckpointSteps(open, aligned, trigger.nextInterval());
+  }
+
+  private void addCheckpointSteps(OpenState open, GateEvent.AlignedBarrier aligned, CheckpointInterval next) {
     long startNanos = System.nanoTime();
-    Consumer<StateSnapshot> listener =
-        snapshot ->
-            job.sendReport(
+    Consumer<StateSnapshot> listener = snapshot -> {
+      hasFinishedRewrite = output.isRewriting();
+      job.sendReport(
                 new StreamReport.KeyGroupCheckpointed(
                     job.getEpoch(),
                     aligned.checkpointId(),
@@ -182,7 +195,7 @@ final class KeyedTask extends StreamTask {
                     aligned.maxBufferedBytes(),
                     System.nanoTime() - startNanos,
                     takeCpuNanos()));
-    CheckpointInterval next = trigger.nextInterval();
+};
     open.aggregation().addCheckpointSteps(next.nowMicros(), next.watermarkMicros(), listener);
   }
 

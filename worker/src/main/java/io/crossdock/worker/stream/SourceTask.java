@@ -55,7 +55,10 @@ final class SourceTask extends StreamTask {
   void open() {
     Map<OffsetTracker.ReadPosition, List<EventPipeline>> pipelinesByOffsets = new LinkedHashMap<>();
     for (StreamCommand.OutputState output : job.getDeploy().outputs()) {
-      activeOutputIds = List.of(output.spec().outputId());
+      if (output.isRewriting()) {
+ continue;
+ }
+ activeOutputIds = List.of(output.spec().outputId());
       EventPipeline pipeline = new EventPipeline(job, output);
       pipelines.add(pipeline);
       pipelinesByOffsets
