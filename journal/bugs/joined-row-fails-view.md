@@ -14,7 +14,7 @@ removes the record, since another sink may have taken over the events.
 
 The output still stops, with the error, while the table has the row. Its query has no result then: the same `SELECT` fails too.
 Keeping such conditions above the join was rejected, because it would load the unfiltered table into memory, and would not cover
-join keys or aggregates.
+join keys or aggregates. A [later fix](invalid-joined-row-stopped-output.md) does so only after a failure.
 
 **Test.** `StreamIsolationTest.survivesInvalidJoinedRowThatNoEventMatches` and
 `resumesSinkAfterItsJoinedRowIsCorrectedUnlessItHasASuccessor`.

@@ -43,8 +43,10 @@ counted in windows that are deleted by now. The view is the same in both cases, 
 
 Wrong for joined tables, and [fixed](../bugs/slow-join-delays-other-outputs.md): the others wait at most 3 s for each load.
 
-Kept for a rescale, an erasure or an upgrade of a view's state. A version that rewrote the state outside the checkpoints was built and
+At first kept for a rescale, an erasure or an upgrade of a view's state. A version that rewrote the state outside the checkpoints was built and
 removed. The other outputs continued, but `StreamRecoveryTest.survivesWorkerFaults` then failed, because it requires a view and a sink
 of one source to show the same prefix in every state, also during a rescale. Both properties cannot hold while the view takes no
 events. The wait follows an owner's statement, ends with the rewrite, and loses no event. Rewriting a few files per checkpoint
 would give both, but key groups would have to share files and their deletion vectors; that was not tried.
+
+It is now [fixed for large views](../bugs/state-rewrite-stalled-other-outputs.md). Only a short rewrite keeps the wait and the common prefix.

@@ -377,48 +377,48 @@ class StreamIsolationTest {
   }
 
   @Test
-  void commitsOtherOutputsDuringTheRescaleOfALargeView() throws Exception {
-    int eventCount = 60;
+  void commitsOtherOutputsDuringTheRescaleOfALargeView(@TempDir Path backupDirectory) throws Exception {
     fixture.createSource("wide", 1, "v INTEGER, payload TEXT");
     Random random = new Random(1);
     byte[] payload = new byte[600_000];
-    for (int v = 0; v < eventCount; v++) {
+    for (int i = 0; i < 60; i++) {
       random.nextBytes(payload);
-      fixture.sendEvents("wide", 0, "{'ts': '2026-03-15 10:00:00', 'v': %d, 'payload': '%s'}".formatted(v, Base64.getEncoder().encodeToString(payload)));
+      fixture.sendEvents("wide", 0, "{'ts': '2026-03-15 10:%02d:00', 'v': %d, 'payload': '%s'}".formatted(i % 12, i % 5, Base64.getEncoder().encodeToString(payload)));
     }
-    fixture.executeSql("CREATE MATERIALIZED VIEW wide_count AS SELECT count(*) FROM wide");
-    List<Path> directories = fixture.createTables("CREATE MATERIALIZED VIEW rescaled WITH (parallelism = 1) AS SELECT v, count(*) AS n, length(max(payload)) AS size FROM wide GROUP BY v");
-    fixture.waitUntilCommitted("rescaled", "wide_count");
-    fixture.executeSql("PAUSE JOB rescaled; ALTER MATERIALIZED VIEW rescaled SET (parallelism = 16)");
-    // Without local copies, the rewrite blocks when it opens a named pipe.
-    fixture.getCluster().destroyNode("worker-1");
-    Map<Path, byte[]> segments = new HashMap<>();
-    try {
-      for (Path directory : directories) {
-        for (Path segment : listFiles(directory, ".segment")) {
-          segments.put(segment, Files.readAllBytes(segment));
-          Files.delete(segment);
-          assertThat(new ProcessBuilder("mkfifo", segment.toString()).start().waitFor()).isZero();
+    List<Path> directories = fixture.createTables("""
+            CREATE MATERIALIZED VIEW rescaled WITH (parallelism = 1) AS SELECT count(*) AS n, length(max(payload)) AS size
+            FROM TABLE(TUMBLE(TABLE wide, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) GROUP BY window_start, v\
+            """);
+    fixture.waitUntilCommitted("rescaled");
+    fixture.executeSql("PAUSE JOB rescaled; ALTER MATERIALIZED VIEW rescaled SET (parallelism = 3)");
+    String jobId = fixture.queryRows("SELECT job_id FROM system.streams WHERE name = 'rescaled'").getFirst();
+    Path localSegments = Path.of(fixture.getCluster().getCommands().getNode("worker-1").dataDirectory(), "segments");
+    TestCluster.waitUntil("the worker has no copy of the state", () -> {
+          try (Stream<Path> paths = Files.list(localSegments)) {
+            return paths.noneMatch(path -> path.getFileName().toString().startsWith(jobId + "~"));
+          }
+        });
+    try (BlockedFiles blockedFiles = new BlockedFiles(backupDirectory)) {
+      // The master would delete obsolete segments during the listing.
+      fixture.getCluster().signalNode("master-1", "STOP");
+      try {
+        for (Path directory : directories) {
+          for (Path segment : listFiles(directory, ".segment")) {
+            blockedFiles.blockFile(segment);
+          }
         }
+      } finally {
+        fixture.getCluster().signalNode("master-1", "CONT");
       }
-      fixture.getCluster().startNodes("worker-1");
-      fixture.executeSql("RESUME JOB rescaled");
+      fixture.executeSql("CREATE MATERIALIZED VIEW wide_count AS SELECT count(*) FROM wide", "RESUME JOB rescaled");
       for (int i = 0; i < 3; i++) {
         fixture.sendValues("wide", 0);
         fixture.waitUntilCommitted("wide_count");
       }
       fixture.assertRows("SELECT sum(n) FROM rescaled UNION ALL TABLE wide_count", "60", "63");
-    } finally {
-      fixture.getCluster().killNode("worker-1");
-      for (Map.Entry<Path, byte[]> segment : segments.entrySet()) {
-        Files.deleteIfExists(segment.getKey());
-        Files.createDirectories(segment.getKey().getParent());
-        Files.write(segment.getKey(), segment.getValue());
-      }
-      fixture.getCluster().startNodes("worker-1");
     }
     fixture.waitUntilCommitted("rescaled");
-    fixture.assertRows("SELECT count(*), sum(n), min(size) FROM rescaled", "60|63|800000");
+    fixture.assertRows("SELECT count(*), sum(n), min(size) FROM rescaled", "61|63|800000");
     fixture.executeSql("DROP SOURCE wide CASCADE");
   }
 
