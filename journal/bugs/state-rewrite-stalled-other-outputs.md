@@ -19,4 +19,4 @@ deletion vectors, and was not built.
 A view of 3 million groups and about 120 MB had four rescales, one with a worker killed during the rewrite, and an erasure. It
 paused for up to 3.8 s, a sink of its source for up to 1.1 s, and both equalled their queries.
 
-**Test.** `StreamIsolationTest.commitsOtherOutputsDuringTheRescaleOfALargeView`.
+**Test.** `StateRewriteTest.commitsOtherOutputsDuringTheRescaleOfALargeView`.

@@ -52,7 +52,10 @@ final class GeneralFunctions {
             INFALLIBLE);
     table
         .define("is_true_or_error", "Internal: whether the condition is true or has a data error.")
-        .add("boolean -> boolean", _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount), ACCEPTS_NULL);
+        .add(
+            "boolean -> boolean",
+            _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount),
+            ACCEPTS_NULL);
     table
         .define(
             "check_row_count",

@@ -23,7 +23,8 @@ final class BlockedFiles implements AutoCloseable {
 
   void blockFile(Path file) throws IOException {
     Files.move(file, backupDirectory.resolve(fileCount + ".content"));
-    Files.createSymbolicLink(file, Files.createSymbolicLink(backupDirectory.resolve(fileCount + ".target"), pipe));
+    Files.createSymbolicLink(
+        file, Files.createSymbolicLink(backupDirectory.resolve(fileCount + ".target"), pipe));
     fileCount++;
   }
 
@@ -31,7 +32,10 @@ final class BlockedFiles implements AutoCloseable {
   @Override
   public void close() throws IOException {
     for (int i = 0; i < fileCount; i++) {
-      Files.move(backupDirectory.resolve(i + ".content"), backupDirectory.resolve(i + ".target"), StandardCopyOption.ATOMIC_MOVE);
+      Files.move(
+          backupDirectory.resolve(i + ".content"),
+          backupDirectory.resolve(i + ".target"),
+          StandardCopyOption.ATOMIC_MOVE);
     }
     new RandomAccessFile(pipe.toFile(), "rw").close();
   }

@@ -154,6 +154,12 @@ final class StreamFixture implements AutoCloseable {
         .toList();
   }
 
+  static List<Path> listFiles(Path directory, String suffix) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.filter(path -> path.toString().endsWith(suffix)).toList();
+    }
+  }
+
   /** Returns {@link Long#MAX_VALUE} if a deletion interferes with the count. */
   static long countFiles(List<Path> directories, String suffix) {
     long fileCount = 0;

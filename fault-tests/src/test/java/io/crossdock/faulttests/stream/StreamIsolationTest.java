@@ -1,14 +1,10 @@
 package io.crossdock.faulttests.stream;
 
-import java.util.HashMap;
-import java.util.Random;
-import java.util.Base64;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.faulttests.TestCluster;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -285,15 +281,21 @@ class StreamIsolationTest {
   void rejectsOnlyTheEventsThatMatchAnInvalidJoinedRow() throws Exception {
     fixture.createSource("zoned", 1, "v INTEGER");
     fixture.sendValues("zoned", 1, 2, 3, 4);
-    fixture.executeSql("CREATE TABLE zones AS SELECT * FROM (VALUES (1, '1'), (2, '0'), (3, 'x'), (5, 'y')) t(id, code)");
-    List<Map.Entry<String, String>> expectedSums = List.of(
-        Map.entry("JOIN zones ON v = id WHERE code::int > 0", "1"),
-        Map.entry("LEFT JOIN zones ON v = id AND code::int > 0 WHERE id IS NULL", "6"),
-        Map.entry("WHERE v IN (SELECT id FROM zones WHERE code::int > 0)", "1"),
-        Map.entry("WHERE v NOT IN (SELECT id + 0 FROM zones WHERE code::int > 0)", "6"),
-        Map.entry("WHERE v IN (SELECT id FROM zones a JOIN zones b USING (id) WHERE a.code::int > 0 AND b.code::int < 9)", "1"));
+    fixture.executeSql(
+        "CREATE TABLE zones AS SELECT * FROM (VALUES (1, '1'), (2, '0'), (3, 'x'), (5, 'y')) t(id, code)");
+    List<Map.Entry<String, String>> expectedSums =
+        List.of(
+            Map.entry("JOIN zones ON v = id WHERE code::int > 0", "1"),
+            Map.entry("LEFT JOIN zones ON v = id AND code::int > 0 WHERE id IS NULL", "6"),
+            Map.entry("WHERE v IN (SELECT id FROM zones WHERE code::int > 0)", "1"),
+            Map.entry("WHERE v NOT IN (SELECT id + 0 FROM zones WHERE code::int > 0)", "6"),
+            Map.entry(
+                "WHERE v IN (SELECT id FROM zones a JOIN zones b USING (id) WHERE a.code::int > 0 AND b.code::int < 9)",
+                "1"));
     for (int i = 0; i < expectedSums.size(); i++) {
-      fixture.executeSql("CREATE MATERIALIZED VIEW zoned_%d AS SELECT sum(v) FROM zoned %s".formatted(i, expectedSums.get(i).getKey()));
+      fixture.executeSql(
+          "CREATE MATERIALIZED VIEW zoned_%d AS SELECT sum(v) FROM zoned %s"
+              .formatted(i, expectedSums.get(i).getKey()));
     }
     for (int i = 0; i < expectedSums.size(); i++) {
       fixture.waitUntilCommitted("zoned_" + i);
@@ -367,65 +369,13 @@ class StreamIsolationTest {
         "CREATE MATERIALIZED VIEW at_gate AS SELECT v FROM listed JOIN gates USING (v)");
     // The master caches the manifests.
     fixture.getCluster().killNode("master-1");
-    for (Path manifest : listFiles(directory, "-m0.avro")) {
+    for (Path manifest : StreamFixture.listFiles(directory, "-m0.avro")) {
       Files.delete(manifest);
     }
     fixture.getCluster().startNodes("master-1");
     fixture.sendValues("listed", 1);
     assertThat(fixture.waitForFailure("at_gate")).contains("-m0.avro");
     fixture.waitUntilCommitted("all_listed");
-  }
-
-  @Test
-  void commitsOtherOutputsDuringTheRescaleOfALargeView(@TempDir Path backupDirectory) throws Exception {
-    fixture.createSource("wide", 1, "v INTEGER, payload TEXT");
-    Random random = new Random(1);
-    byte[] payload = new byte[600_000];
-    for (int i = 0; i < 60; i++) {
-      random.nextBytes(payload);
-      fixture.sendEvents("wide", 0, "{'ts': '2026-03-15 10:%02d:00', 'v': %d, 'payload': '%s'}".formatted(i % 12, i % 5, Base64.getEncoder().encodeToString(payload)));
-    }
-    List<Path> directories = fixture.createTables("""
-            CREATE MATERIALIZED VIEW rescaled WITH (parallelism = 1) AS SELECT count(*) AS n, length(max(payload)) AS size
-            FROM TABLE(TUMBLE(TABLE wide, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) GROUP BY window_start, v\
-            """);
-    fixture.waitUntilCommitted("rescaled");
-    fixture.executeSql("PAUSE JOB rescaled; ALTER MATERIALIZED VIEW rescaled SET (parallelism = 3)");
-    String jobId = fixture.queryRows("SELECT job_id FROM system.streams WHERE name = 'rescaled'").getFirst();
-    Path localSegments = Path.of(fixture.getCluster().getCommands().getNode("worker-1").dataDirectory(), "segments");
-    TestCluster.waitUntil("the worker has no copy of the state", () -> {
-          try (Stream<Path> paths = Files.list(localSegments)) {
-            return paths.noneMatch(path -> path.getFileName().toString().startsWith(jobId + "~"));
-          }
-        });
-    try (BlockedFiles blockedFiles = new BlockedFiles(backupDirectory)) {
-      // The master would delete obsolete segments during the listing.
-      fixture.getCluster().signalNode("master-1", "STOP");
-      try {
-        for (Path directory : directories) {
-          for (Path segment : listFiles(directory, ".segment")) {
-            blockedFiles.blockFile(segment);
-          }
-        }
-      } finally {
-        fixture.getCluster().signalNode("master-1", "CONT");
-      }
-      fixture.executeSql("CREATE MATERIALIZED VIEW wide_count AS SELECT count(*) FROM wide", "RESUME JOB rescaled");
-      for (int i = 0; i < 3; i++) {
-        fixture.sendValues("wide", 0);
-        fixture.waitUntilCommitted("wide_count");
-      }
-      fixture.assertRows("SELECT sum(n) FROM rescaled UNION ALL TABLE wide_count", "60", "63");
-    }
-    fixture.waitUntilCommitted("rescaled");
-    fixture.assertRows("SELECT count(*), sum(n), min(size) FROM rescaled", "61|63|800000");
-    fixture.executeSql("DROP SOURCE wide CASCADE");
-  }
-
-  private static List<Path> listFiles(Path directory, String suffix) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      return paths.filter(path -> path.toString().endsWith(suffix)).toList();
-    }
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.crossdock.master.stream;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -56,8 +55,6 @@ final class CheckpointCoordinator {
 
   private static final int MAX_OUTPUT_FAILURE_COUNT = 5;
   private static final String RESOURCE_ERROR_CLASS = "53";
-
-  
 
   private static final long IDLE_CHECK_MILLIS = 1000;
 
@@ -278,8 +275,15 @@ final class CheckpointCoordinator {
             maxWorkerCount,
             keyGroupWorkers,
             intervalMillis,
-            new JoinedTableTracker(log, tables, outputs.stream().filter(output -> !epochStart.rewrites().containsKey(output.getId())).toList()),
- new CompactionScheduler(log, tables, job, epochStart), new StateRewrites(epochStart.rewrites(), keyGroupWorkers, environment.getMonotonicMillis()));
+            new JoinedTableTracker(
+                log,
+                tables,
+                outputs.stream()
+                    .filter(output -> !epochStart.rewrites().containsKey(output.getId()))
+                    .toList()),
+            new CompactionScheduler(log, tables, job, epochStart),
+            new StateRewrites(
+                epochStart.rewrites(), keyGroupWorkers, environment.getMonotonicMillis()));
     history
         .getRetentionClock()
         .restoreValue(
@@ -352,7 +356,8 @@ final class CheckpointCoordinator {
             interval.nowMicros(),
             startMillis,
             current.workers().size(),
-            current.keyGroupWorkers(), current.rewrites().getOutputIds());
+            current.keyGroupWorkers(),
+            current.rewrites().getOutputIds());
     StreamCommand trigger = new StreamCommand.TriggerCheckpoint(job, pending.getId(), interval);
     current.workers().forEach(worker -> environment.sendCommand(worker, trigger));
     transitionTo(
@@ -365,7 +370,7 @@ final class CheckpointCoordinator {
       return;
     }
     getDeployment().rewrites().recordReport(report, environment.getMonotonicMillis());
- switch (report) {
+    switch (report) {
       case StreamReport.TaskFailed failure -> handleTaskFailure(failure);
       case StreamReport.FilesCompacted result -> getDeployment().compactions().recordResult(result);
       case StreamReport.CheckpointProgressed progress -> {
@@ -393,7 +398,7 @@ final class CheckpointCoordinator {
   private void commitCheckpoint(PendingCheckpoint checkpoint) {
     Deployment current = getDeployment();
     checkpoint.addRewrites(current.rewrites().getResults());
- Supplier<CheckpointSummary> summary =
+    Supplier<CheckpointSummary> summary =
         () -> checkpoint.buildSummary(environment.getEpochMillis(), null);
     List<String> advancedOutputIds = checkpoint.listAdvancedOutputIds(log.getLocalSnapshot());
     try {
@@ -434,7 +439,8 @@ final class CheckpointCoordinator {
       }
     }
     if (hasRewrites ? finishRewrites() : resumeFailedJoins()) {
- return; }
+      return;
+    }
     // Only the tasks of a new epoch can use an earlier retention clock.
     if (pollStartOffsets()
         || current.isOutdated(getUsableWorkers())
@@ -485,7 +491,10 @@ final class CheckpointCoordinator {
       return true;
     }
     long nowMillis = environment.getMonotonicMillis();
-    List<NodeAddress> stalledWorkers = rewrites.findStalledWorkerIndexes(nowMillis).stream().map(getDeployment().workers()::get).toList();
+    List<NodeAddress> stalledWorkers =
+        rewrites.findStalledWorkerIndexes(nowMillis).stream()
+            .map(getDeployment().workers()::get)
+            .toList();
     if (stalledWorkers.isEmpty()) {
       return false;
     }
@@ -512,8 +521,7 @@ final class CheckpointCoordinator {
       history.excludeWorker(worker, environment.getMonotonicMillis());
     }
     Long loadId = failure.loadCheckpointId();
-    if (loadId != null
-        && failure.sqlState().isDataError()) {
+    if (loadId != null && failure.sqlState().isDataError()) {
       failedJoins.putAll(
           Maps.filterKeys(
               getDeployment().joinedTables().getVersions(loadId), failure.outputIds()::contains));

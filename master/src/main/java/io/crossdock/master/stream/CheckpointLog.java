@@ -49,7 +49,9 @@ final class CheckpointLog {
   /** The job as of its last completed checkpoint. {@code outputs} are running and have offsets. */
   record EpochStart(
       SourceDefinition source,
-      List<StreamOutput> outputs, Map<String, UncommittedRewrite> rewrites, JobProgress progress,
+      List<StreamOutput> outputs,
+      Map<String, UncommittedRewrite> rewrites,
+      JobProgress progress,
       MetadataSnapshot snapshot) {}
 
   /** A finished compaction of the table {@code tableId}. {@code changes} is null if it failed. */
@@ -124,11 +126,15 @@ final class CheckpointLog {
               previous.lastCheckpoint());
       transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
       outputs.removeIf(output -> !output.isRunning());
-      Map<String, UncommittedRewrite> rewrites = StateRewrites.planRewrites(snapshot, outputs, progress.nextCheckpointId());
- rewrites.forEach((outputId, rewrite) -> transaction.put(StreamCatalog.REWRITES, outputId, rewrite));
+      Map<String, UncommittedRewrite> rewrites =
+          StateRewrites.planRewrites(snapshot, outputs, progress.nextCheckpointId());
+      rewrites.forEach(
+          (outputId, rewrite) -> transaction.put(StreamCatalog.REWRITES, outputId, rewrite));
       return new EpochStart(
           snapshot.get(StreamCatalog.SOURCES, lease.jobId()).orElseThrow(),
-          List.copyOf(outputs), rewrites, progress,
+          List.copyOf(outputs),
+          rewrites,
+          progress,
           snapshot);
     });
   }

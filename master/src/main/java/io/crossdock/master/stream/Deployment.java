@@ -25,7 +25,8 @@ record Deployment(
     Map<String, List<Integer>> keyGroupWorkers,
     long intervalMillis,
     JoinedTableTracker joinedTables,
-    CompactionScheduler compactions, StateRewrites rewrites) {
+    CompactionScheduler compactions,
+    StateRewrites rewrites) {
 
   /** Returns true if the job should leave a worker, or can use more of {@code usableWorkers}. */
   boolean isOutdated(List<NodeAddress> usableWorkers) {
@@ -54,7 +55,8 @@ record Deployment(
                 output.spec(),
                 offsets,
                 workerIndexes,
-                state.selectKeyGroups(output.spec(), keyGroup -> workerIndexes.get(keyGroup) == i), rewrites.getOutputIds().contains(output.getId())))
+                state.selectKeyGroups(output.spec(), keyGroup -> workerIndexes.get(keyGroup) == i),
+                rewrites.getOutputIds().contains(output.getId())))
         .toList();
   }
 }

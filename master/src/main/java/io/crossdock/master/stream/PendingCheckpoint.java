@@ -39,8 +39,9 @@ final class PendingCheckpoint {
       long nowMicros,
       long startMillis,
       int workerCount,
-      Map<String, List<Integer>> keyGroupWorkers, Set<String> rewritingOutputIds) {
- this.id = id;
+      Map<String, List<Integer>> keyGroupWorkers,
+      Set<String> rewritingOutputIds) {
+    this.id = id;
     this.keyGroupWorkers = keyGroupWorkers;
     this.nowMicros = nowMicros;
     this.startMillis = startMillis;
@@ -54,7 +55,9 @@ final class PendingCheckpoint {
     Map<KeyGroupId, Integer> workers = new HashMap<>();
     keyGroupWorkers.forEach((outputId, workerIndexes) -> {
       for (int keyGroup = 0; keyGroup < workerIndexes.size(); keyGroup++) {
-        workers.put(new KeyGroupId(outputId, keyGroup), workerIndexes.get(keyGroup)); } });
+        workers.put(new KeyGroupId(outputId, keyGroup), workerIndexes.get(keyGroup));
+      }
+    });
     return workers;
   }
 

@@ -66,7 +66,8 @@ final class StreamCatalog {
       new Keyspace<>("stream_failed_joins", JoinedVersions.class);
 
   /** By output id. See {@link StateRewrites}. */
-  static final Keyspace<UncommittedRewrite> REWRITES = new Keyspace<>("stream_rewrites", UncommittedRewrite.class);
+  static final Keyspace<UncommittedRewrite> REWRITES =
+      new Keyspace<>("stream_rewrites", UncommittedRewrite.class);
 
   private StreamCatalog() {}
 
@@ -171,7 +172,8 @@ final class StreamCatalog {
     for (String parent :
         List.of(spec.table().directory(), spec.errorTable().directory(), spec.stateDirectory())) {
       directories.add(spec.getCompactionDirectory(parent, progress.nextCompactionId()));
- rewrite.ifPresent(aborted -> directories.add(spec.getKeyedDirectory(parent, aborted.checkpointId())));
+      rewrite.ifPresent(
+          aborted -> directories.add(spec.getKeyedDirectory(parent, aborted.checkpointId())));
       for (int i = 0; i < JobProgress.UNCOMMITTED_CHECKPOINT_COUNT; i++) {
         directories.add(spec.getSourceDirectory(parent, progress.nextCheckpointId() + i));
         directories.add(spec.getKeyedDirectory(parent, progress.nextCheckpointId() + i));

@@ -1,6 +1,8 @@
 package io.crossdock.master.stream;
 
-/** The log's record that a view can have uncommitted files in the directories of a completed checkpoint.
+/**
+ * The log's record that a view can have uncommitted files in the directories of a completed
+ * checkpoint.
  *
  * @param abortCount the number of earlier epochs that began the rewrite
  */

@@ -34,10 +34,15 @@ public sealed interface StreamCommand {
    *
    * @param keyGroupWorkers the index of the worker of each key group
    * @param state that of the receiver's key groups
-   * @param isRewriting whether the view takes no events in this epoch. Each of its key groups acknowledges the first checkpoint once it has rewritten its state
+   * @param isRewriting whether the view takes no events in this epoch. Each of its key groups
+   *     acknowledges the first checkpoint once it has rewritten its state
    */
   record OutputState(
-      OutputSpec spec, SourceOffsets offsets, List<Integer> keyGroupWorkers, StoredState state, boolean isRewriting) {}
+      OutputSpec spec,
+      SourceOffsets offsets,
+      List<Integer> keyGroupWorkers,
+      StoredState state,
+      boolean isRewriting) {}
 
   /**
    * Ends the current interval with a barrier. Sent only after the previous checkpoint has

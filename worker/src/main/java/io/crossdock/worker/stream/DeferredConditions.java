@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites the joins of a stream so that a build side keeps the rows on which its conditions fail. The join repeats
- * those conditions, so only the events that match such a row fail.
+ * Rewrites the joins of a stream so that a build side keeps the rows on which its conditions fail.
+ * The join repeats those conditions, so only the events that match such a row fail.
  */
 final class DeferredConditions {
   /** In the order of their evaluation. */
@@ -32,7 +32,15 @@ final class DeferredConditions {
     DeferredConditions deferred = new DeferredConditions();
     PlanNode build = deferred.rewriteBuild(join.right());
     deferred.conditions.addAll(Expressions.splitConjuncts(join.filter()));
-    return new PlanNode.Join(join.type(), rewritePlan(join.left()), build, join.keys(), Expressions.combineConjuncts(deferred.conditions), join.markColumn(), join.outputs(), join.isBroadcast());
+    return new PlanNode.Join(
+        join.type(),
+        rewritePlan(join.left()),
+        build,
+        join.keys(),
+        Expressions.combineConjuncts(deferred.conditions),
+        join.markColumn(),
+        join.outputs(),
+        join.isBroadcast());
   }
 
   /** The result also returns the columns of the conditions that were found in it. */
@@ -40,35 +48,67 @@ final class DeferredConditions {
     return switch (node) {
       case PlanNode.TableScan scan -> {
         Expression filter = relaxPredicate(scan.filter());
-        yield new PlanNode.TableScan(scan.scanId(), scan.source(), scan.columns(), filter, addColumns(scan.outputs()), scan.isReplicated());
+        yield new PlanNode.TableScan(
+            scan.scanId(),
+            scan.source(),
+            scan.columns(),
+            filter,
+            addColumns(scan.outputs()),
+            scan.isReplicated());
       }
       case PlanNode.Filter filter ->
-          new PlanNode.Filter(rewriteBuild(filter.input()), Objects.requireNonNull(relaxPredicate(filter.predicate())));
+          new PlanNode.Filter(
+              rewriteBuild(filter.input()),
+              Objects.requireNonNull(relaxPredicate(filter.predicate())));
       case PlanNode.Project project ->
-          new PlanNode.Project(rewriteBuild(project.input()), Stream.concat(project.assignments().stream(), findMissingColumns(project.getOutputColumns()).map(column -> new PlanNode.Assignment(column, column))).toList());
+          new PlanNode.Project(
+              rewriteBuild(project.input()),
+              Stream.concat(
+                      project.assignments().stream(),
+                      findMissingColumns(project.getOutputColumns())
+                          .map(column -> new PlanNode.Assignment(column, column)))
+                  .toList());
       case PlanNode.Join join when join.type() == JoinType.INNER -> {
         PlanNode left = rewriteBuild(join.left());
         DeferredConditions other = new DeferredConditions();
         PlanNode right = other.rewriteBuild(join.right());
         conditions.addAll(other.conditions);
         Expression filter = relaxPredicate(join.filter());
-        yield new PlanNode.Join(join.type(), left, right, join.keys(), filter, null, addColumns(join.outputs()), join.isBroadcast());
+        yield new PlanNode.Join(
+            join.type(),
+            left,
+            right,
+            join.keys(),
+            filter,
+            null,
+            addColumns(join.outputs()),
+            join.isBroadcast());
       }
       default -> node;
     };
   }
 
-  /** The condition of another role's view stays, because no row that it has not accepted may leave the view. */
+  /**
+   * The condition of another role's view stays, because no row that it has not accepted may leave
+   * the view.
+   */
   private @Nullable Expression relaxPredicate(@Nullable Expression predicate) {
     List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
     List<Expression> fallible = conjuncts.stream().filter(FunctionRegistry::canFail).toList();
     Expression deferred = Expressions.combineConjuncts(fallible);
-    if (deferred == null || Expressions.containsMatch(deferred, part -> part instanceof Expression.Call call && call.name().equals(ExpressionCompiler.REDACT_ERRORS))) {
+    if (deferred == null
+        || Expressions.containsMatch(
+            deferred,
+            part ->
+                part instanceof Expression.Call call
+                    && call.name().equals(ExpressionCompiler.REDACT_ERRORS))) {
       return predicate;
     }
     conditions.addAll(fallible);
     conjuncts.removeAll(fallible);
-    conjuncts.add(new Expression.Call(ExpressionCompiler.IS_TRUE_OR_ERROR, List.of(deferred), DataType.BOOLEAN));
+    conjuncts.add(
+        new Expression.Call(
+            ExpressionCompiler.IS_TRUE_OR_ERROR, List.of(deferred), DataType.BOOLEAN));
     return Expressions.combineConjuncts(conjuncts);
   }
 
@@ -77,6 +117,7 @@ final class DeferredConditions {
   }
 
   private Stream<Column> findMissingColumns(List<Column> outputs) {
-    return Expressions.findColumns(Expressions.combineConjuncts(conditions)).stream().filter(column -> !outputs.contains(column));
+    return Expressions.findColumns(Expressions.combineConjuncts(conditions)).stream()
+        .filter(column -> !outputs.contains(column));
   }
 }

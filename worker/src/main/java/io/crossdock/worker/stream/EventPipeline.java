@@ -218,7 +218,8 @@ final class EventPipeline implements AutoCloseable {
 
   private List<Operator> createOperators() {
     List<Operator> created =
-        new ArrayList<>(StreamOperators.createOperators(joinTables.getPlan(), joinTables::getTable, context));
+        new ArrayList<>(
+            StreamOperators.createOperators(joinTables.getPlan(), joinTables::getTable, context));
     AggregationPlan aggregation = spec.plan().aggregation();
     created.add(
         aggregation == null

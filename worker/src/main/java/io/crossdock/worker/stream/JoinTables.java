@@ -36,7 +36,7 @@ final class JoinTables implements AutoCloseable {
   private static final int MAX_POOL_PERCENT = 75;
 
   private final WorkerContext worker;
-  
+
   private final TaskContext context;
   private final Map<PlanNode.Join, JoinTableBuilder> builders = new HashMap<>();
   private final Map<Integer, SplitOperatorFactory.BoundScan> scansById = new HashMap<>();
@@ -127,10 +127,10 @@ final class JoinTables implements AutoCloseable {
     }
     hasNewTables = false;
     loadCheckpointId = newCheckpointId;
- addBuildSteps(changedScanIds);
- }
+    addBuildSteps(changedScanIds);
+  }
 
- private void addBuildSteps(Set<Integer> changedScanIds) {
+  private void addBuildSteps(Set<Integer> changedScanIds) {
     for (PlanNode step : StreamPlan.listSteps(plan)) {
       if (step instanceof PlanNode.Join join
           && (!builders.containsKey(join)

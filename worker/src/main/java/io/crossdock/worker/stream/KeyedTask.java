@@ -97,7 +97,9 @@ final class KeyedTask extends StreamTask {
     budget.addTask();
     if (output.isRewriting()) {
       OpenState open = state;
-      steps.addAction(() -> addCheckpointSteps(open, new GateEvent.AlignedBarrier(interval.checkpointId(), 0, 0), interval));
+      steps.addAction(() ->
+          addCheckpointSteps(
+              open, new GateEvent.AlignedBarrier(interval.checkpointId(), 0, 0), interval));
     }
   }
 
@@ -180,22 +182,24 @@ final class KeyedTask extends StreamTask {
     addCheckpointSteps(open, aligned, trigger.nextInterval());
   }
 
-  private void addCheckpointSteps(OpenState open, GateEvent.AlignedBarrier aligned, CheckpointInterval next) {
+  private void addCheckpointSteps(
+      OpenState open, GateEvent.AlignedBarrier aligned, CheckpointInterval next) {
     long startNanos = System.nanoTime();
-    Consumer<StateSnapshot> listener = snapshot -> {
-      hasFinishedRewrite = output.isRewriting();
-      job.sendReport(
-                new StreamReport.KeyGroupCheckpointed(
-                    job.getEpoch(),
-                    aligned.checkpointId(),
-                    output.spec().outputId(),
-                    keyGroup,
-                    collectChanges(snapshot, open.migration().takeRemovedRanges()),
-                    aligned.alignmentNanos(),
-                    aligned.maxBufferedBytes(),
-                    System.nanoTime() - startNanos,
-                    takeCpuNanos()));
-};
+    Consumer<StateSnapshot> listener =
+        snapshot -> {
+          hasFinishedRewrite = output.isRewriting();
+          job.sendReport(
+              new StreamReport.KeyGroupCheckpointed(
+                  job.getEpoch(),
+                  aligned.checkpointId(),
+                  output.spec().outputId(),
+                  keyGroup,
+                  collectChanges(snapshot, open.migration().takeRemovedRanges()),
+                  aligned.alignmentNanos(),
+                  aligned.maxBufferedBytes(),
+                  System.nanoTime() - startNanos,
+                  takeCpuNanos()));
+        };
     open.aggregation().addCheckpointSteps(next.nowMicros(), next.watermarkMicros(), listener);
   }
 

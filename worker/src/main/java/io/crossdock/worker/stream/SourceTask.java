@@ -56,9 +56,9 @@ final class SourceTask extends StreamTask {
     Map<OffsetTracker.ReadPosition, List<EventPipeline>> pipelinesByOffsets = new LinkedHashMap<>();
     for (StreamCommand.OutputState output : job.getDeploy().outputs()) {
       if (output.isRewriting()) {
- continue;
- }
- activeOutputIds = List.of(output.spec().outputId());
+        continue;
+      }
+      activeOutputIds = List.of(output.spec().outputId());
       EventPipeline pipeline = new EventPipeline(job, output);
       pipelines.add(pipeline);
       pipelinesByOffsets

@@ -60,7 +60,17 @@ final class SplitOperatorFactory implements TaskOperatorFactory {
   @Override
   public SourceOperator createScan(PlanNode.TableScan scan, List<RuntimeFilter> runtimeFilters) {
     BoundScan bound = requireNonNull(scans.get(scan.scanId()));
-    return connectors.createScan(new PlanNode.TableScan(scan.scanId(), bound.scan().source(), bound.scan().columns(), scan.filter(), scan.outputs(), bound.scan().isReplicated()), bound.splits(), runtimeFilters, context);
+    return connectors.createScan(
+        new PlanNode.TableScan(
+            scan.scanId(),
+            bound.scan().source(),
+            bound.scan().columns(),
+            scan.filter(),
+            scan.outputs(),
+            bound.scan().isReplicated()),
+        bound.splits(),
+        runtimeFilters,
+        context);
   }
 
   @Override

@@ -1,0 +1,96 @@
+package io.crossdock.faulttests.stream;
+
+import io.crossdock.faulttests.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The worker has 4 I/O threads per core, which must exceed the number of reads that the test
+ * blocks.
+ */
+class StateRewriteTest {
+  private static StreamFixture fixture;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    fixture =
+        new StreamFixture(
+            "state-rewrite",
+            "--masters=1",
+            "--workers=1",
+            "--worker-cores=16",
+            "--worker-memory=512MB");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void commitsOtherOutputsDuringTheRescaleOfALargeView(@TempDir Path backupDirectory)
+      throws Exception {
+    fixture.createSource("wide", 1, "v INTEGER, payload TEXT");
+    Random random = new Random(1);
+    byte[] payload = new byte[600_000];
+    for (int i = 0; i < 90; i++) {
+      random.nextBytes(payload);
+      fixture.sendEvents(
+          "wide",
+          0,
+          "{'ts': '2026-03-15 10:%02d:00', 'v': %d, 'payload': '%s'}"
+              .formatted(i % 18, i % 5, Base64.getEncoder().encodeToString(payload)));
+    }
+    List<Path> directories =
+        fixture.createTables(
+            """
+            CREATE MATERIALIZED VIEW rescaled WITH (parallelism = 1) AS SELECT count(*) AS n, length(max(payload)) AS size
+            FROM TABLE(TUMBLE(TABLE wide, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) GROUP BY window_start, v\
+            """);
+    fixture.waitUntilCommitted("rescaled");
+    fixture.executeSql(
+        "PAUSE JOB rescaled; ALTER MATERIALIZED VIEW rescaled SET (parallelism = 3)");
+    String jobId =
+        fixture.queryRows("SELECT job_id FROM system.streams WHERE name = 'rescaled'").getFirst();
+    Path localSegments =
+        Path.of(fixture.getCluster().getCommands().getNode("worker-1").dataDirectory(), "segments");
+    TestCluster.waitUntil(
+        "the worker has no copy of the state",
+        () -> {
+          try (Stream<Path> paths = Files.list(localSegments)) {
+            return paths.noneMatch(path -> path.getFileName().toString().startsWith(jobId + "~"));
+          }
+        });
+    try (BlockedFiles blockedFiles = new BlockedFiles(backupDirectory)) {
+      // The master would delete obsolete segments during the listing.
+      fixture.getCluster().signalNode("master-1", "STOP");
+      try {
+        for (Path directory : directories) {
+          for (Path segment : StreamFixture.listFiles(directory, ".segment")) {
+            blockedFiles.blockFile(segment);
+          }
+        }
+      } finally {
+        fixture.getCluster().signalNode("master-1", "CONT");
+      }
+      fixture.executeSql(
+          "CREATE MATERIALIZED VIEW wide_count AS SELECT count(*) FROM wide",
+          "RESUME JOB rescaled");
+      for (int i = 0; i < 3; i++) {
+        fixture.sendValues("wide", 0);
+        fixture.waitUntilCommitted("wide_count");
+      }
+      fixture.assertRows("SELECT sum(n) FROM rescaled UNION ALL TABLE wide_count", "90", "93");
+    }
+    fixture.waitUntilCommitted("rescaled");
+    fixture.assertRows("SELECT count(*), sum(n), min(size) FROM rescaled", "91|93|800000");
+  }
+}
