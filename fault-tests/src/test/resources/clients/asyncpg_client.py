@@ -1,5 +1,6 @@
 """Exercises an asyncpg pool against the cluster of the PG* variables."""
 import asyncio
+import io
 
 import asyncpg
 
@@ -20,6 +21,13 @@ async def check_pool() -> None:
         assert [tuple(row) for row in rows] == [(1, ['a', 'b']), (3, None)], rows
         async with pool.acquire() as connection, connection.transaction(), connection.transaction():
             assert [row['id'] async for row in connection.cursor('SELECT id FROM asyncpg_rows ORDER BY id')] == [1, 2, 3]
+            await connection.execute('CREATE TABLE asyncpg_queue AS SELECT id FROM asyncpg_rows')
+            cursor = await connection.cursor('SELECT id FROM asyncpg_queue')
+            await connection.execute('DELETE FROM asyncpg_queue')
+            assert len(await cursor.fetch(10)) == 3
+        output = io.BytesIO()
+        await pool.copy_from_query('SELECT id FROM asyncpg_rows WHERE id = $1', 2, output=output)
+        assert output.getvalue() == b'2\n'
 
 
 asyncio.run(check_pool())

@@ -85,6 +85,10 @@ final class ClientStatement {
             || parsedStatement.statement() instanceof Statement.CopyTo);
   }
 
+  boolean isQuery() {
+    return parsedStatement != null && parsedStatement.statement() instanceof Statement.Query;
+  }
+
   boolean hasParameters() {
     return parsedStatement != null
         && (parsedStatement.parameterCount() > 0 || !declaredOids.isEmpty());

@@ -55,6 +55,12 @@ final class Portal implements AutoCloseable {
     return result;
   }
 
+  /** Starts the query, so that it does not see changes that precede its first Execute. */
+  void startSuspended() {
+    openResult();
+    isSuspended = true;
+  }
+
   /**
    * Writes at most {@code maxRowCount} rows, or all if it is not positive.
    *

@@ -204,10 +204,12 @@ final class QueryProcessor {
     }
     checkLimit(portals.size(), MAX_PORTAL_COUNT, "portals");
     List<Literal> parameters = readParameters(message, statement);
-    portals.put(
-        name,
-        new Portal(
-            statement, parameters, FormatCodes.readFrom(message), session.getLastSavepointId()));
+    Portal portal = new Portal(statement, parameters, FormatCodes.readFrom(message), session.getLastSavepointId());
+    // Other statements can run before a named portal's first Execute.
+    if (!name.equals(UNNAMED) && statement.isQuery()) {
+      portal.startSuspended();
+    }
+    portals.put(name, portal);
     writer.writeEmptyMessage('2');
   }
 

@@ -52,7 +52,7 @@ final class TypeParser {
 
   TypeName parseType() throws ParseException {
     cursor.enterNesting();
-    cursor.acceptTokens("pg_catalog", ".");
+    skipCatalogSchema();
     TypeName type = parseElementType();
     cursor.exitNesting();
     boolean isArray = cursor.acceptTokens("array");
@@ -77,9 +77,18 @@ final class TypeParser {
     return type.type();
   }
 
+  /** Skips the qualifier pg_catalog, which can be quoted. */
+  private void skipCatalogSchema() {
+    SqlToken token = cursor.peekToken();
+    if (token.isIdentifier() && token.image.equals("pg_catalog") && token.getNext().matches(".")) {
+      cursor.readToken();
+      cursor.readToken();
+    }
+  }
+
   /** Parses the type of a cast of {@code operand}. */
   SqlNode parseCast(SqlNode operand) throws ParseException {
-    cursor.acceptTokens("pg_catalog", ".");
+    skipCatalogSchema();
     SqlToken first = cursor.peekToken();
     if (CatalogMacros.isOidAlias(first.getKeyword())) {
       return CatalogMacros.expandCast(cursor.readToken().image, operand);
