@@ -2,6 +2,8 @@ package io.crossdock.cli.shell;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
 import io.crossdock.cli.command.CommandException;
 import io.crossdock.master.session.SessionFactory;
 import java.net.URLEncoder;
@@ -35,6 +37,11 @@ record ConnectionSettings(String jdbcUrl, Map<String, String> driverProperties) 
         driverProperties.put(propertyName, variables.get(variable));
       }
     });
+    // With an authority's file, the mode require verifies the certificate in libpq, but not in pgjdbc.
+    String authorityFile = variables.get("PGSSLROOTCERT");
+    if (authorityFile != null && Files.isRegularFile(Path.of(authorityFile))) {
+      driverProperties.replace("sslmode", "require", "verify-ca");
+    }
     String hostList = variables.get("PGHOST");
     if (hostList == null) {
       String jdbcUrl = variables.get("CROSSDOCK_JDBC_URL");

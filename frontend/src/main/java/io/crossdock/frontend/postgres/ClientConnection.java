@@ -65,7 +65,9 @@ final class ClientConnection {
         writer.writeError("FATAL", QueryProcessor.convertFailure(exception));
         writer.flush();
       }
-      protocolSocket.close(); // Sends TLS's closing alert.
+      // Sends TLS's close_notify. Without it, close first sends the alert user_canceled.
+      protocolSocket.shutdownOutput();
+      protocolSocket.close();
     } catch (IOException exception) {
       LOGGER.debug("Connection {} ended: {}", connectionId, exception.toString());
     }
