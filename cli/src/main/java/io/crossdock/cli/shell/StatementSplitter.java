@@ -1,5 +1,6 @@
 package io.crossdock.cli.shell;
 
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -34,7 +35,8 @@ final class StatementSplitter {
     boolean hasToken = false;
     while (offset < text.length()) {
       if (text.startsWith("--", offset)) {
-        skipPast("\n");
+        int lineEnd = CharMatcher.anyOf("\r\n").indexIn(text, offset);
+offset = lineEnd < 0 ? text.length() : lineEnd;
       } else if (text.startsWith("/*", offset)) {
         hasToken |= !skipBlockComment();
       } else if (Character.isWhitespace(text.charAt(offset))) {

@@ -20,6 +20,11 @@ class StatementSplitterTest {
   }
 
   @Test
+  void endsACommentAtACarriageReturn() {
+    assertThat(StatementSplitter.splitScript("SELECT 1; -- a\rSELECT 2;").statements()).hasSize(2);
+  }
+
+  @Test
   void returnsAnUnterminatedStatementAsTheRemainder() {
     for (String remainder : List.of("SELECT 1", "SELECT ';", "SELECT E'\\", "/* ;", "SELECT $$;")) {
       assertThat(StatementSplitter.splitScript("SELECT 0; " + remainder))
