@@ -1,5 +1,12 @@
 package io.crossdock.connectors.text;
 
+import io.crossdock.vector.text.ValueText;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.ConstantVector;
+import io.crossdock.vector.ColumnVector;
+import java.util.ArrayList;
+import java.util.Map;
 import io.crossdock.connectors.json.JsonDecoder;
 import io.crossdock.connectors.json.JsonOptions;
 import io.crossdock.execution.text.BatchReader;
@@ -25,10 +32,17 @@ final class JsonReader implements BatchReader {
   private final List<TableColumn> columns;
   private final ColumnConstraints constraints = new ColumnConstraints();
   private final JsonDecoder decoder;
+  private final Map<String, ScalarValue> directoryTexts;
+  private final ZoneId zone;
+  private final boolean requiresColumnKey;
   private final BytesVector objects = new BytesVector(DataType.BYTEA);
   private final long[] lines = new long[RowBatch.MAX_ROW_COUNT];
 
-  JsonReader(TextInput input, TextFormat format, List<TableColumn> columns, ZoneId zone) {
+  /** {@code directoryTexts} has, by column name, the text of the value for objects without one. */
+  JsonReader(TextInput input, TextFormat format, List<TableColumn> columns, Map<String, ScalarValue> directoryTexts, ZoneId zone) {
+    this.directoryTexts = directoryTexts;
+    this.zone = zone;
+    requiresColumnKey = format.emptyRows() == TextFormat.EmptyRows.ERROR;
     this.input = input;
     records = new JsonRecords(input, columns, format);
     this.columns = columns;
@@ -48,12 +62,15 @@ final class JsonReader implements BatchReader {
     while (objects.getSize() < lines.length && objects.getDataSize() < MAX_BATCH_CHARS) {
       byte[] object = records.readObject();
       if (object == null) {
+        if (requiresColumnKey) {
+          records.checkColumnKeyFound();
+        }
         break;
       }
       lines[objects.getSize()] = records.getLine();
       objects.appendBytes(object);
     }
-    RowBatch batch = decoder.decodeRecords(objects);
+    RowBatch batch = fillDirectoryValues(decoder.decodeRecords(objects));
     if (!decoder.getErrors().isEmpty()) {
       JsonDecoder.RecordError error = decoder.getErrors().getFirst();
       throw input.createError(error.sqlState(), lines[error.recordIndex()], error.reason());
@@ -68,5 +85,24 @@ final class JsonReader implements BatchReader {
       }
     }
     return batch.rowCount() == 0 ? null : batch;
+  }
+
+  private RowBatch fillDirectoryValues(RowBatch batch) {
+    List<ColumnVector> vectors = new ArrayList<>();
+    for (TableColumn column : columns) {
+      ColumnVector values = batch.getColumn(vectors.size());
+      ScalarValue text = directoryTexts.getOrDefault(column.name(), ScalarValue.ofNull());
+      if (text.isNull() || IntStream.range(0, batch.rowCount()).noneMatch(values::isNull)) {
+        vectors.add(values);
+        continue;
+      }
+      ColumnVector constant = ConstantVector.of(column.type(), ValueText.parse(column.type(), text.toString(), zone), batch.rowCount());
+      FlatVector filled = FlatVector.create(column.type());
+      for (int row = 0; row < batch.rowCount(); row++) {
+        filled.appendRow(values.isNull(row) ? constant : values, row);
+      }
+      vectors.add(filled);
+    }
+    return new RowBatch(vectors, batch.rowCount());
   }
 }

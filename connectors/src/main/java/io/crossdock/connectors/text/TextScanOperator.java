@@ -142,7 +142,7 @@ public final class TextScanOperator implements SourceOperator {
             format.encoding());
     reader =
         format.kind() == TextFormat.Kind.JSON
-            ? new JsonReader(input, format, source.columns(), zone)
+            ? new JsonReader(input, format, source.columns(), partitionValues, zone)
             : new DelimitedReader(input, format, source.columns(), zone);
   }
 

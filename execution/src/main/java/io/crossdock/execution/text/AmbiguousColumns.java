@@ -29,6 +29,12 @@ final class AmbiguousColumns {
   private static final Pattern CODE_OR_NUMBER =
       Pattern.compile("[12]?\\d?\\d(?:\\.[12]\\d\\d){3}|\\d{2,}[eE]\\d+");
 
+  /** A SQL literal counts this offset to the west, as POSIX does, and most programs to the east. */
+  private static final Pattern PREFIXED_OFFSET = Pattern.compile("(?i)(?<!/)(?:GMT|UTC)[+-][0:]*[1-9]");
+
+  /** The end of a value such as 2026-03-15 10:00-12:00. Groups 1 and 2 are the times. */
+  private static final Pattern TIME_RANGE = Pattern.compile(" (\\d?\\d:\\d\\d) ?- ?(\\d?\\d:\\d\\d)$");
+
   record Value(long line, String text) {}
 
   private AmbiguousColumns() {}
@@ -45,6 +51,8 @@ final class AmbiguousColumns {
             .toList();
     if (type.equals(DataType.TEXT)) {
       checkTextColumn(input, name, values);
+    } else if (type.equals(DataType.TIMESTAMPTZ)) {
+      checkZoneOffsets(input, name, values);
     } else if (type.equals(DataType.DOUBLE)) {
       List<Value> others = filterValues(values, text -> !ValueSpelling.isInteger(text));
       if (others.stream().allMatch(value -> CODE_OR_NUMBER.matcher(value.text()).matches())) {
@@ -77,6 +85,21 @@ final class AmbiguousColumns {
           name,
           "is text among mostly dates; correct the value, or set the option columns");
     }
+  }
+
+  /** Checks a CSV column or JSON key whose inferred type is TIMESTAMPTZ. */
+  static void checkZoneOffsets(TextInput input, String name, List<Value> values) {
+    rejectFirst(input, filterValues(values, PREFIXED_OFFSET.asPredicate()), name,
+        "can be east or west of Greenwich; remove GMT or UTC before the offset, or set the option columns to read text");
+    if (values.stream().allMatch(value -> isTimeRange(value.text()))) {
+      rejectFirst(input, values, name, "can have a time range or a zone offset; set the option columns");
+    }
+  }
+
+  private static boolean isTimeRange(String text) {
+    Matcher range = TIME_RANGE.matcher(text);
+    return range.find()
+        && Integer.parseInt(range.group(1).replace(":", "")) < Integer.parseInt(range.group(2).replace(":", ""));
   }
 
   private static void checkTextColumn(TextInput input, String name, List<Value> values) {

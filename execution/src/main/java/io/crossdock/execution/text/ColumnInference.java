@@ -196,6 +196,8 @@ final class ColumnInference {
     strings.forEach((name, values) -> {
       if (DataType.TEXT.equals(types.get(name))) {
         AmbiguousColumns.checkJsonColumn(input, name, values, keysWithOtherValues.contains(name));
+      } else if (DataType.TIMESTAMPTZ.equals(types.get(name))) {
+        AmbiguousColumns.checkZoneOffsets(input, name, values);
       }
     });
     firstBooleans.forEach((name, value) -> {

@@ -103,11 +103,19 @@ public final class DelimitedReader implements BatchReader {
       return false;
     } else if (record.getTrimmedSize() == 0) {
       return isKeptEmptyRecord(record);
-    } else if (header != null && columns.size() > 1 && record.fields().equals(header.fields())) {
+    } else if (header != null && columns.size() > 1 && isRepeatedHeader(record.fields(), header.fields())) {
       throw input.createError(
           SqlState.BAD_COPY_FILE_FORMAT, record.line(), "the header is repeated");
     }
     return true;
+  }
+
+  /** In concatenated files, each header can start with a byte order mark. */
+  private static boolean isRepeatedHeader(List<@Nullable String> fields, List<@Nullable String> header) {
+    String first = fields.getFirst();
+    return first != null && first.startsWith("\uFEFF") && header.size() > 1
+        ? fields.subList(1, fields.size()).equals(header.subList(1, header.size()))
+        : fields.equals(header);
   }
 
   private boolean isKeptEmptyRecord(TextRecord record) {

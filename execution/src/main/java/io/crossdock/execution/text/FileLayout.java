@@ -1,5 +1,6 @@
 package io.crossdock.execution.text;
 
+import io.crossdock.vector.QueryException;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.Header;
 import io.crossdock.plan.table.TableColumn;
@@ -50,10 +51,7 @@ record FileLayout(
     List<TextRecord> records =
         readSample(input, format, delimiter, ignoresSpaces, SAMPLE_RECORD_COUNT);
     if (isValidInPostgres && !delimiter.equals(format.getDelimiterOrDefault())) {
-      throw input.createError(
-          SqlState.BAD_COPY_FILE_FORMAT,
-          1,
-          "the delimiter can be ',' or '%s'; set the option delimiter".formatted(delimiter));
+      throw createDelimiterError(input, ",", delimiter);
     }
     int columnCount = columns.isEmpty() ? findColumnCount(records) : columns.size();
     if (format.header() == Header.FALSE) {
@@ -138,6 +136,7 @@ record FileLayout(
   private static String detectDelimiter(TextInput input, TextFormat format, int expectedCount)
       throws IOException {
     String best = DELIMITERS.getFirst();
+    String tiedDelimiter = null;
     long bestScore = 0;
     // A quote inside a field suggests a wrong delimiter, and is an error in COPY.
     int innerQuoteWeight = format.isCopy() ? 0 : 1;
@@ -159,18 +158,23 @@ record FileLayout(
       if (score > bestScore) {
         best = candidate;
         bestScore = score;
-      } else if (score > 0
-          && score == bestScore
-          && best.equals(",")
-          && !COMMA_OUTSIDE_NUMBER.matcher(input.getSample()).find()) {
-        throw input.createError(
-            SqlState.BAD_COPY_FILE_FORMAT,
-            records.getFirst().line(),
-            "the delimiter can be ',' or, with decimal commas, '%s'; set the option delimiter"
-                .formatted(candidate));
+        tiedDelimiter = null;
+      } else if (score > 0 && score == bestScore && input.getSample().replace(best + "\t", "").contains(candidate)) {
+        // A tab after the best delimiter only aligns the columns.
+        tiedDelimiter = candidate;
       }
     }
+    // COPY keeps PostgreSQL's comma, unless every comma can be a decimal separator.
+    if (tiedDelimiter != null
+        && !(format.isCopy() && best.equals(",") && COMMA_OUTSIDE_NUMBER.matcher(input.getSample()).find())) {
+      throw createDelimiterError(input, best, tiedDelimiter);
+    }
     return best;
+  }
+
+  private static QueryException createDelimiterError(TextInput input, String first, String second) {
+    return input.createError(SqlState.BAD_COPY_FILE_FORMAT, 1,
+        "the delimiter can be '%s' or '%s'; set the option delimiter".formatted(first, second));
   }
 
   /**

@@ -35,6 +35,8 @@ public final class JsonRecords {
   private final boolean hasInferredColumns;
   private final List<String> emptyColumnNames;
   private long line = 1;
+  private boolean hasColumnKey;
+  private @Nullable String firstKey;
 
   /** Creates a reader of a sample, which does not compare the objects with {@code columns}. */
   JsonRecords(TextInput input, List<TableColumn> columns) {
@@ -101,11 +103,23 @@ public final class JsonRecords {
     }
   }
 
+  /** Fails if the objects that were read have keys, but none that names a column. */
+  public void checkColumnKeyFound() {
+    if (!hasColumnKey && firstKey != null) {
+      throw input.createError(SqlState.BAD_COPY_FILE_FORMAT, line,
+          "no key of the file, such as \"%s\", names a column; remove any object that encloses the rows, or set the option empty_rows to 'keep' for rows of NULLs".formatted(firstKey));
+    }
+  }
+
   /** Copies numbers as text, which keeps all their digits. */
   private void copyObject(JsonGenerator generator) {
     objectKeys.clear();
     do {
       JsonToken token = parser.currentToken();
+      if (!hasColumnKey && token == JsonToken.PROPERTY_NAME && generator.streamWriteContext().getNestingDepth() == 1) {
+        firstKey = firstKey == null ? parser.currentName() : firstKey;
+        hasColumnKey = typesByName.containsKey(parser.currentName().toLowerCase(Locale.ROOT));
+      }
       if (hasInferredColumns
           && generator.streamWriteContext().getNestingDepth() == 1
           && (token.isScalarValue() || token.isStructStart())) {

@@ -185,6 +185,49 @@ class FileDetectionTest {
   }
 
   @Test
+  void twoDelimitersThatFitEquallyNeedAnOption() throws Exception {
+    assertRefused(() -> readCsv("*", "id;hub;weight, kg\n1;Kiel;2,5\n2;Ulm;3,5\n"), "option delimiter");
+    String query = "SELECT * FROM read_csv('%s', header => false".formatted(writeFiles("1\tKiel, DE\n"));
+    assertRefused(() -> queryRows(connection, query + ")"), "option delimiter");
+    assertThat(queryRows(connection, query + ", delimiter => E'\\t')")).containsExactly("1|Kiel, DE");
+    assertThat(readCsv("*", "id,\"a;b\"\n1,\"x;y\"\n")).containsExactly("1|x;y");
+    assertThat(readCsv("*", "id,\thub\n1,\tKiel\n")).containsExactly("1|Kiel");
+    assertThat(copyFiles(TEXT_COLUMNS, CSV, "Kiel,a;b\n")).containsExactly("Kiel|a;b");
+  }
+
+  @Test
+  void repeatedHeaderWithByteOrderMarkIsAnError() {
+    String content = "\uFEFFhub,note\nKiel,north\n".repeat(2);
+    assertRefused(() -> copyFiles(TEXT_COLUMNS, CSV_HEADER, content), "line 3", "repeated");
+  }
+
+  @Test
+  void ambiguousZoneOffsetIsNotInferred() throws Exception {
+    for (String value : List.of("15.03.2026 10:00-12:00", "2026-03-15 10:00:00 GMT+02:00")) {
+      assertRefused(() -> readCsv("*", "due\n" + value), "line 2", "option columns");
+      assertRefused(() -> readJson("*", "{\"due\": \"%s\"}".formatted(value)), "option columns");
+    }
+    assertThat(readCsv("due AT TIME ZONE 'UTC'", "due\n2026-03-15 02:00-05:00\n2026-03-15 10:00-05:00\n"))
+        .containsExactly("2026-03-15 07:00:00", "2026-03-15 15:00:00");
+  }
+
+  @Test
+  void directorySuppliesADeclaredColumnThatJsonObjectsLack() throws Exception {
+    Files.move(writeFiles("{\"id\": 1} {\"id\": 2, \"day\": 8}"), directory.resolve("day=07"));
+    String query = "SELECT * FROM read_json('%s', columns => 'day %s, id int') ORDER BY id";
+    assertThat(queryRows(connection, query.formatted(directory, "int"))).containsExactly("7|1", "8|2");
+    assertThat(queryRows(connection, query.formatted(directory, "text NOT NULL"))).containsExactly("07|1", "8|2");
+  }
+
+  @Test
+  void copyOfJsonWithoutAnyColumnIsAnError() throws Exception {
+    String content = "{\"data\": [{\"id\": 1}, {\"id\": 2}]}";
+    assertRefused(() -> copyFiles("id int", "FORMAT json", content), "\"data\"", "empty_rows");
+    assertThat(copyFiles("id int", "FORMAT json, EMPTY_ROWS 'keep'", content)).hasSize(1);
+    assertThat(copyFiles("id int", "FORMAT json", "{\"other\": 1} {\"ID\": 2}")).hasSize(2);
+  }
+
+  @Test
   void quoteInsideFieldIsNotStored() throws Exception {
     assertThat(copyFiles(TEXT_COLUMNS, CSV, "\"Ulm\" , \"Kiel\"\n")).containsExactly("Ulm | Kiel");
     assertRefused(

@@ -1,5 +1,7 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.vector.DataType;
+import java.util.ArrayList;
 import io.crossdock.catalog.PartitionDirectories;
 import io.crossdock.execution.text.InputSampler;
 import io.crossdock.execution.text.TextInput;
@@ -94,6 +96,11 @@ final class TextFilePlanner {
   }
 
   static List<FileSplit> planSplits(ScanSource.TextFiles source, FileListings listings) {
+    List<TableColumn> directoryColumns = new ArrayList<>(source.partitionColumns());
+    if (source.format().kind() == TextFormat.Kind.JSON && !source.format().isCopy()) {
+      // The reader converts such a text only if an object lacks the value.
+      source.columns().forEach(column -> directoryColumns.add(TableColumn.of(column.name(), DataType.TEXT)));
+    }
     return listings.findTextFiles(source.pattern(), source.format()).stream()
         .map(file ->
             new FileSplit(
@@ -106,7 +113,7 @@ final class TextFilePlanner {
                 null,
                 FileProjection.of(
                     PartitionDirectories.getValues(
-                        source.pattern(), file.location(), source.partitionColumns()),
+                        source.pattern(), file.location(), directoryColumns),
                     List.of())))
         .toList();
   }
