@@ -99,9 +99,11 @@ class ForegroundNodesTest {
       assertThat(client.executeSql("SELECT * FROM numbers").rows()).hasSize(50_000);
     }
     assertThat(directory.resolve("tables")).isNotEmptyDirectory();
-    CommandResult verified = runShell(basePort + 1, "verify-full", directory.resolve("certificate.pem"));
+    CommandResult verified =
+        runShell(basePort + 1, "verify-full", directory.resolve("certificate.pem"));
     assertThat(verified.exitCode()).as(verified.errorOutput()).isZero();
-    assertThat(runShell(basePort + 1, "verify-full", directory.resolve("missing.pem")).errorOutput())
+    assertThat(
+            runShell(basePort + 1, "verify-full", directory.resolve("missing.pem")).errorOutput())
         .contains("missing.pem");
 
     worker.destroy();
@@ -112,7 +114,8 @@ class ForegroundNodesTest {
     runKeytool(
         "-genkeypair", "-keyalg", "EC", "-dname", "CN=untrusted", "-ext", "san=ip:127.0.0.1");
     runKeytool("-exportcert", "-rfc", "-file", directory.resolve("other.pem").toString());
-    assertThat(runShell(basePort + 1, "require", directory.resolve("other.pem")).errorOutput()).contains("PKIX");
+    assertThat(runShell(basePort + 1, "require", directory.resolve("other.pem")).errorOutput())
+        .contains("PKIX");
     startNode(
         masters,
         "worker",
@@ -134,8 +137,19 @@ class ForegroundNodesTest {
   /** Python's asyncio, and thus asyncpg, reports the alert user_canceled as an error. */
   private static void assertClosesWithoutCancellationAlert(int port) {
     Prerequisites.requireProgram("openssl version", "openssl");
-    ProcessBuilder client = new ProcessBuilder("openssl", "s_client", "-starttls", "postgres", "-msg", "-quiet", "-connect", "127.0.0.1:" + port);
-    assertThat(CommandResult.runCommand(client, "invalid startup message").output()).contains("close_notify").doesNotContain("user_canceled");
+    ProcessBuilder client =
+        new ProcessBuilder(
+            "openssl",
+            "s_client",
+            "-starttls",
+            "postgres",
+            "-msg",
+            "-quiet",
+            "-connect",
+            "127.0.0.1:" + port);
+    assertThat(CommandResult.runCommand(client, "invalid startup message").output())
+        .contains("close_notify")
+        .doesNotContain("user_canceled");
   }
 
   private static CommandResult runShell(int port, String sslMode, Path rootCertificateFile) {
@@ -144,13 +158,20 @@ class ForegroundNodesTest {
         .environment()
         .putAll(
             Map.of(
-                "PGHOST", "localhost",
-                "PGPORT", Integer.toString(port),
-                "PGDATABASE", "crossdock",
-                "PGUSER", "admin",
-                "PGPASSWORD", SECRET,
-                "PGSSLMODE", sslMode,
-                "PGSSLROOTCERT", rootCertificateFile.toString()));
+                "PGHOST",
+                "localhost",
+                "PGPORT",
+                Integer.toString(port),
+                "PGDATABASE",
+                "crossdock",
+                "PGUSER",
+                "admin",
+                "PGPASSWORD",
+                SECRET,
+                "PGSSLMODE",
+                sslMode,
+                "PGSSLROOTCERT",
+                rootCertificateFile.toString()));
     return CommandResult.runCommand(builder, "SELECT 1");
   }
 

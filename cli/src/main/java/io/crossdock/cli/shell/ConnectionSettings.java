@@ -2,11 +2,11 @@ package io.crossdock.cli.shell;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import io.crossdock.cli.command.CommandException;
 import io.crossdock.master.session.SessionFactory;
 import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -37,7 +37,8 @@ record ConnectionSettings(String jdbcUrl, Map<String, String> driverProperties) 
         driverProperties.put(propertyName, variables.get(variable));
       }
     });
-    // With an authority's file, the mode require verifies the certificate in libpq, but not in pgjdbc.
+    // With an authority's file, the mode require verifies the certificate in libpq, but not in
+    // pgjdbc.
     String authorityFile = variables.get("PGSSLROOTCERT");
     if (authorityFile != null && Files.isRegularFile(Path.of(authorityFile))) {
       driverProperties.replace("sslmode", "require", "verify-ca");

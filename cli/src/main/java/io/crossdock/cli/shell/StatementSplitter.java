@@ -36,7 +36,7 @@ final class StatementSplitter {
     while (offset < text.length()) {
       if (text.startsWith("--", offset)) {
         int lineEnd = CharMatcher.anyOf("\r\n").indexIn(text, offset);
-offset = lineEnd < 0 ? text.length() : lineEnd;
+        offset = lineEnd < 0 ? text.length() : lineEnd;
       } else if (text.startsWith("/*", offset)) {
         hasToken |= !skipBlockComment();
       } else if (Character.isWhitespace(text.charAt(offset))) {

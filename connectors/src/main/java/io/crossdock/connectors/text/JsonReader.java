@@ -1,12 +1,5 @@
 package io.crossdock.connectors.text;
 
-import io.crossdock.vector.text.ValueText;
-import io.crossdock.vector.ScalarValue;
-import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.ConstantVector;
-import io.crossdock.vector.ColumnVector;
-import java.util.ArrayList;
-import java.util.Map;
 import io.crossdock.connectors.json.JsonDecoder;
 import io.crossdock.connectors.json.JsonOptions;
 import io.crossdock.execution.text.BatchReader;
@@ -17,11 +10,18 @@ import io.crossdock.execution.text.TextInput;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.text.ValueText;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,12 @@ final class JsonReader implements BatchReader {
   private final long[] lines = new long[RowBatch.MAX_ROW_COUNT];
 
   /** {@code directoryTexts} has, by column name, the text of the value for objects without one. */
-  JsonReader(TextInput input, TextFormat format, List<TableColumn> columns, Map<String, ScalarValue> directoryTexts, ZoneId zone) {
+  JsonReader(
+      TextInput input,
+      TextFormat format,
+      List<TableColumn> columns,
+      Map<String, ScalarValue> directoryTexts,
+      ZoneId zone) {
     this.directoryTexts = directoryTexts;
     this.zone = zone;
     requiresColumnKey = format.emptyRows() == TextFormat.EmptyRows.ERROR;
@@ -96,7 +101,11 @@ final class JsonReader implements BatchReader {
         vectors.add(values);
         continue;
       }
-      ColumnVector constant = ConstantVector.of(column.type(), ValueText.parse(column.type(), text.toString(), zone), batch.rowCount());
+      ColumnVector constant =
+          ConstantVector.of(
+              column.type(),
+              ValueText.parse(column.type(), text.toString(), zone),
+              batch.rowCount());
       FlatVector filled = FlatVector.create(column.type());
       for (int row = 0; row < batch.rowCount(); row++) {
         filled.appendRow(values.isNull(row) ? constant : values, row);

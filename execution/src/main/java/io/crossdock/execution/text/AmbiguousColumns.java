@@ -30,10 +30,12 @@ final class AmbiguousColumns {
       Pattern.compile("[12]?\\d?\\d(?:\\.[12]\\d\\d){3}|\\d{2,}[eE]\\d+");
 
   /** A SQL literal counts this offset to the west, as POSIX does, and most programs to the east. */
-  private static final Pattern PREFIXED_OFFSET = Pattern.compile("(?i)(?<!/)(?:GMT|UTC)[+-][0:]*[1-9]");
+  private static final Pattern PREFIXED_OFFSET =
+      Pattern.compile("(?i)(?<!/)(?:GMT|UTC)[+-][0:]*[1-9]");
 
   /** The end of a value such as 2026-03-15 10:00-12:00. Groups 1 and 2 are the times. */
-  private static final Pattern TIME_RANGE = Pattern.compile(" (\\d?\\d:\\d\\d) ?- ?(\\d?\\d:\\d\\d)$");
+  private static final Pattern TIME_RANGE =
+      Pattern.compile(" (\\d?\\d:\\d\\d) ?- ?(\\d?\\d:\\d\\d)$");
 
   record Value(long line, String text) {}
 
@@ -89,17 +91,22 @@ final class AmbiguousColumns {
 
   /** Checks a CSV column or JSON key whose inferred type is TIMESTAMPTZ. */
   static void checkZoneOffsets(TextInput input, String name, List<Value> values) {
-    rejectFirst(input, filterValues(values, PREFIXED_OFFSET.asPredicate()), name,
+    rejectFirst(
+        input,
+        filterValues(values, PREFIXED_OFFSET.asPredicate()),
+        name,
         "can be east or west of Greenwich; remove GMT or UTC before the offset, or set the option columns to read text");
     if (values.stream().allMatch(value -> isTimeRange(value.text()))) {
-      rejectFirst(input, values, name, "can have a time range or a zone offset; set the option columns");
+      rejectFirst(
+          input, values, name, "can have a time range or a zone offset; set the option columns");
     }
   }
 
   private static boolean isTimeRange(String text) {
     Matcher range = TIME_RANGE.matcher(text);
     return range.find()
-        && Integer.parseInt(range.group(1).replace(":", "")) < Integer.parseInt(range.group(2).replace(":", ""));
+        && Integer.parseInt(range.group(1).replace(":", ""))
+            < Integer.parseInt(range.group(2).replace(":", ""));
   }
 
   private static void checkTextColumn(TextInput input, String name, List<Value> values) {

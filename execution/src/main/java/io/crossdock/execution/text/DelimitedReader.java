@@ -103,7 +103,9 @@ public final class DelimitedReader implements BatchReader {
       return false;
     } else if (record.getTrimmedSize() == 0) {
       return isKeptEmptyRecord(record);
-    } else if (header != null && columns.size() > 1 && isRepeatedHeader(record.fields(), header.fields())) {
+    } else if (header != null
+        && columns.size() > 1
+        && isRepeatedHeader(record.fields(), header.fields())) {
       throw input.createError(
           SqlState.BAD_COPY_FILE_FORMAT, record.line(), "the header is repeated");
     }
@@ -111,9 +113,10 @@ public final class DelimitedReader implements BatchReader {
   }
 
   /** In concatenated files, each header can start with a byte order mark. */
-  private static boolean isRepeatedHeader(List<@Nullable String> fields, List<@Nullable String> header) {
+  private static boolean isRepeatedHeader(
+      List<@Nullable String> fields, List<@Nullable String> header) {
     String first = fields.getFirst();
-    return first != null && first.startsWith("\uFEFF") && header.size() > 1
+    return (first != null && first.startsWith("\uFEFF") && header.size() > 1)
         ? fields.subList(1, fields.size()).equals(header.subList(1, header.size()))
         : fields.equals(header);
   }

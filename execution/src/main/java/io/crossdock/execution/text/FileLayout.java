@@ -1,10 +1,10 @@
 package io.crossdock.execution.text;
 
-import io.crossdock.vector.QueryException;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.Header;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import java.io.IOException;
@@ -159,21 +159,27 @@ record FileLayout(
         best = candidate;
         bestScore = score;
         tiedDelimiter = null;
-      } else if (score > 0 && score == bestScore && input.getSample().replace(best + "\t", "").contains(candidate)) {
+      } else if (score > 0
+          && score == bestScore
+          && input.getSample().replace(best + "\t", "").contains(candidate)) {
         // A tab after the best delimiter only aligns the columns.
         tiedDelimiter = candidate;
       }
     }
     // COPY keeps PostgreSQL's comma, unless every comma can be a decimal separator.
     if (tiedDelimiter != null
-        && !(format.isCopy() && best.equals(",") && COMMA_OUTSIDE_NUMBER.matcher(input.getSample()).find())) {
+        && !(format.isCopy()
+            && best.equals(",")
+            && COMMA_OUTSIDE_NUMBER.matcher(input.getSample()).find())) {
       throw createDelimiterError(input, best, tiedDelimiter);
     }
     return best;
   }
 
   private static QueryException createDelimiterError(TextInput input, String first, String second) {
-    return input.createError(SqlState.BAD_COPY_FILE_FORMAT, 1,
+    return input.createError(
+        SqlState.BAD_COPY_FILE_FORMAT,
+        1,
         "the delimiter can be '%s' or '%s'; set the option delimiter".formatted(first, second));
   }
 

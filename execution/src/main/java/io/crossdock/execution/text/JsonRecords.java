@@ -106,8 +106,11 @@ public final class JsonRecords {
   /** Fails if the objects that were read have keys, but none that names a column. */
   public void checkColumnKeyFound() {
     if (!hasColumnKey && firstKey != null) {
-      throw input.createError(SqlState.BAD_COPY_FILE_FORMAT, line,
-          "no key of the file, such as \"%s\", names a column; remove any object that encloses the rows, or set the option empty_rows to 'keep' for rows of NULLs".formatted(firstKey));
+      throw input.createError(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          line,
+          "no key of the file, such as \"%s\", names a column; remove any object that encloses the rows, or set the option empty_rows to 'keep' for rows of NULLs"
+              .formatted(firstKey));
     }
   }
 
@@ -116,7 +119,9 @@ public final class JsonRecords {
     objectKeys.clear();
     do {
       JsonToken token = parser.currentToken();
-      if (!hasColumnKey && token == JsonToken.PROPERTY_NAME && generator.streamWriteContext().getNestingDepth() == 1) {
+      if (!hasColumnKey
+          && token == JsonToken.PROPERTY_NAME
+          && generator.streamWriteContext().getNestingDepth() == 1) {
         firstKey = firstKey == null ? parser.currentName() : firstKey;
         hasColumnKey = typesByName.containsKey(parser.currentName().toLowerCase(Locale.ROOT));
       }

@@ -186,10 +186,13 @@ class FileDetectionTest {
 
   @Test
   void twoDelimitersThatFitEquallyNeedAnOption() throws Exception {
-    assertRefused(() -> readCsv("*", "id;hub;weight, kg\n1;Kiel;2,5\n2;Ulm;3,5\n"), "option delimiter");
-    String query = "SELECT * FROM read_csv('%s', header => false".formatted(writeFiles("1\tKiel, DE\n"));
+    assertRefused(
+        () -> readCsv("*", "id;hub;weight, kg\n1;Kiel;2,5\n2;Ulm;3,5\n"), "option delimiter");
+    String query =
+        "SELECT * FROM read_csv('%s', header => false".formatted(writeFiles("1\tKiel, DE\n"));
     assertRefused(() -> queryRows(connection, query + ")"), "option delimiter");
-    assertThat(queryRows(connection, query + ", delimiter => E'\\t')")).containsExactly("1|Kiel, DE");
+    assertThat(queryRows(connection, query + ", delimiter => E'\\t')"))
+        .containsExactly("1|Kiel, DE");
     assertThat(readCsv("*", "id,\"a;b\"\n1,\"x;y\"\n")).containsExactly("1|x;y");
     assertThat(readCsv("*", "id,\thub\n1,\tKiel\n")).containsExactly("1|Kiel");
     assertThat(copyFiles(TEXT_COLUMNS, CSV, "Kiel,a;b\n")).containsExactly("Kiel|a;b");
@@ -207,7 +210,9 @@ class FileDetectionTest {
       assertRefused(() -> readCsv("*", "due\n" + value), "line 2", "option columns");
       assertRefused(() -> readJson("*", "{\"due\": \"%s\"}".formatted(value)), "option columns");
     }
-    assertThat(readCsv("due AT TIME ZONE 'UTC'", "due\n2026-03-15 02:00-05:00\n2026-03-15 10:00-05:00\n"))
+    assertThat(
+            readCsv(
+                "due AT TIME ZONE 'UTC'", "due\n2026-03-15 02:00-05:00\n2026-03-15 10:00-05:00\n"))
         .containsExactly("2026-03-15 07:00:00", "2026-03-15 15:00:00");
   }
 
@@ -215,8 +220,10 @@ class FileDetectionTest {
   void directorySuppliesADeclaredColumnThatJsonObjectsLack() throws Exception {
     Files.move(writeFiles("{\"id\": 1} {\"id\": 2, \"day\": 8}"), directory.resolve("day=07"));
     String query = "SELECT * FROM read_json('%s', columns => 'day %s, id int') ORDER BY id";
-    assertThat(queryRows(connection, query.formatted(directory, "int"))).containsExactly("7|1", "8|2");
-    assertThat(queryRows(connection, query.formatted(directory, "text NOT NULL"))).containsExactly("07|1", "8|2");
+    assertThat(queryRows(connection, query.formatted(directory, "int")))
+        .containsExactly("7|1", "8|2");
+    assertThat(queryRows(connection, query.formatted(directory, "text NOT NULL")))
+        .containsExactly("07|1", "8|2");
   }
 
   @Test

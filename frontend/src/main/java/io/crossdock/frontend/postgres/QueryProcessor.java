@@ -204,7 +204,9 @@ final class QueryProcessor {
     }
     checkLimit(portals.size(), MAX_PORTAL_COUNT, "portals");
     List<Literal> parameters = readParameters(message, statement);
-    Portal portal = new Portal(statement, parameters, FormatCodes.readFrom(message), session.getLastSavepointId());
+    Portal portal =
+        new Portal(
+            statement, parameters, FormatCodes.readFrom(message), session.getLastSavepointId());
     // Other statements can run before a named portal's first Execute.
     if (!name.equals(UNNAMED) && statement.isQuery()) {
       portal.startSuspended();

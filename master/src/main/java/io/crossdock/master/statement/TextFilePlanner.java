@@ -1,7 +1,5 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.vector.DataType;
-import java.util.ArrayList;
 import io.crossdock.catalog.PartitionDirectories;
 import io.crossdock.execution.text.InputSampler;
 import io.crossdock.execution.text.TextInput;
@@ -12,10 +10,12 @@ import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.storage.BlobInfo;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +99,9 @@ final class TextFilePlanner {
     List<TableColumn> directoryColumns = new ArrayList<>(source.partitionColumns());
     if (source.format().kind() == TextFormat.Kind.JSON && !source.format().isCopy()) {
       // The reader converts such a text only if an object lacks the value.
-      source.columns().forEach(column -> directoryColumns.add(TableColumn.of(column.name(), DataType.TEXT)));
+      source
+          .columns()
+          .forEach(column -> directoryColumns.add(TableColumn.of(column.name(), DataType.TEXT)));
     }
     return listings.findTextFiles(source.pattern(), source.format()).stream()
         .map(file ->
