@@ -128,7 +128,7 @@ final class ParquetFileFinder {
                         .replaceAll("(?<!\\\\)\\[\\^", "[!"));
     List<String> hiddenPrefixes =
         HIDDEN_PREFIX.matcher(glob).results().map(prefix -> prefix.group(1)).toList();
-    return blobStore.list(directory.substring(0, directory.length() - 1)).stream()
+    return blobStore.list(directory).stream()
         .filter(file -> !DIRECTORY_MARKER.matcher(file.location()).find())
         .filter(file -> {
           String name = file.location().substring(directory.length());

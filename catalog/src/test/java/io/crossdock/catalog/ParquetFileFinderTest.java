@@ -40,7 +40,9 @@ class ParquetFileFinderTest {
                           .findFirst();
                   case "list" ->
                       OBJECTS.stream()
-                          .filter(file -> file.location().startsWith(arguments[0] + "/"))
+                          .filter(file ->
+                              file.location()
+                                  .startsWith(arguments[0].toString().replaceFirst("/?$", "/")))
                           .toList();
                   default -> throw new UnsupportedOperationException(method.getName());
                 });

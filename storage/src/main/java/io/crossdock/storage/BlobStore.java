@@ -37,7 +37,7 @@ public interface BlobStore extends AutoCloseable {
 
   /**
    * Returns the objects below {@code directory}, recursively, sorted by location; none if it is
-   * missing.
+   * missing. One slash at its end is optional.
    */
   List<BlobInfo> list(String directory) throws IOException;
 

@@ -382,4 +382,12 @@ class ImportedFileTest {
     assertThatThrownBy(() -> readTable(location))
         .hasMessageContainingAll(file.toString(), "\"day\"", "partition");
   }
+
+  @Test
+  void matchesWholeNamesAfterARepeatedSlash() throws SQLException {
+    writeFile("a1.parquet", "SELECT 1 AS id");
+    writeFile("xa.parquet", "SELECT 2 AS id");
+    assertThat(store.openParquetFiles(directory + "//a*.parquet").listLocations())
+        .containsExactly(directory + "//a1.parquet");
+  }
 }
