@@ -9,7 +9,16 @@
 **Fix.** The spill file consists of pages of at most 512 KiB, which can be read separately. A value function computes the index of its row in the partition, and `SpilledValues` reads the
 rows that are not in memory, each page once per call and output batch. That replaces the special cases, and writes nothing more to disk.
 
-The cost is further reads. Random offsets are the worst case, with up to one page for each row. The rows of one peer group, and those between the current row and a bounded end of its frame, must
+The cost is further reads, at worst one page for each row. These are single runs over 8 million rows, with a 256 MB worker on a loaded machine:
+
+| Design | `lag(v)` | `lag` by 0 to 100,000 rows | `nth_value` of 1 to 1,000,000 |
+| --- | --- | --- | --- |
+| Before | 1.5 s | 3.2 s | Not run |
+| No cache | 1.3 s | 13.2 s | Over 40 s |
+| A cache of one working set, if memory is free | 1.7 s | 4.8 s | Over 40 s |
+| A cache of two working sets, always reserved (chosen) | Not run | 6.0 s | 4.1 s |
+
+Random offsets over more values than the cache holds are as slow as without it, even if they fitted in memory before. The rows of one peer group, and those between the current row and a bounded end of its frame, must
 still fit in memory.
 
 **Test.** `WindowOperatorTest.spillsPartitionsWhoseCallsReadDistantRows` and `WorkerLimitsTest.windowWhoseOffsetSpansThePartitionSpills`.

@@ -46,9 +46,16 @@ final class SpilledPartition implements SourceOperator {
   SpilledPartition(WindowCalls calls, List<DataType> types, OperatorContext context) {
     this.calls = calls;
     pages = new SpilledPages(types, context);
+    int cacheCount =
+        (int)
+            calls.listValueEvaluators().stream().filter(ValueEvaluator::hasVariableOffset).count();
     spilledValues =
         calls.listValueEvaluators().stream()
-            .map(evaluator -> evaluator.startSpilledPartition(pages, layout))
+            .map(evaluator ->
+                evaluator.startSpilledPartition(
+                    pages,
+                    layout,
+                    evaluator.hasVariableOffset() ? new PageValueCache(context, cacheCount) : null))
             .toList();
     memory = new OperatorMemory(context);
     rows = new RowQueue(types);

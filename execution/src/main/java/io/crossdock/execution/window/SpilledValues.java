@@ -1,6 +1,7 @@
 package io.crossdock.execution.window;
 
 import io.crossdock.execution.expression.Evaluator;
+import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.ColumnVector;
@@ -13,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +22,15 @@ import org.jspecify.annotations.Nullable;
  * number of values before it in the partition; with IGNORE NULLS, a NULL is not counted as one.
  */
 final class SpilledValues implements AutoCloseable {
-  private record Page(int number, long firstIndex, long maxValueBytes) {}
+  private record Page(int number, long firstIndex, int rowCount, long maxValueBytes) {}
 
   private final SpilledPages pages;
   private final BlockLayout layout;
   private final Evaluator argument;
   private final ArgumentWidth width;
   private final boolean ignoresNulls;
+
+  private final @Nullable PageValueCache cache;
 
   // A page without values is replaced by the next page.
   private final NavigableMap<Long, Page> pagesByFirstIndex = new TreeMap<>();
@@ -43,23 +47,30 @@ final class SpilledValues implements AutoCloseable {
   private @Nullable SourceOperator reader;
   private long readerIndex;
 
+  /** The values that {@code reader} has returned, if its page is to be cached. */
+  private @Nullable FlatVector readerValues;
+
+  private int readerPage;
+
   SpilledValues(
       WindowCall call,
       Evaluator argument,
       ArgumentWidth width,
       SpilledPages pages,
-      BlockLayout layout) {
+      BlockLayout layout,
+      @Nullable PageValueCache cache) {
     this.pages = pages;
     this.layout = layout;
     this.argument = argument;
     this.width = width;
     ignoresNulls = call.ignoresNulls();
+    this.cache = cache;
     loadedValues = FlatVector.create(call.output().type());
   }
 
   /** Sees each page once, in order. {@code firstRow} is its position in the partition. */
   void indexPage(RowBatch rows, long firstRow) {
-    Page page = new Page(pageCount++, valueCount, width.getMaxRowBytes(rows));
+    Page page = new Page(pageCount++, valueCount, rows.rowCount(), width.getMaxRowBytes(rows));
     pagesByFirstIndex.put(valueCount, page);
     maxValueBytes = Math.max(maxValueBytes, page.maxValueBytes());
     ColumnVector values = ignoresNulls ? argument.evaluate(rows) : null;
@@ -103,10 +114,30 @@ final class SpilledValues implements AutoCloseable {
 
   /** Reads at most one page, and returns whether all requested values are loaded. */
   boolean loadValues() {
-    if (!isLoaded()) {
+    if (reader == null && cache != null) {
+      copyCachedValues(cache);
+    }
+    if (reader != null || !isLoaded()) {
       readPage();
     }
-    return isLoaded();
+    return reader == null && isLoaded();
+  }
+
+  private void copyCachedValues(PageValueCache source) {
+    FlatVector values = null;
+    long firstIndex = 0;
+    while (!isLoaded()) {
+      long index = requestedIndexes[loadedValues.getSize()];
+      if (values == null || index - firstIndex >= values.getSize()) {
+        Page page = findPage(index);
+        values = source.findValues(page.number());
+        firstIndex = page.firstIndex();
+      }
+      if (values == null) {
+        return;
+      }
+      loadedValues.appendRow(values, (int) (index - firstIndex));
+    }
   }
 
   private boolean isLoaded() {
@@ -118,29 +149,43 @@ final class SpilledValues implements AutoCloseable {
       Page page = findPage(requestedIndexes[loadedValues.getSize()]);
       reader = pages.openPage(page.number());
       readerIndex = page.firstIndex();
+      readerPage = page.number();
+      boolean isCached =
+          cache != null && page.maxValueBytes() * page.rowCount() <= RowBatch.MAX_BYTES;
+      readerValues = isCached ? FlatVector.create(loadedValues.getType()) : null;
     }
     RowBatch rows = reader.pollOutput();
     if (rows != null) {
       copyRequestedValues(rows);
     }
-    if (isLoaded() || reader.isFinished()) {
+    if (reader.isFinished()) {
       reader.close();
       reader = null;
+      if (cache != null && readerValues != null) {
+        cache.addValues(readerPage, readerValues);
+      }
     }
   }
 
   private void copyRequestedValues(RowBatch rows) {
     ColumnVector values = ignoresNulls ? argument.evaluate(rows) : null;
-    int loadedCount = loadedValues.getSize();
-    int[] selectedRows = new int[Math.min(rows.rowCount(), requestedIndexes.length - loadedCount)];
-    int count = 0;
-    for (int row = 0; row < rows.rowCount() && count < selectedRows.length; row++) {
-      if ((values == null || !values.isNull(row))
-          && readerIndex++ == requestedIndexes[loadedCount + count]) {
-        selectedRows[count++] = row;
-      }
+    int[] valueRows =
+        IntStream.range(0, rows.rowCount())
+            .filter(row -> values == null || !values.isNull(row))
+            .toArray();
+    if (readerValues != null) {
+      readerValues.appendRange(
+          argument.evaluate(rows, valueRows, valueRows.length), 0, valueRows.length);
     }
-    loadedValues.appendRange(argument.evaluate(rows, selectedRows, count), 0, count);
+    long firstIndex = readerIndex;
+    readerIndex += valueRows.length;
+    int[] selectedRows =
+        Arrays.stream(requestedIndexes, loadedValues.getSize(), requestedIndexes.length)
+            .takeWhile(index -> index < readerIndex)
+            .mapToInt(index -> valueRows[(int) (index - firstIndex)])
+            .toArray();
+    loadedValues.appendRange(
+        argument.evaluate(rows, selectedRows, selectedRows.length), 0, selectedRows.length);
   }
 
   /** Requires that {@code index} was requested and is loaded. */
@@ -158,8 +203,6 @@ final class SpilledValues implements AutoCloseable {
 
   @Override
   public void close() {
-    if (reader != null) {
-      reader.close();
-    }
+    Resources.closeAll(reader, cache);
   }
 }

@@ -1,6 +1,7 @@
 package io.crossdock.execution.window;
 
 import io.crossdock.execution.expression.Evaluator;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.FlatVector;
@@ -63,9 +64,15 @@ final class ValueEvaluator implements WindowEvaluator {
     result = FlatVector.create(call.output().type());
   }
 
+  /** If true, the call can read the same page of a spilled partition many times. */
+  boolean hasVariableOffset() {
+    return arguments.size() > 1 && !(call.arguments().get(1) instanceof Expression.Literal);
+  }
+
   /** Precedes the first row of a spilled partition. The caller closes the result. */
-  SpilledValues startSpilledPartition(SpilledPages pages, BlockLayout layout) {
-    spilledValues = new SpilledValues(call, arguments.getFirst(), width, pages, layout);
+  SpilledValues startSpilledPartition(
+      SpilledPages pages, BlockLayout layout, @Nullable PageValueCache cache) {
+    spilledValues = new SpilledValues(call, arguments.getFirst(), width, pages, layout, cache);
     return spilledValues;
   }
 
