@@ -255,6 +255,26 @@ class StreamIsolationTest {
   }
 
   @Test
+  void ignoresEventBetweenTwoWindows() throws Exception {
+    fixture.createSource("sampled", 1, "v INTEGER");
+    String event = "{'ts': '%d-03-15 10:0%d:00', 'v': %d}";
+    fixture.sendEvents(
+        "sampled",
+        0,
+        event.formatted(2100, 1, 2),
+        event.formatted(2100, 3, 0),
+        event.formatted(2000, 1, 2));
+    fixture.executeSql(
+        """
+        CREATE MATERIALIZED VIEW samples WITH (retention = '1 day') AS SELECT window_end, sum(6 / v)
+        FROM TABLE(HOP(TABLE sampled, DESCRIPTOR(ts), INTERVAL '5' MINUTE, INTERVAL '2' MINUTE)) GROUP BY window_end\
+        """);
+    fixture.waitUntilCommitted("samples");
+    fixture.assertRows("TABLE samples", "2100-03-15 10:02:00|3");
+    fixture.assertRows("SELECT \"offset\" FROM samples_errors", "2");
+  }
+
+  @Test
   void survivesInvalidJoinedRowThatNoEventMatches() throws Exception {
     fixture.createSource("routed", 1, "v INTEGER");
     fixture.executeSql(

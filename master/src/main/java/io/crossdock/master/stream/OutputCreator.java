@@ -113,7 +113,7 @@ final class OutputCreator {
             || StreamPlan.listSteps(plan.input()).stream()
                 .anyMatch(step ->
                     step instanceof PlanNode.TimeWindow window
-                        && window.slideMicros() != window.sizeMicros()))) {
+                        && window.slideMicros() < window.sizeMicros()))) {
       throw QueryException.createUnsupported(
           "retention on a view that is not grouped by window_start or window_end, or that uses the bounds of a HOP in expressions before the aggregation");
     }

@@ -65,7 +65,10 @@ final class WindowSlicer {
     if (startKeys.isEmpty() && endKeys.isEmpty()) {
       return new Result(input, null, keys);
     }
-    boolean isSliced = !isBoundEvaluated || window.slideMicros() == window.sizeMicros();
+    // Slices would pass the events between two windows to the later expressions, which can fail.
+    boolean isSliced =
+        window.slideMicros() == window.sizeMicros()
+            || (!isBoundEvaluated && window.slideMicros() < window.sizeMicros());
     WindowLayout layout =
         isSliced
             ? WindowLayout.ofSlices(window.slideMicros(), window.sizeMicros())
