@@ -25,6 +25,7 @@ class KafkaSourceTest {
           .containsExactly("10003|2100000");
       fixture.waitUntilCommitted("totals");
       fixture.executeSql("PAUSE JOB totals");
+      fixture.executeSql(fixture.formatCreateSource("later_events", "events", "v INTEGER", "startup_mode = 'latest'"));
 
       // The partition loses its records and then grows past the committed offset, so only the
       // leader epoch shows that the offsets now belong to other records.
@@ -43,6 +44,7 @@ class KafkaSourceTest {
           producer.send(StreamFixture.createRecord("events", 1, event)).get();
         }
       }
+      assertThat(fixture.queryRows("SELECT count(*) FROM later_events")).containsExactly("20");
       fixture.executeSql("RESUME JOB totals");
 
       assertThat(fixture.waitForFailure("totals")).contains("partition 1", "truncated to offset 0");

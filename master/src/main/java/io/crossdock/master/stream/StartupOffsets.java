@@ -157,7 +157,7 @@ final class StartupOffsets {
       SourceDefinition source, TopicInspector.TopicState topic) {
     Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
     SourceOffsets startup = getOffsets(source);
-    for (Split.Kafka range : findReadableRanges(source, topic)) {
+    for (Split.Kafka range : findReadableRanges(startup, topic)) {
       SourceOffsets.Position position =
           topic.topicId().equals(startup.topicId())
               ? startup.positions().get(range.partitionId())
@@ -246,11 +246,32 @@ final class StartupOffsets {
   }
 
   /**
-   * Returns the offset ranges that {@code topic} still has, from the source's startup offsets on.
+   * Returns the offset ranges that a query reads. A partition that was truncated below its startup
+   * offset starts at the truncation, because all records from there on are newer. Blocks.
    */
-  static List<Split.Kafka> findReadableRanges(
-      SourceDefinition source, TopicInspector.TopicState topic) {
+  static List<Split.Kafka> readQueryRanges(SourceDefinition source, TopicInspector topics) {
+    TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
     SourceOffsets start = getOffsets(source);
+    // Only a later leader can have truncated the log.
+    Map<Integer, SourceOffsets.Position> unverified = new TreeMap<>();
+    for (Split.Kafka partition : topic.partitions()) {
+      SourceOffsets.Position position = start.positions().get(partition.partitionId());
+      if (position != null
+          && position.leaderEpoch() >= 0
+          && partition.leaderEpoch() != null
+          && partition.leaderEpoch() > position.leaderEpoch()) {
+        unverified.put(partition.partitionId(), position);
+      }
+    }
+    if (!unverified.isEmpty() && topic.topicId().equals(start.topicId())) {
+      start = start.mergeWith(new SourceOffsets(topic.topicId(), topics.rewindTruncatedPositions(source, unverified, TIMEOUT)));
+    }
+    return findReadableRanges(start, topic);
+  }
+
+  /** Returns the offset ranges that {@code topic} still has, from {@code start} on. */
+  private static List<Split.Kafka> findReadableRanges(
+      SourceOffsets start, TopicInspector.TopicState topic) {
     return topic.partitions().stream()
         .map(partition -> {
           SourceOffsets.Position position =

@@ -42,7 +42,6 @@ import java.util.concurrent.TimeUnit;
  * master.
  */
 public final class StreamManager implements StreamService {
-  private static final Duration SPLIT_PLANNING_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration GROUP_OFFSET_INTERVAL = Duration.ofSeconds(2);
   private static final long SPLIT_OFFSET_COUNT = 1_000_000;
 
@@ -120,9 +119,7 @@ public final class StreamManager implements StreamService {
   @Override
   public List<Split> planSourceSplits(SourceDefinition source) {
     List<Split> splits = new ArrayList<>();
-    for (Split.Kafka partition :
-        StartupOffsets.findReadableRanges(
-            source, topics.inspectTopic(source, SPLIT_PLANNING_TIMEOUT))) {
+    for (Split.Kafka partition : StartupOffsets.readQueryRanges(source, topics)) {
       for (long offset = partition.startOffset();
           offset < partition.endOffset();
           offset += SPLIT_OFFSET_COUNT) {
