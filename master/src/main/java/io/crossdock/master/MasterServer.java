@@ -371,6 +371,7 @@ public final class MasterServer implements AutoCloseable {
   public boolean isReady() {
     return initialization.isDone()
         && log.findFailure().isEmpty()
+        && !log.isDiskStalled()
         && log.findLeaderName().isPresent();
   }
 

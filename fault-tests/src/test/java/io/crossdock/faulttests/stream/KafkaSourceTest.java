@@ -25,7 +25,9 @@ class KafkaSourceTest {
           .containsExactly("10003|2100000");
       fixture.waitUntilCommitted("totals");
       fixture.executeSql("PAUSE JOB totals");
-      fixture.executeSql(fixture.formatCreateSource("later_events", "events", "v INTEGER", "startup_mode = 'latest'"));
+      fixture.executeSql(
+          fixture.formatCreateSource(
+              "later_events", "events", "v INTEGER", "startup_mode = 'latest'"));
 
       // The partition loses its records and then grows past the committed offset, so only the
       // leader epoch shows that the offsets now belong to other records.

@@ -110,7 +110,13 @@ public final class MasterGroup implements AutoCloseable {
         .filter(name -> !name.equals(config.name()))
         .forEach(name -> peers.put(name, new Peer()));
     transport.registerHandler(
-        GetMasterStatus.class, (_, context) -> context.reply(getLocalStatus()));
+        GetMasterStatus.class,
+        (_, context) -> {
+          // Without replies, the leader fences this master and reassigns its jobs.
+          if (!log.isDiskStalled()) {
+            context.reply(getLocalStatus());
+          }
+        });
     transport.registerHandler(
         GetIncarnation.class, (_, context) -> context.reply(new Incarnation(incarnation)));
   }

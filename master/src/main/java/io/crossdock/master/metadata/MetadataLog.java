@@ -37,6 +37,11 @@ public interface MetadataLog {
   /** Returns whether this master currently considers itself the leader. */
   boolean isLeader();
 
+  /** Returns whether writes to this master's disk block, so that it can apply no commit. */
+  default boolean isDiskStalled() {
+    return false;
+  }
+
   /** Calls {@code listener} after each local change, in log order. It must not block. */
   void addListener(Consumer<MetadataSnapshot> listener);
 

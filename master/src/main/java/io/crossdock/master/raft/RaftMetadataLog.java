@@ -101,6 +101,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   private final MasterConfig config;
   private final Transport transport;
   private final MetadataStore store = new MetadataStore();
+  private final DiskProbe diskProbe = new DiskProbe();
   private final RecoveryGuard guard;
   private final StorageSynchronizer storage;
   private final TransportServerRpc serverRpc;
@@ -129,7 +130,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     guard = new RecoveryGuard(config.masters().size());
     Path directory = config.dataDirectory().resolve("raft");
     storage = new StorageSynchronizer(directory);
-    serverRpc = new TransportServerRpc(transport, config.masters(), guard, storage);
+    serverRpc = new TransportServerRpc(transport, config.masters(), guard, storage, diskProbe);
     config
         .masters()
         .forEach((name, address) -> {
@@ -169,6 +170,10 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     startupCommitIndex = division.getRaftLog().getLastCommittedIndex();
     transport.registerHandler(RaftMessage.class, this::handleMessage);
     executor.execute(this::openGuard);
+    // Fewer masters have no quorum without this one.
+    if (config.masters().size() >= 3) {
+      diskProbe.startWrites(config.dataDirectory());
+    }
   }
 
   /** A damaged or incomplete log is a lost disk, which the guard and the other masters repair. */
@@ -568,6 +573,11 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   }
 
   @Override
+  public boolean isDiskStalled() {
+    return diskProbe.isStalled();
+  }
+
+  @Override
   public void addListener(Consumer<MetadataSnapshot> listener) {
     store.addListener(listener);
   }
@@ -575,6 +585,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   @Override
   public void close() throws IOException {
     closed = true;
+    diskProbe.close();
     server.close();
     executor.shutdown();
   }

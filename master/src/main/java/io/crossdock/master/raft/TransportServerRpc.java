@@ -55,12 +55,15 @@ final class TransportServerRpc implements RaftServerRpc {
   private final Map<String, NodeAddress> masters;
   private final RecoveryGuard guard;
   private final StorageSynchronizer storage;
+  private final DiskProbe diskProbe;
 
   TransportServerRpc(
       Transport transport,
       Map<String, NodeAddress> masters,
       RecoveryGuard guard,
-      StorageSynchronizer storage) {
+      StorageSynchronizer storage,
+      DiskProbe diskProbe) {
+    this.diskProbe = diskProbe;
     this.storage = storage;
     this.transport = transport;
     this.masters = masters;
@@ -207,6 +210,10 @@ final class TransportServerRpc implements RaftServerRpc {
 
   private byte[] sendCall(Method method, RaftRpcRequestProto header, MessageLite request)
       throws IOException {
+    if (diskProbe.isStalled()) {
+      // A leader commits only what its own disk has. Without heartbeats, the others replace it.
+      throw new IOException("%s is not sent, because the local disk is stalled".formatted(method));
+    }
     NodeAddress address = requireNonNull(masters.get(header.getReplyId().toStringUtf8()));
     try {
       Connection connection = transport.getConnection(address);

@@ -264,7 +264,10 @@ final class StartupOffsets {
       }
     }
     if (!unverified.isEmpty() && topic.topicId().equals(start.topicId())) {
-      start = start.mergeWith(new SourceOffsets(topic.topicId(), topics.rewindTruncatedPositions(source, unverified, TIMEOUT)));
+      start =
+          start.mergeWith(
+              new SourceOffsets(
+                  topic.topicId(), topics.rewindTruncatedPositions(source, unverified, TIMEOUT)));
     }
     return findReadableRanges(start, topic);
   }

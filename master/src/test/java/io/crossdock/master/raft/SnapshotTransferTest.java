@@ -29,7 +29,8 @@ class SnapshotTransferTest {
               leader,
               Map.of("b", followerWithoutHandler.getLocalAddress()),
               new RecoveryGuard(3),
-              new StorageSynchronizer(directory));
+              new StorageSynchronizer(directory),
+              new DiskProbe());
       InstallSnapshotRequestProto request =
           InstallSnapshotRequestProto.newBuilder()
               .setServerRequest(
