@@ -41,6 +41,20 @@ class NodeCommandsTest {
     assertThat(runMaster("name=m1\nsql_port=1")).contains("unknown setting 'sql_port'");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "max-running-queries, 1",
+    "max-running-batch-jobs, 1",
+    "max-connections, 1",
+    "max-queued-jobs, 0",
+    "iceberg-reader-lease-seconds, 0"
+  })
+  void refusesALimitBelowItsMinimum(String name, int minimum) throws IOException {
+    assertThat(runMaster("name=m1\n%s=%d".formatted(name, minimum - 1)))
+        .contains("--%s is %d, but must be at least %d".formatted(name, minimum - 1, minimum));
+    assertThat(runMaster("name=m1\n%s=%d".formatted(name, minimum))).contains("missing-secret");
+  }
+
   @Test
   void refusesPlaintextBeyondLoopbackByDefault() throws IOException {
     assertThat(runMaster("name=m1\nlisten-host=0.0.0.0")).contains("--allow-plaintext");

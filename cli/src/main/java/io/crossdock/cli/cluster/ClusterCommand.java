@@ -10,6 +10,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -110,8 +111,8 @@ public final class ClusterCommand {
     ClusterDirectory directory = directoryOption.openDirectory();
     directory.createRoot();
     try (FileChannel _ = directory.acquireLock()) {
-      ClusterSpec spec =
-          directory.findSpec().map(options::updateSpec).orElseGet(options::createSpec);
+      Optional<ClusterSpec> storedSpec = directory.findSpec();
+      ClusterSpec spec = storedSpec.map(options::updateSpec).orElseGet(options::createSpec);
       List<Node> nodes =
           spec.listNodes().stream()
               .filter(
@@ -122,7 +123,13 @@ public final class ClusterCommand {
             "--host must name a machine of 'cluster create --hosts', but is " + host);
       }
       directory.writeSpec(spec);
-      new ClusterLauncher(directory, spec).startCluster(Path.of(buildDirectory), nodes);
+      try {
+        new ClusterLauncher(directory, spec).startCluster(Path.of(buildDirectory), nodes);
+      } catch (IOException | RuntimeException failure) {
+        // An invalid option would otherwise fail every later start.
+        directory.writeSpec(storedSpec.orElse(spec));
+        throw failure;
+      }
       getOutput()
           .printf(
               "The cluster is running (masters: %d, workers: %d, brokers: %d). To connect:%n"

@@ -143,6 +143,9 @@ final class ClusterDirectory {
 
   /** Creates the directory if it is missing. Refuses a directory with unrelated files. */
   void createRoot() throws IOException {
+    if (root.toString().contains(":")) {
+      throw new CommandException(root + " must not contain ':', the separator of a class path");
+    }
     Files.createDirectories(root);
     if (!Files.exists(getSpecFile())) {
       try (Stream<Path> entries = Files.list(root)) {

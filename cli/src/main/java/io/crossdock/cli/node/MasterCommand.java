@@ -120,6 +120,11 @@ public final class MasterCommand implements Callable<Integer> {
     if (localAddress == null) {
       throw new CommandException("--masters has no entry for --name " + node.name);
     }
+    checkMinimum("--max-running-queries", maxRunningQueries, 1);
+    checkMinimum("--max-running-batch-jobs", maxRunningBatchJobs, 1);
+    checkMinimum("--max-connections", maxConnectionCount, 1);
+    checkMinimum("--max-queued-jobs", maxQueuedJobs, 0);
+    checkMinimum("--iceberg-reader-lease-seconds", readerLeaseSeconds, 0);
     node.checkListenHost(localAddress.host());
     SSLContext tlsContext = node.tls.createContext();
     node.checkListenHost(listenHost);
@@ -171,5 +176,12 @@ public final class MasterCommand implements Callable<Integer> {
     Throwable failure = master.getFailureFuture().join();
     logger.error("{} stops: {}", node.name, failure.getMessage());
     return 1;
+  }
+
+  private static void checkMinimum(String optionName, int value, int minimum) {
+    if (value < minimum) {
+      throw new CommandException(
+          "%s is %d, but must be at least %d".formatted(optionName, value, minimum));
+    }
   }
 }

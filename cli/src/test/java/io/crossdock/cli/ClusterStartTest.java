@@ -1,0 +1,42 @@
+package io.crossdock.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The failures of {@code cluster start} that precede the first process. */
+class ClusterStartTest {
+  @TempDir Path directory;
+
+  @Test
+  void keepsTheStoredOptionsAfterAFailedStart() throws IOException {
+    startWithoutBuild(directory, "--worker-cores=1");
+    Path specFile = directory.resolve("cluster.json");
+    String storedSpec = Files.readString(specFile);
+    startWithoutBuild(directory, "--jvm-option=-XX:Invalid");
+    assertThat(specFile).hasContent(storedSpec);
+  }
+
+  @Test
+  void refusesADirectoryThatCannotBeInAClassPath() {
+    assertThat(startWithoutBuild(directory.resolve("12:00"), "--workers=1"))
+        .contains("must not contain ':'");
+  }
+
+  /** Returns the error output. */
+  private String startWithoutBuild(Path clusterDirectory, String option) {
+    StringWriter errorOutput = new StringWriter();
+    assertThat(
+            Main.createCommandLine()
+                .setErr(new PrintWriter(errorOutput))
+                .execute("cluster", "start", "--directory=" + clusterDirectory, "--base-port=11000", "--build=" + directory.resolve("missing-build"), option))
+        .isNotZero();
+    return errorOutput.toString();
+  }
+}
