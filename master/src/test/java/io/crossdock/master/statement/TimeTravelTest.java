@@ -137,6 +137,22 @@ class TimeTravelTest {
   }
 
   @Test
+  void acceptsATypedLiteralAsTheCutoffAndRefusesExpressions() {
+    Commit first = commitSql("CREATE TABLE t AS SELECT 1 AS id");
+    Commit second = commitSql("INSERT INTO t VALUES (2)");
+    String call = "CALL system.expire_snapshots('t', %s)";
+    for (String cutoff : List.of("now() - INTERVAL '1 day'", "'2020-01-01'::date", "$1")) {
+      assertSqlState(session, call.formatted(cutoff), "0A000");
+    }
+    for (String type : List.of("TIMESTAMP", "TIMESTAMP WITH TIME ZONE")) {
+      runSql(call.formatted(type + " '2020-01-01 00:00'"));
+    }
+    assertHistory(List.of(first, second));
+    runSql(call.formatted("TIMESTAMPTZ '%s'".formatted(second.time())));
+    assertHistory(List.of(second));
+  }
+
+  @Test
   void keepsTheCurrentSnapshotIdThroughAnExpiry() {
     Commit first = commitSql("CREATE TABLE t AS SELECT generate_series(1, 2) AS id");
     Commit second = commitSql("UPDATE t SET id = 3 WHERE id = 2");

@@ -77,6 +77,20 @@ final class StatementParser {
             : cursor.parseLabel());
   }
 
+  private String parseCallArgument() throws ParseException {
+    boolean hasType =
+        cursor.acceptTokens("timestamp", "with", "time", "zone")
+            || cursor.acceptTokens("timestamp")
+            || cursor.acceptTokens("timestamptz");
+    if (cursor.peekToken().category != Category.PARAMETER && !cursor.isAt("(")) {
+      String value = hasType ? cursor.parseString() : parseValue();
+      if (cursor.isAt(",") || cursor.isAt(")") || cursor.isAtEnd()) {
+        return value;
+      }
+    }
+    throw QueryException.createUnsupported("an argument of CALL that is not a literal");
+  }
+
   private Statement parseCommand() throws ParseException {
     if (!cursor.isAt("create", "index") && cursor.acceptTokens("create")) {
       return new DefinitionParser(cursor, this).parseCreate();
@@ -101,7 +115,7 @@ final class StatementParser {
           cursor.parseQualifiedName(),
           cursor.acceptTokens("(", ")")
               ? List.of()
-              : cursor.parseParenthesizedList(this::parseValue));
+              : cursor.parseParenthesizedList(this::parseCallArgument));
     }
     Statement statement = parseJobCommand();
     if (statement == null) {
