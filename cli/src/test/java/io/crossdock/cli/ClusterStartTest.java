@@ -35,7 +35,13 @@ class ClusterStartTest {
     assertThat(
             Main.createCommandLine()
                 .setErr(new PrintWriter(errorOutput))
-                .execute("cluster", "start", "--directory=" + clusterDirectory, "--base-port=11000", "--build=" + directory.resolve("missing-build"), option))
+                .execute(
+                    "cluster",
+                    "start",
+                    "--directory=" + clusterDirectory,
+                    "--base-port=11000",
+                    "--build=" + directory.resolve("missing-build"),
+                    option))
         .isNotZero();
     return errorOutput.toString();
   }

@@ -27,17 +27,32 @@ public sealed interface ScanSource {
    *
    * @param isClientData whether the one file holds the input of COPY FROM STDIN
    * @param partitionColumns the columns whose values are in directory names
+   * @param redactsErrors whether the user may not see the files' values in errors
    */
   record TextFiles(
       String pattern,
       TextFormat format,
       List<TableColumn> columns,
       boolean isClientData,
-      List<TableColumn> partitionColumns)
+      List<TableColumn> partitionColumns,
+      boolean redactsErrors)
       implements ScanSource {
     public TextFiles {
       // A stored plan can lack the component.
       partitionColumns = Objects.requireNonNullElse(partitionColumns, List.of());
+    }
+
+    public TextFiles(
+        String pattern,
+        TextFormat format,
+        List<TableColumn> columns,
+        boolean isClientData,
+        List<TableColumn> partitionColumns) {
+      this(pattern, format, columns, isClientData, partitionColumns, false);
+    }
+
+    public TextFiles withRedactedErrors() {
+      return new TextFiles(pattern, format, columns, isClientData, partitionColumns, true);
     }
   }
 

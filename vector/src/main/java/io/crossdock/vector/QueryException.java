@@ -36,6 +36,15 @@ public class QueryException extends RuntimeException {
     return new QueryException(SqlState.INTERNAL_ERROR, "internal error: " + failure, failure);
   }
 
+  /** Returns this error of a view's query, as a role that cannot act as its owner gets it. */
+  public QueryException redactMessage() {
+    // Errors of resources and cancellation, whose codes begin with 5, quote no value.
+    return sqlState.getCode().startsWith("5")
+        ? this
+        : new QueryException(
+            sqlState, "an expression of a view failed; the view's owner gets the full message");
+  }
+
   public SqlState getSqlState() {
     return sqlState;
   }

@@ -111,6 +111,8 @@ public final class TextScanOperator implements SourceOperator {
           SqlState.IO_ERROR,
           "could not read '%s': %s".formatted(source.pattern(), failure),
           failure);
+    } catch (QueryException failure) {
+      throw source.redactsErrors() ? failure.redactMessage() : failure;
     }
   }
 

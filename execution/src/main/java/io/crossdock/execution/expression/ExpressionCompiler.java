@@ -152,12 +152,7 @@ public final class ExpressionCompiler {
       try {
         return evaluator.evaluate(batch, rows, count);
       } catch (QueryException e) {
-        // Errors of resources and cancellation, whose codes begin with 5, quote no value.
-        throw e.getSqlState().getCode().startsWith("5")
-            ? e
-            : new QueryException(
-                e.getSqlState(),
-                "an expression of a view failed; the view's owner gets the full message");
+        throw e.redactMessage();
       }
     };
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.faulttests.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -208,7 +209,9 @@ GRANT SELECT ON open_accounts TO account_reader
           List.of(
               "SELECT id FROM raw_codes WHERE code::int > 0 AND 2 / id = 1",
               "SELECT v.id FROM raw_codes c JOIN visible_ids v ON c.code::int = v.id",
-              "SELECT id FROM raw_codes GROUP BY id HAVING sum(code::int) > 0")) {
+              "SELECT id FROM raw_codes GROUP BY id HAVING sum(code::int) > 0",
+              "WITH RECURSIVE r AS (TABLE raw_codes UNION SELECT code::int, code FROM r) SELECT id FROM r",
+              "SELECT id FROM visible_ids LIMIT (SELECT max(code::int) FROM raw_codes)")) {
         executeSql(
             admin,
             "CREATE OR REPLACE VIEW valid_codes AS "
@@ -220,6 +223,31 @@ GRANT SELECT ON open_accounts TO account_reader
             .hasMessageContaining("an expression of a view failed")
             .hasMessageNotContaining("hidden");
       }
+    }
+  }
+
+  @Test
+  void errorOfFileInViewQuotesNoValueToReader(@TempDir Path directory) throws Exception {
+    String validText = "id,code\n" + "1,7\n".repeat(5);
+    Path file = directory.resolve("codes.csv");
+    try (Connection admin = CLUSTER.connectAdmin();
+        Connection user = createUser(admin, "file_view_reader")) {
+      // Without declared columns, the master fails while it infers the types.
+      for (String options : List.of("", ", columns => 'id int, code int'")) {
+        Files.writeString(file, validText);
+        executeSql(
+            admin,
+            "CREATE OR REPLACE VIEW file_codes AS SELECT * FROM read_csv('%s'%s) WHERE id = 1; GRANT SELECT ON file_codes TO file_view_reader"
+                .formatted(file, options));
+        assertThat(queryRows(user, "TABLE file_codes")).hasSize(5);
+        Files.writeString(file, validText + "2,hidden\n");
+        assertThatThrownBy(() -> queryRows(admin, "TABLE file_codes"))
+            .hasMessageContaining("hidden");
+        assertThatThrownBy(() -> queryRows(user, "TABLE file_codes"))
+            .hasMessageContaining("an expression of a view failed")
+            .hasMessageNotContaining("hidden");
+      }
+      executeSql(admin, "DROP VIEW file_codes");
     }
   }
 

@@ -45,6 +45,23 @@ class StreamSafeguardsTest {
   }
 
   @Test
+  void errorOfOutputQuotesOnlyTablesThatItsOwnerCanSelect() throws Exception {
+    fixture.createSource("badges", 1, "v INTEGER");
+    sendValues("badges", 0, 1);
+    fixture.executeSql(
+        "CREATE TABLE badge_codes AS SELECT 'hidden' AS code",
+        "CREATE VIEW highest_code AS SELECT max(code::int) AS v FROM badge_codes",
+        "GRANT SELECT ON badges, highest_code TO ana");
+    String query = " AS SELECT v FROM badges JOIN highest_code USING (v)";
+    fixture.executeSql("CREATE MATERIALIZED VIEW badges_of_owner" + query);
+    executeAsUser("CREATE MATERIALIZED VIEW badges_of_reader" + query);
+    assertThat(fixture.waitForFailure("badges_of_owner")).contains("hidden");
+    assertThat(fixture.waitForFailure("badges_of_reader"))
+        .contains("a joined row")
+        .doesNotContain("hidden");
+  }
+
+  @Test
   void errorTableRequiresSelectOnSourceAndJoinedTables() throws Exception {
     fixture.createSource("cards", 1, "v INTEGER, card TEXT");
     fixture.executeSql(

@@ -362,11 +362,10 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
     hasUnversionedInput = true;
     if (!functionName.equals("read_parquet")) {
       ScanSource.TextFiles files =
-          TextFilePlanner.resolveFiles(
+          resolveTextFiles(
               functionName.equals("read_csv") ? TextFormat.Kind.CSV : TextFormat.Kind.JSON,
               pattern,
-              options,
-              scope);
+              options);
       return new Scan(
           files,
           Stream.concat(files.columns().stream(), files.partitionColumns().stream()).toList());
@@ -376,6 +375,16 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
     return new Scan(
         new ScanSource.ParquetFiles(pattern),
         scope.fileListings().openParquetFiles(pattern).getColumns());
+  }
+
+  private ScanSource.TextFiles resolveTextFiles(
+      TextFormat.Kind kind, String pattern, Map<String, String> options) {
+    try {
+      ScanSource.TextFiles files = TextFilePlanner.resolveFiles(kind, pattern, options, scope);
+      return hasOtherPrivileges() ? files.withRedactedErrors() : files;
+    } catch (QueryException e) {
+      throw hasOtherPrivileges() ? e.redactMessage() : e;
+    }
   }
 
   @Override

@@ -548,7 +548,11 @@ final class CheckpointCoordinator {
       for (String outputId : outputIds) {
         if (!RETRYABLE_ERROR_CLASSES.contains(errorClass)
             || history.recordOutputFailure(outputId) >= MAX_OUTPUT_FAILURE_COUNT) {
-          outputErrors.put(outputId, message);
+          outputErrors.put(
+              outputId,
+              sqlState.isDataError()
+                  ? DependencyChecks.redactDataError(log.getLocalSnapshot(), outputId, message)
+                  : message);
         }
       }
     }

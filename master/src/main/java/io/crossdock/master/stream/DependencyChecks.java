@@ -166,6 +166,22 @@ public final class DependencyChecks {
     }
   }
 
+  /** Returns what the owner of an output may see of an error that can quote a joined row. */
+  static String redactDataError(MetadataSnapshot snapshot, String outputId, String error) {
+    try {
+      snapshot
+          .get(StreamCatalog.OUTPUTS, outputId)
+          .ifPresent(output ->
+              checkJoinedTablesSelectable(
+                  new AccessControl(snapshot, output.ownerName()),
+                  new RelationIndex(snapshot),
+                  output));
+      return error;
+    } catch (QueryException _) {
+      return "an expression failed on a joined row, which a view may hide; for the cause, run the query as the view's owner";
+    }
+  }
+
   /** A dropped table fails the output only when a checkpoint needs it. */
   private static void checkDependency(
       MetadataSnapshot snapshot, RelationIndex relations, Dependency dependency) {
@@ -184,8 +200,15 @@ public final class DependencyChecks {
 
   private static void checkInputsSelectable(
       AccessControl access, RelationIndex relations, StreamOutput output) {
+    relations
+        .findById(output.spec().jobId())
+        .ifPresent(source -> access.checkRelation(source, Privilege.SELECT));
+    checkJoinedTablesSelectable(access, relations, output);
+  }
+
+  private static void checkJoinedTablesSelectable(
+      AccessControl access, RelationIndex relations, StreamOutput output) {
     Consumer<Relation> check = relation -> access.checkRelation(relation, Privilege.SELECT);
-    relations.findById(output.spec().jobId()).ifPresent(check);
     output
         .joinedTableIds()
         .forEach((name, relationId) -> {

@@ -55,7 +55,11 @@ final class EvaluatedRows {
     }
     if (context.evaluatesRows) {
       context.resolver.evaluatePlan(
-          context.withQueries.evaluateReferences(context, plan), context.ids, feature, rowConsumer);
+          context.withQueries.redactEvaluatedPlan(
+              context.withQueries.evaluateReferences(context, plan)),
+          context.ids,
+          feature,
+          rowConsumer);
     }
   }
 

@@ -137,13 +137,10 @@ final class RelationConverter {
         ConvertedPlan plan =
             context.withQueries.convertView(
                 relationScan,
+                view.resolver().hasOtherPrivileges(),
                 () -> context.coercions.runInTimeZone(view.timeZone(), () -> convertNode(query)));
 
-        return plan.withNode(
-            new PlanNode.Barrier(
-                view.resolver().hasOtherPrivileges()
-                    ? ErrorRedaction.redactPlan(plan.node())
-                    : plan.node()));
+        return plan.withNode(new PlanNode.Barrier(plan.node()));
       }
       case Relation.Scan scan ->
           node =

@@ -38,6 +38,7 @@ final class WithQueries {
   private final Set<Integer> loopInvariantIds = new HashSet<>();
   private final Map<Integer, EvaluatedRows> evaluatedRows = new HashMap<>();
   private int iterationCount;
+  private boolean isRedacting;
 
   WithQueries(Materializer materializer) {
     this.materializer = materializer;
@@ -47,11 +48,20 @@ final class WithQueries {
     return ++iterationCount;
   }
 
-  ConvertedPlan convertView(RelNode viewScan, Supplier<ConvertedPlan> conversion) {
+  ConvertedPlan convertView(
+      RelNode viewScan, boolean hasOtherPrivileges, Supplier<ConvertedPlan> conversion) {
+    boolean wasRedacting = isRedacting;
+    isRedacting |= hasOtherPrivileges;
     viewScans.add(viewScan);
     ConvertedPlan plan = conversion.get();
     viewScans.removeLast();
-    return plan;
+    isRedacting = wasRedacting;
+    return hasOtherPrivileges ? plan.withNode(ErrorRedaction.redactPlan(plan.node())) : plan;
+  }
+
+  /** Redacts a part of another role's view that runs before the view's conversion has ended. */
+  PlanNode redactEvaluatedPlan(PlanNode plan) {
+    return isRedacting ? ErrorRedaction.redactPlan(plan) : plan;
   }
 
   boolean isInView() {
