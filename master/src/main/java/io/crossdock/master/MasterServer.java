@@ -141,15 +141,7 @@ public final class MasterServer implements AutoCloseable {
             leases,
             warehouse.getLease());
     GarbageCollector collector =
-        new GarbageCollector(
-            log,
-            blobStore,
-            context.tableStore(),
-            name ->
-                masters
-                    .findStatus(name)
-                    .map(MasterGroup.MasterStatus::pinnedFiles)
-                    .orElse(SnapshotPins.PinnedFiles.ALL));
+        new GarbageCollector(log, blobStore, context.tableStore(), masters::getPinnedFiles);
     collector.setDeletionListener(this::evictCachedFiles);
 
     SnapshotExpirer expirer = new SnapshotExpirer(context);

@@ -147,10 +147,7 @@ public final class GarbageCollector implements AutoCloseable {
   private void deleteGarbage() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
     List<PinnedFiles> localPins =
-        MasterRegistration.listLive(snapshot).stream()
-            .map(MasterRegistration::name)
-            .map(pinsByMaster)
-            .toList();
+        snapshot.list(MasterRegistration.KEYSPACE).keySet().stream().map(pinsByMaster).toList();
     long oldestIndex =
         Math.min(
             localPins.stream().mapToLong(PinnedFiles::oldestIndex).min().orElse(0),

@@ -27,6 +27,8 @@ public final class SnapshotPins {
   public record PinnedFiles(long oldestIndex, List<String> metadataLocations) {
     /** Stands for the statements of a master whose status is unknown. */
     public static final PinnedFiles ALL = new PinnedFiles(0, List.of());
+
+    public static final PinnedFiles NONE = new PinnedFiles(Long.MAX_VALUE, List.of());
   }
 
   /** The table versions of a job, which stay pinned when its master fails. */

@@ -68,6 +68,7 @@ public final class MasterGroup implements AutoCloseable {
   private static final class Peer {
     final AtomicInteger silentRounds = new AtomicInteger();
     final AtomicInteger refusedProbes = new AtomicInteger();
+    final PinRetention pinRetention = new PinRetention();
     volatile @Nullable MasterStatus status;
     long observedIncarnation;
 
@@ -164,6 +165,25 @@ public final class MasterGroup implements AutoCloseable {
     return Optional.ofNullable(peer == null ? getLocalStatus() : peer.status);
   }
 
+  /** Returns what the statements of {@code masterName} can still read. */
+  public SnapshotPins.PinnedFiles getPinnedFiles(String masterName) {
+    Optional<SnapshotPins.PinnedFiles> reported =
+        findStatus(masterName).map(MasterStatus::pinnedFiles);
+    Peer peer = peers.get(masterName);
+    return peer != null && isFenced(masterName)
+        ? reported
+            .filter(_ -> peer.pinRetention.retainsPins())
+            .orElse(SnapshotPins.PinnedFiles.NONE)
+        : reported.orElse(SnapshotPins.PinnedFiles.ALL);
+  }
+
+  private boolean isFenced(String masterName) {
+    return log.getLocalSnapshot()
+        .get(MasterRegistration.KEYSPACE, masterName)
+        .filter(master -> !master.isLive())
+        .isPresent();
+  }
+
   /**
    * Returns the last reported job loads of each other live master; empty before its first reply.
    */
@@ -203,6 +223,8 @@ public final class MasterGroup implements AutoCloseable {
 
   private void probePeers() {
     peers.forEach((name, peer) -> {
+      peer.pinRetention.recordRound(isFenced(name));
+      long startNanos = System.nanoTime();
       if (peer.silentRounds.incrementAndGet() % MAX_SILENT_ROUNDS == 0) {
         // TCP may not notice for minutes that the other host has restarted.
         transport.disconnect(requireNonNull(config.masters().get(name)));
@@ -214,6 +236,8 @@ public final class MasterGroup implements AutoCloseable {
               MasterStatus.class,
               PROBE_INTERVAL.multipliedBy(MAX_SILENT_ROUNDS))
           .whenComplete((response, failure) -> {
+            peer.pinRetention.recordProbeResult(
+                failure != null && System.nanoTime() - startNanos < PROBE_INTERVAL.toNanos());
             if (failure == null) {
               peer.status = response.message();
               peer.clearSuspicion();

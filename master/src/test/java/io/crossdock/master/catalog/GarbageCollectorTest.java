@@ -91,6 +91,26 @@ class GarbageCollectorTest {
   }
 
   @Test
+  void keepsTheFilesThatAFencedMasterStillPins() throws IOException {
+    Path file = createFile("table/a");
+    try (SnapshotPins.Pin _ = pins.acquirePin()) {
+      log.update(transaction -> {
+        transaction.put(
+            MasterRegistration.KEYSPACE, "paused", new MasterRegistration("paused", 1, false));
+        Garbage.addFiles(transaction, List.of(file.toString()));
+      });
+      new GarbageCollector(
+              log,
+              blobStore,
+              tables,
+              name -> name.equals("paused") ? pins.getPinnedFiles() : SnapshotPins.PinnedFiles.NONE,
+              MoreExecutors::newDirectExecutorService)
+          .runRound();
+      assertThat(file).exists();
+    }
+  }
+
+  @Test
   void keepsOnlyTheFilesOfAVersionThatALocalOrDurablePinNames() throws IOException {
     Path read = createFile("table/data/read");
     Path later = createFile("table/data/later");

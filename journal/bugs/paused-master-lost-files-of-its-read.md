@@ -1,0 +1,16 @@
+# A paused master lost the files of its running read
+
+**Who found it.** A model-run test of faults after 39e6f95.
+
+**How it showed.** A master was paused for 22 s during a query, while another replaced the table without retention. After the
+pause the query failed with a missing file.
+
+**Cause.** The garbage collector ignored the pins of a master from its fencing on, which takes 5 s of silence, but fencing does
+not end a read.
+
+**Fix.** The pins that a fenced master last reported apply for 5 more minutes, unless its host refuses the probes. A silent master
+therefore delays all deletions, erasure included, by up to that time, and a killed one by 2 s. Logging the pins of each query was
+rejected, because it would add a log entry to every read. A read still fails explicitly after a longer pause, or if the leader has
+started since the pause began.
+
+**Test.** `GarbageCollectorTest.keepsTheFilesThatAFencedMasterStillPins` and `PinRetentionTest`.
