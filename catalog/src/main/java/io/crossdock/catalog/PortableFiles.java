@@ -1,6 +1,7 @@
 package io.crossdock.catalog;
 
 import io.crossdock.parquet.format.LeafColumn;
+import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
@@ -25,8 +26,15 @@ public final class PortableFiles {
 
   private static boolean hasPortableColumns(ParquetFileSet.File file) {
     return file.fields().stream()
-        .flatMap(field -> field.getLeaves().stream())
-        .allMatch(PortableFiles::isPortable);
+            .flatMap(field -> field.getLeaves().stream())
+            .allMatch(PortableFiles::isPortable)
+        && file.fields().stream().noneMatch(PortableFiles::hasTwoLevelList);
+  }
+
+  /** Spark fails on this legacy layout in a file without field ids. */
+  private static boolean hasTwoLevelList(ParquetField field) {
+    return (field.type().kind() == TypeKind.ARRAY && field.children().getFirst().isRepeated())
+        || field.children().stream().anyMatch(PortableFiles::hasTwoLevelList);
   }
 
   /**

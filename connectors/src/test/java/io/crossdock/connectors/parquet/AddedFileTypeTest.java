@@ -3,6 +3,8 @@ package io.crossdock.connectors.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.ParquetFileSet;
 import io.crossdock.catalog.PortableFiles;
@@ -12,10 +14,20 @@ import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +95,35 @@ class AddedFileTypeTest {
       strings = {"TIMESTAMP '2026-01-01'", "[TIME '10:00:00']", "1::TINYINT", "'{}'::JSON"})
   void acceptsRepresentationOfIceberg(String expression) throws SQLException {
     assertThat(addFiles(writeValue(expression))).isEmpty();
+  }
+
+  @Test
+  void requiresRewriteOfTwoLevelList() throws IOException {
+    List<SchemaElement> schema =
+        List.of(
+            new SchemaElement("root").setNum_children(1),
+            new SchemaElement("value")
+                .setNum_children(1)
+                .setRepetition_type(FieldRepetitionType.OPTIONAL)
+                .setConverted_type(ConvertedType.LIST),
+            new SchemaElement("array")
+                .setType(Type.INT32)
+                .setRepetition_type(FieldRepetitionType.REPEATED));
+    ByteArrayOutputStream footer = new ByteArrayOutputStream();
+    Util.writeFileMetaData(new FileMetaData(1, schema, 0, List.of()), footer);
+    byte[] magic = "PAR1".getBytes(StandardCharsets.US_ASCII);
+    Path file =
+        Files.write(
+            fileDirectory.resolve("a.parquet"),
+            Bytes.concat(
+                magic,
+                footer.toByteArray(),
+                Ints.toByteArray(Integer.reverseBytes(footer.size())),
+                magic));
+    ParquetFileSet files = store.openParquetFiles(file.toString());
+    IcebergTable table =
+        store.loadTable(store.createTable(tableDirectory.toString(), files.getColumns(), Map.of()));
+    assertThat(PortableFiles.findNonportableFiles(files, table)).containsExactly(file.toString());
   }
 
   @Test

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * A node of a file's schema, with the wrapper groups of lists and maps removed.
  *
  * @param definitionLevel the least definition level at which the value is not NULL
+ * @param isRepeated whether the file's node is itself repeated, as is the element of a two-level
+ *     list
  * @param children one for each field of {@code type}
  * @param leaf the column of a field that is not nested
  */
@@ -24,6 +26,7 @@ public record ParquetField(
     int fieldId,
     DataType type,
     int definitionLevel,
+    boolean isRepeated,
     List<ParquetField> children,
     @Nullable LeafColumn leaf) {
 
@@ -64,11 +67,11 @@ public record ParquetField(
   }
 
   private ParquetField withName(String newName) {
-    return new ParquetField(newName, fieldId, type, definitionLevel, children, leaf);
+    return new ParquetField(newName, fieldId, type, definitionLevel, isRepeated, children, leaf);
   }
 
   private ParquetField withIds(int newFieldId, List<ParquetField> newChildren) {
-    return new ParquetField(name, newFieldId, type, definitionLevel, newChildren, leaf);
+    return new ParquetField(name, newFieldId, type, definitionLevel, isRepeated, newChildren, leaf);
   }
 
   /**

@@ -107,7 +107,13 @@ public final class SchemaParser {
               repetitionLevel,
               spark.findCalendar(element.type, leafType.type()));
       return new ParquetField(
-          element.name, getFieldId(element), leaf.type(), definitionLevel, List.of(), leaf);
+          element.name,
+          getFieldId(element),
+          leaf.type(),
+          definitionLevel,
+          node.isRepeated(),
+          List.of(),
+          leaf);
     }
     LogicalType logical = getLogicalType(element);
     boolean isMap =
@@ -157,7 +163,13 @@ public final class SchemaParser {
   private static ParquetField createField(
       Node node, DataType type, int definitionLevel, List<ParquetField> children) {
     return new ParquetField(
-        node.element().name, getFieldId(node.element()), type, definitionLevel, children, null);
+        node.element().name,
+        getFieldId(node.element()),
+        type,
+        definitionLevel,
+        node.isRepeated(),
+        children,
+        null);
   }
 
   private static int getFieldId(SchemaElement element) {
