@@ -17,3 +17,4 @@ join or similar step of the joined query. Without a key, the matching events are
 
 **Test.** `StreamIsolationTest.rejectsOnlyTheEventsThatMatchAnInvalidJoinedRow`.
 `resumesSinkAfterItsJoinedRowIsCorrectedUnlessItHasASuccessor` now fails its sinks with a join key.
+`survivesInvalidRowBelowAJoinedAggregation` is an expected failure.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.cluster.LocalCluster;
+import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -322,6 +323,18 @@ class StreamIsolationTest {
       fixture.assertRows("TABLE zoned_" + i, expectedSums.get(i).getValue());
       fixture.assertRows("SELECT \"offset\" FROM zoned_%d_errors".formatted(i), "2");
     }
+  }
+
+  @Test
+  @ExpectedFailure("invalid input syntax")
+  void survivesInvalidRowBelowAJoinedAggregation() throws Exception {
+    fixture.createSource("rated", 1, "v INTEGER");
+    fixture.sendValues("rated", 1);
+    fixture.executeSql(
+        "CREATE TABLE rates AS SELECT * FROM (VALUES (1, '1'), (2, 'x')) t(v, code)",
+        "CREATE MATERIALIZED VIEW totalled AS SELECT total FROM rated JOIN (SELECT v, sum(code::int) AS total FROM rates GROUP BY v) r USING (v)");
+    fixture.waitUntilCommitted("totalled");
+    fixture.assertRows("TABLE totalled", "1");
   }
 
   @Test
