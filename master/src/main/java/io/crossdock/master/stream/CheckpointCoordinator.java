@@ -373,8 +373,14 @@ final class CheckpointCoordinator {
     switch (report) {
       case StreamReport.TaskFailed failure -> handleTaskFailure(failure);
       case StreamReport.FilesCompacted result -> getDeployment().compactions().recordResult(result);
+      case StreamReport.KeyGroupBlocked blocked -> {
+        if (pending != null) {
+          pending.markBlocked(blocked.outputId(), blocked.keyGroup());
+        }
+      }
       case StreamReport.CheckpointProgressed progress -> {
         if (pending != null && pending.isWaitingFor(progress.outputId(), progress.keyGroup())) {
+          pending.markUnblocked(progress.outputId(), progress.keyGroup());
           deadlineMillis =
               environment.getMonotonicMillis() + history.getCheckpointTimeout().toMillis();
         }

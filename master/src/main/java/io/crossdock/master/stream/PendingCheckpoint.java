@@ -2,6 +2,7 @@ package io.crossdock.master.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.master.metadata.MetadataView;
 import io.crossdock.master.stream.SlowWorkerDetector.TaskTime;
 import io.crossdock.protocol.stream.StreamReport;
@@ -10,6 +11,7 @@ import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
 import io.crossdock.protocol.stream.StreamReport.SourceCheckpointed;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +32,7 @@ final class PendingCheckpoint {
   private final Map<String, List<Integer>> keyGroupWorkers;
   private final Set<Integer> pendingSources = new TreeSet<>();
   private final Map<KeyGroupId, Integer> pendingKeyGroupWorkers;
+  private final Set<KeyGroupId> blockedKeyGroups = new HashSet<>();
   private final List<SourceCheckpointed> sources = new ArrayList<>();
   private final List<KeyGroupCheckpointed> keyGroups = new ArrayList<>();
 
@@ -82,15 +85,28 @@ final class PendingCheckpoint {
     return pendingKeyGroupWorkers.containsKey(new KeyGroupId(outputId, keyGroup));
   }
 
+  void markBlocked(String outputId, int keyGroup) {
+    blockedKeyGroups.add(new KeyGroupId(outputId, keyGroup));
+  }
+
+  void markUnblocked(String outputId, int keyGroup) {
+    blockedKeyGroups.remove(new KeyGroupId(outputId, keyGroup));
+  }
+
   boolean isFullyAcknowledged() {
     return pendingSources.isEmpty() && pendingKeyGroupWorkers.isEmpty();
   }
 
   /**
-   * Returns the workers that delay the checkpoint. Keyed tasks count only when no source task can
-   * be delaying them.
+   * Returns the workers that delay the checkpoint. A blocked keyed task takes no input, and so can
+   * delay all source tasks. Other keyed tasks count only when no source task can be delaying them.
    */
   Set<Integer> getStalledWorkerIndexes() {
+    Map<KeyGroupId, Integer> blockedWorkers =
+        Maps.filterKeys(pendingKeyGroupWorkers, blockedKeyGroups::contains);
+    if (!blockedWorkers.isEmpty()) {
+      return new TreeSet<>(blockedWorkers.values());
+    }
     return new TreeSet<>(
         pendingSources.isEmpty() ? pendingKeyGroupWorkers.values() : pendingSources);
   }

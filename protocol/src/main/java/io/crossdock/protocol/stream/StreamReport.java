@@ -87,6 +87,9 @@ public sealed interface StreamReport {
   record CheckpointProgressed(JobEpoch job, String outputId, int keyGroup)
       implements StreamReport {}
 
+  /** A keyed task has waited seconds for one read or write. It is repeated while that lasts. */
+  record KeyGroupBlocked(JobEpoch job, String outputId, int keyGroup) implements StreamReport {}
+
   /** The result of a compaction: its files, or {@code error}. */
   record FilesCompacted(
       JobEpoch job, long compactionId, List<WrittenFile> files, @Nullable String error)

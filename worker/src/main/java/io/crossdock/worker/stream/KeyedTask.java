@@ -48,6 +48,7 @@ final class KeyedTask extends StreamTask {
   private @Nullable OpenState state;
   private GateEvent.@Nullable AlignedBarrier barrier;
   private long lastReportNanos = System.nanoTime();
+  private @Nullable CompletableFuture<Boolean> blockedTimer;
   private int stepCount;
   private boolean hasUnspilledInput;
   private boolean hasFinishedRewrite;
@@ -149,6 +150,12 @@ final class KeyedTask extends StreamTask {
 
   private boolean continueSteps(List<CompletableFuture<?>> blockers) {
     boolean madeProgress = runStep(steps, blockers);
+    if (!madeProgress) {
+      reportLongWait(blockers);
+    } else if (blockedTimer != null) {
+      blockedTimer.complete(true);
+      blockedTimer = null;
+    }
     if (madeProgress && System.nanoTime() - lastReportNanos > PROGRESS_REPORT_NANOS) {
       lastReportNanos = System.nanoTime();
       job.sendReport(
@@ -156,6 +163,21 @@ final class KeyedTask extends StreamTask {
               job.getEpoch(), output.spec().outputId(), keyGroup));
     }
     return madeProgress;
+  }
+
+  /** Sends a report if one is due, and adds the timer of the next one to {@code blockers}. */
+  private void reportLongWait(List<CompletableFuture<?>> blockers) {
+    if (blockedTimer != null && blockedTimer.isDone()) {
+      job.sendReport(
+          new StreamReport.KeyGroupBlocked(job.getEpoch(), output.spec().outputId(), keyGroup));
+      blockedTimer = null;
+    }
+    if (blockedTimer == null) {
+      blockedTimer =
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(true, PROGRESS_REPORT_NANOS, TimeUnit.NANOSECONDS);
+    }
+    blockers.add(blockedTimer);
   }
 
   private boolean readInput(OpenState open, List<CompletableFuture<?>> blockers) {
