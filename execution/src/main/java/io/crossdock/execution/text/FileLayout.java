@@ -138,6 +138,7 @@ record FileLayout(
     String best = DELIMITERS.getFirst();
     String tiedDelimiter = null;
     long bestScore = 0;
+    boolean bestHasTypedColumn = false;
     // A quote inside a field suggests a wrong delimiter, and is an error in COPY.
     int innerQuoteWeight = format.isCopy() ? 0 : 1;
     for (String candidate : DELIMITERS) {
@@ -159,8 +160,11 @@ record FileLayout(
         best = candidate;
         bestScore = score;
         tiedDelimiter = null;
+        // Before a space, the character can be punctuation, as in "12, Main Street".
+        bestHasTypedColumn = hasTypedFirstColumn(records, columnCount) && !input.getSample().contains(candidate + " ");
       } else if (score > 0
           && score == bestScore
+          && (!bestHasTypedColumn || hasTypedFirstColumn(records, columnCount))
           && input.getSample().replace(best + "\t", "").contains(candidate)) {
         // A tab after the best delimiter only aligns the columns.
         tiedDelimiter = candidate;
@@ -174,6 +178,12 @@ record FileLayout(
       throw createDelimiterError(input, best, tiedDelimiter);
     }
     return best;
+  }
+
+  /** Ignores title rows, and the first of several rows, which can be a header. */
+  private static boolean hasTypedFirstColumn(List<TextRecord> records, int columnCount) {
+    List<TextRecord> rows = records.stream().filter(record -> record.hasColumnCount(columnCount)).toList();
+    return HeaderEvidence.hasOnlyTypedValues(TextRecord.listValues(rows.subList(rows.size() > 1 ? 1 : 0, rows.size()), 0));
   }
 
   private static QueryException createDelimiterError(TextInput input, String first, String second) {

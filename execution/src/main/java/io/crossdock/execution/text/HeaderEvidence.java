@@ -1,5 +1,7 @@
 package io.crossdock.execution.text;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -15,7 +17,8 @@ final class HeaderEvidence {
       Pattern.compile(
           "(?:\\w+_)?(?:id|uuid|name|code|number|description|address|email|category|status|type)"
               + "|(?:first|last|full|user|sur)name|key|value|label|title|notes?|comments?|url|phone"
-              + "|city|country|region|origin|destination|date|time|timestamp");
+              + "|city|country|region|origin|destination|date|time|timestamp"
+ + "|\\w+_date|\\w+ed_at|e-mail|sku|from|zone|location|department|weight|amount|price|quantity|count");
 
   private static final Pattern CAMEL_CASE_NAME =
       Pattern.compile("[A-Za-z]*[a-z](?:Id|ID|Name|Code)");
@@ -24,6 +27,17 @@ final class HeaderEvidence {
 
   /** Below fewer rows, an empty column can be an optional value that only the first row has. */
   private static final int MIN_EMPTY_COLUMN_ROWS = 100;
+
+  /** Forms of values: one word with a digit, an email address, and a code such as DE or HAM. */
+  private static final List<Predicate<String>> CODE_FORMATS =
+      List.of(
+          Pattern.compile("[^\\s\\d]*\\d\\S*").asMatchPredicate(),
+          Pattern.compile("[^\\s@]+@\\S+").asMatchPredicate(),
+          Pattern.compile("[A-Z]{2}").asMatchPredicate(),
+          Pattern.compile("[A-Z]{3}").asMatchPredicate());
+
+  /** Among fewer values, a category often occurs only in the first row. */
+  private static final int MIN_CATEGORY_VALUE_COUNT = 20;
 
   private static final Pattern MISSING_VALUE =
       Pattern.compile("#?n[/.]?a\\.?|null|none|nil|unknown|missing|\\\\n|[-?.]+");
@@ -72,7 +86,24 @@ final class HeaderEvidence {
 
   private static boolean differsFromValues(String field, List<String> values) {
     return (AmbiguousColumns.isPlainText(field) && hasOnlyTypedValues(values))
-        || (isCommonName(field) && values.stream().noneMatch(HeaderEvidence::isCommonName));
+        || (isCommonName(field) && values.stream().noneMatch(HeaderEvidence::isCommonName))
+        || differsFromCodes(field, values)
+        || differsFromCategories(field, values);
+  }
+
+  private static boolean differsFromCodes(String field, List<String> values) {
+    return values.size() > 1
+        && CODE_FORMATS.stream().anyMatch(format -> !format.test(field) && values.stream().allMatch(format))
+        && field.chars().noneMatch(Character::isDigit);
+  }
+
+  /** Returns whether {@code field} would be the only unique value in a column of categories. */
+  private static boolean differsFromCategories(String field, List<String> values) {
+    Multiset<String> categories = HashMultiset.create(values);
+    return values.size() >= MIN_CATEGORY_VALUE_COUNT
+        && categories.elementSet().size() > 1
+        && !categories.contains(field)
+        && categories.entrySet().stream().allMatch(category -> category.getCount() > 1);
   }
 
   /** Returns whether {@code values} has numbers, dates or Booleans, and no text. */
