@@ -13,6 +13,7 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.ColumnVector;
@@ -138,8 +139,7 @@ public final class TextScanOperator implements SourceOperator {
     input =
         new TextInput(
             blobStore,
-            path,
-            file.contentVersion(),
+            new BlobInfo(path, file.fileSizeBytes(), file.contentVersion()),
             source.isClientData() ? "COPY data" : path,
             format.encoding());
     reader =

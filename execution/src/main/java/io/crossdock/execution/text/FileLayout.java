@@ -161,7 +161,9 @@ record FileLayout(
         bestScore = score;
         tiedDelimiter = null;
         // Before a space, the character can be punctuation, as in "12, Main Street".
-        bestHasTypedColumn = hasTypedFirstColumn(records, columnCount) && !input.getSample().contains(candidate + " ");
+        bestHasTypedColumn =
+            hasTypedFirstColumn(records, columnCount)
+                && !input.getSample().contains(candidate + " ");
       } else if (score > 0
           && score == bestScore
           && (!bestHasTypedColumn || hasTypedFirstColumn(records, columnCount))
@@ -182,8 +184,10 @@ record FileLayout(
 
   /** Ignores title rows, and the first of several rows, which can be a header. */
   private static boolean hasTypedFirstColumn(List<TextRecord> records, int columnCount) {
-    List<TextRecord> rows = records.stream().filter(record -> record.hasColumnCount(columnCount)).toList();
-    return HeaderEvidence.hasOnlyTypedValues(TextRecord.listValues(rows.subList(rows.size() > 1 ? 1 : 0, rows.size()), 0));
+    List<TextRecord> rows =
+        records.stream().filter(record -> record.hasColumnCount(columnCount)).toList();
+    return HeaderEvidence.hasOnlyTypedValues(
+        TextRecord.listValues(rows.subList(rows.size() > 1 ? 1 : 0, rows.size()), 0));
   }
 
   private static QueryException createDelimiterError(TextInput input, String first, String second) {

@@ -18,7 +18,7 @@ final class HeaderEvidence {
           "(?:\\w+_)?(?:id|uuid|name|code|number|description|address|email|category|status|type)"
               + "|(?:first|last|full|user|sur)name|key|value|label|title|notes?|comments?|url|phone"
               + "|city|country|region|origin|destination|date|time|timestamp"
- + "|\\w+_date|\\w+ed_at|e-mail|sku|from|zone|location|department|weight|amount|price|quantity|count");
+              + "|\\w+_date|\\w+ed_at|e-mail|sku|from|zone|location|department|weight|amount|price|quantity|count");
 
   private static final Pattern CAMEL_CASE_NAME =
       Pattern.compile("[A-Za-z]*[a-z](?:Id|ID|Name|Code)");
@@ -93,7 +93,8 @@ final class HeaderEvidence {
 
   private static boolean differsFromCodes(String field, List<String> values) {
     return values.size() > 1
-        && CODE_FORMATS.stream().anyMatch(format -> !format.test(field) && values.stream().allMatch(format))
+        && CODE_FORMATS.stream()
+            .anyMatch(format -> !format.test(field) && values.stream().allMatch(format))
         && field.chars().noneMatch(Character::isDigit);
   }
 

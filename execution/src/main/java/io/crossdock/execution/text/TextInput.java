@@ -1,5 +1,7 @@
 package io.crossdock.execution.text;
 
+import io.crossdock.storage.BlobChangedException;
+import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
@@ -32,17 +34,10 @@ public final class TextInput extends Reader {
   private long recordCharCount;
 
   /** Opens the file and reads its sample. A name that ends in .gz selects gzip. Blocks. */
-  public TextInput(
-      BlobStore blobStore,
-      String location,
-      long contentVersion,
-      String displayName,
-      String encoding)
+  public TextInput(BlobStore blobStore, BlobInfo file, String displayName, String encoding)
       throws IOException {
     this.displayName = displayName;
-    InputStream bytes =
-        new BufferedInputStream(
-            new BlobInputStream(blobStore.openReader(location, contentVersion)), 1 << 20);
+    InputStream bytes = new BufferedInputStream(new BlobInputStream(blobStore, file), 1 << 20);
     try {
       CharsetDecoder decoder =
           Charset.forName(encoding)
@@ -53,7 +48,7 @@ public final class TextInput extends Reader {
       reader =
           new BufferedReader(
               new InputStreamReader(
-                  hasGzipSuffix(location) ? decompressGzip(bytes) : bytes, decoder));
+                  hasGzipSuffix(file.location()) ? decompressGzip(bytes) : bytes, decoder));
       reader.mark(1);
       if (reader.read() != '\uFEFF') {
         reader.reset();
@@ -153,11 +148,13 @@ public final class TextInput extends Reader {
 
   private static final class BlobInputStream extends InputStream {
     private final BlobReader blob;
-    private long sizeBytes = -1;
+    private final BlobInfo file;
+    private boolean isSizeVerified;
     private long position;
 
-    BlobInputStream(BlobReader blob) {
-      this.blob = blob;
+    BlobInputStream(BlobStore blobStore, BlobInfo file) throws IOException {
+      this.file = file;
+      blob = blobStore.openReader(file.location(), file.contentVersion());
     }
 
     @Override
@@ -179,10 +176,12 @@ public final class TextInput extends Reader {
 
     @Override
     public int available() throws IOException {
-      if (sizeBytes < 0) {
-        sizeBytes = blob.getSizeBytes();
+      // A truncation changes the size of a local file before its ctime, which is its version.
+      if (!isSizeVerified && blob.getSizeBytes() != file.sizeBytes()) {
+        throw new BlobChangedException(file.location());
       }
-      return (int) Math.min(Integer.MAX_VALUE, sizeBytes - position);
+      isSizeVerified = true;
+      return (int) Math.min(Integer.MAX_VALUE, file.sizeBytes() - position);
     }
 
     @Override

@@ -144,7 +144,9 @@ class CopyRoundTripTest {
         names.stream().map(name -> TableColumn.of(name, DataType.TEXT)).toList();
     List<List<ScalarValue>> rows = new ArrayList<>();
     try (BlobStore blobStore = BlobStores.create(null);
-        TextInput input = new TextInput(blobStore, file.toString(), 0, "export", "UTF-8")) {
+        TextInput input =
+            new TextInput(
+                blobStore, blobStore.findInfo(file.toString()).orElseThrow(), "export", "UTF-8")) {
       BatchReader reader = new DelimitedReader(input, format, columns, ZoneOffset.UTC);
       for (RowBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
         for (int i = 0; i < batch.rowCount(); i++) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.crossdock.storage.BlobChangedException;
+import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import java.io.ByteArrayOutputStream;
@@ -31,6 +33,19 @@ class TextInputTest {
   }
 
   @Test
+  void refusesTruncatedFileWhoseVersionHasNotChangedYet(@TempDir Path directory)
+      throws IOException {
+    String location = Files.createFile(directory.resolve("truncated.csv")).toString();
+    try (BlobStore blobStore = BlobStores.create(null)) {
+      BlobInfo listedFile =
+          new BlobInfo(location, 100, blobStore.findInfo(location).orElseThrow().contentVersion());
+      assertThatIOException()
+          .isThrownBy(() -> new TextInput(blobStore, listedFile, "input", "UTF-8").close())
+          .isInstanceOf(BlobChangedException.class);
+    }
+  }
+
+  @Test
   void damagedHeaderOfLaterGzipMemberIsAnError(@TempDir Path directory) throws IOException {
     ByteArrayOutputStream members = new ByteArrayOutputStream();
     for (int i = 0; i < 2; i++) {
@@ -49,7 +64,9 @@ class TextInputTest {
 
   private static String readSample(Path file) throws IOException {
     try (BlobStore blobStore = BlobStores.create(null);
-        TextInput input = new TextInput(blobStore, file.toString(), 0, "input", "UTF-8")) {
+        TextInput input =
+            new TextInput(
+                blobStore, blobStore.findInfo(file.toString()).orElseThrow(), "input", "UTF-8")) {
       return input.getSample();
     }
   }

@@ -201,23 +201,34 @@ class FileDetectionTest {
   @Test
   void typedFirstColumnDecidesBetweenTwoDelimiters() throws Exception {
     String query = "SELECT * FROM read_csv('%s', header => false)";
-    assertThat(queryRows(connection, query.formatted(writeFiles("1,a;b\n2,c;d\n")))).containsExactly("1|a;b", "2|c;d");
+    assertThat(queryRows(connection, query.formatted(writeFiles("1,a;b\n2,c;d\n"))))
+        .containsExactly("1|a;b", "2|c;d");
     assertThat(readCsv("*", "Routes; March\n\nid,tags\n1,a;b\n")).containsExactly("1|a;b");
     assertThat(copyFiles("id int, stops text", CSV, "1;HAM|MUC\n")).containsExactly("1|HAM|MUC");
     for (String content : List.of("1,5;Kiel\n2,5;Ulm\n", "12, Main Street;Kiel\n", "Kiel,a;b\n")) {
-      assertRefused(() -> queryRows(connection, query.formatted(writeFiles(content))), "option delimiter");
+      assertRefused(
+          () -> queryRows(connection, query.formatted(writeFiles(content))), "option delimiter");
     }
   }
 
   @Test
   void headerIsRecognizedAboveCodesOrCategories() throws Exception {
-    for (String rows : List.of("Kiel,A-100\nUlm,B-7\n", "Kiel,08:00\nUlm,09:30\n", "Kiel,DE\nWien,AT\n", "Kiel,KEL\nHamburg,HAM\n",
-        "Kiel,a@example.com\nUlm,b@example.com\n", "Kiel,Nord\nUlm,West\n".repeat(10))) {
-      assertThat(readCsv("ort, wert", "Ort,Wert\n" + rows)).containsExactlyInAnyOrderElementsOf(rows.replace(',', '|').lines().toList());
+    for (String rows :
+        List.of(
+            "Kiel,A-100\nUlm,B-7\n",
+            "Kiel,08:00\nUlm,09:30\n",
+            "Kiel,DE\nWien,AT\n",
+            "Kiel,KEL\nHamburg,HAM\n",
+            "Kiel,a@example.com\nUlm,b@example.com\n",
+            "Kiel,Nord\nUlm,West\n".repeat(10))) {
+      assertThat(readCsv("ort, wert", "Ort,Wert\n" + rows))
+          .containsExactlyInAnyOrderElementsOf(rows.replace(',', '|').lines().toList());
       assertRefused(() -> readCsv("*", rows + rows), "header to true or false");
     }
     assertThat(readCsv("shipment", "shipment,shipped_at\n")).isEmpty();
-    assertRefused(() -> readCsv("*", "Kiel,Head Office\n" + "Ulm,Branch\n".repeat(30)), "header to true or false");
+    assertRefused(
+        () -> readCsv("*", "Kiel,Head Office\n" + "Ulm,Branch\n".repeat(30)),
+        "header to true or false");
   }
 
   @Test

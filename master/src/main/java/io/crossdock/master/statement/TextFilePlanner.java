@@ -79,12 +79,7 @@ final class TextFilePlanner {
       }
       String path = file.location();
       try (TextInput input =
-          new TextInput(
-              scope.services().context().blobStore(),
-              path,
-              file.contentVersion(),
-              path,
-              format.encoding())) {
+          new TextInput(scope.services().context().blobStore(), file, path, format.encoding())) {
         sampler.addFile(input);
       } catch (IOException | UncheckedIOException failure) {
         throw new QueryException(
