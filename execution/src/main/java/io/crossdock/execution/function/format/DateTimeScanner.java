@@ -84,7 +84,8 @@ final class DateTimeScanner {
     long micros = getField("MS", 0) + getField("US", 0);
     checkRange(
         seconds < 86_400
-            && micros < MICROS_PER_SECOND
+            // FF1 to FF5 can round up to a whole second, but MS and US must not add up to one.
+            && (micros < MICROS_PER_SECOND || getField("MS", 0) == 0)
             && getField("MI", 0) < 60
             && getField("SS", 0) < 60
             && getField("TZH", 0) < 16
