@@ -74,7 +74,7 @@ final class WithQueries {
     ConvertedPlan plan = new RelationConverter(context).convertNode(definition);
     context.volatileCalls.markSingleEvaluation(plan.node());
     if (!query.isRepeated() || Repeatability.isRepeatable(plan.node())) {
-      return query.isMaterialized() ? plan.withNode(new PlanNode.Barrier(plan.node())) : plan;
+      return query.isMaterialized() ? plan.withNode(addBarriers(plan.node())) : plan;
     }
     boolean isInvariant =
         workTableReadCount == context.getWorkTableReadCount()
@@ -87,6 +87,19 @@ final class WithQueries {
       loopInvariantIds.add(id);
     }
     return plan.withNode(Materializer.createReference(id, plan.node()));
+  }
+
+  /**
+   * Adds the barriers below the nodes that drop no value. A condition on a computed column, such as
+   * {@code date_trunc('day', ts)}, then becomes a range that cannot fail and reaches the scan.
+   */
+  private static PlanNode addBarriers(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Project _, PlanNode.Aggregate _, PlanNode.Sort _, PlanNode.Window _, PlanNode.UnionAll _ ->
+          node.mapInputs(WithQueries::addBarriers);
+      case PlanNode.Barrier _ -> node;
+      default -> new PlanNode.Barrier(node);
+    };
   }
 
   /** Evaluates the WITH queries of a plan that runs as a job of its own, and inlines their rows. */

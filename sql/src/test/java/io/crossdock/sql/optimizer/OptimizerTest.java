@@ -27,6 +27,18 @@ final class OptimizerTest {
   }
 
   @Test
+  void pushesTruncatedTimeRangeIntoRepeatedWithQuery() {
+    assertThat(
+            explainQuery(
+                "WITH daily AS (SELECT date_trunc('day', event_time) AS event_day, country, count(*)"
+                    + " FROM shipment_events JOIN hubs USING (hub_id) GROUP BY 1, 2)"
+                    + " SELECT * FROM daily a JOIN daily b USING (country)"
+                    + " WHERE a.event_day = '2026-03-01' AND b.event_day = '2026-03-08'"))
+        .containsPattern("Scan shipment_events .* where .*event_time >= '2026-03-01 00:00:00'")
+        .containsPattern("Scan shipment_events .* where .*event_time >= '2026-03-08 00:00:00'");
+  }
+
+  @Test
   void keepsACastWhoseConstantDoesNotFitTheColumn() {
     assertThat(explainQuery("SELECT event_id FROM shipment_events WHERE hub_id < 2.5"))
         .contains("hub_id::numeric");
