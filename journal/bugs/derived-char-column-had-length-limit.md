@@ -7,7 +7,7 @@
 
 **Cause.** One modifier meant both the padding of a result and the limit of a column.
 
-**Fix.** `CharLengths` follows the padding, and `DeclaredModifiers` only what PostgreSQL copies to a table. Such a column now has no length,
-so its values are read without trailing spaces.
+**Fix.** `CharLengths` follows the padding, and `DeclaredModifiers` only what PostgreSQL copies to a table. Such a column has no limit,
+and [keeps its padding](stored-char-length-was-also-a-limit.md).
 
 **Test.** `type_modifiers.slt`.

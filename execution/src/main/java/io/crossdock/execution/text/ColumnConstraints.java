@@ -36,7 +36,7 @@ public final class ColumnConstraints {
         storedNumber.clear();
         Decimals.appendBigDecimal(storedNumber, number);
       }
-    } else if (modifier != null && type.kind() == TypeKind.TEXT) {
+    } else if (modifier != null && !modifier.isPaddedLength() && type.kind() == TypeKind.TEXT) {
       String text =
           CharMatcher.is(' ').trimTrailingFrom(ScalarValue.readRow(vector, row).toString());
       if (text.codePointCount(0, text.length()) > modifier.value()) {

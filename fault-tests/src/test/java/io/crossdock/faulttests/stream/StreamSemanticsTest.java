@@ -95,6 +95,20 @@ class StreamSemanticsTest {
   }
 
   @Test
+  void paddedViewColumnHasNoLengthLimit() throws Exception {
+    fixture.createSource("zone_codes", 1, "code TEXT");
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW zone_labels AS"
+            + " SELECT coalesce(code::char(3), 'unknown') AS label FROM zone_codes");
+    fixture.sendEvents("zone_codes", 0, "{'ts': '2026-03-01 10:00:00'}");
+    fixture.waitUntilCommitted("zone_labels");
+    assertRows("SELECT label, label::char(3) FROM zone_labels", "unknown|unk");
+    fixture.executeSql("CREATE TABLE zone_labels_copy AS SELECT * FROM zone_labels");
+    fixture.executeSql("INSERT INTO zone_labels_copy SELECT * FROM zone_labels");
+    assertRows("SELECT label FROM zone_labels_copy", "unknown", "unknown");
+  }
+
+  @Test
   void returnsTheSameFormOfEqualKeysInAnyOrder() throws Exception {
     fixture.createSource("forms", 1, "k INTEGER, x DOUBLE, duration INTERVAL");
     fixture.executeSql(

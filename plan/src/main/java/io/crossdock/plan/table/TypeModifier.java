@@ -6,12 +6,14 @@ import java.math.BigDecimal;
 
 /**
  * The declared length of a character column, the precision of a time or timestamp column, or the
- * inferred scale of a NUMERIC column. It applies when a value is stored.
+ * inferred scale of a NUMERIC column. It applies when a value is stored, except for the padded
+ * length of a CHAR column, which applies when a value is read.
  *
  * @param typeName PostgreSQL's internal name of the declared type, such as {@code bpchar}
  */
 public record TypeModifier(String typeName, int value) {
   private static final String INFERRED_SCALE = "inferred_scale";
+  private static final String PADDED_LENGTH = "padded_length";
 
   /** Marks a column that is unconstrained in PostgreSQL, so that a write never rounds a value. */
   public static TypeModifier ofInferredScale(int scale) {
@@ -20,6 +22,15 @@ public record TypeModifier(String typeName, int value) {
 
   public boolean hasInferredScale() {
     return typeName.equals(INFERRED_SCALE);
+  }
+
+  /** Marks a CHAR column whose values are padded to {@code length}, but can be longer. */
+  public static TypeModifier ofPaddedLength(int length) {
+    return new TypeModifier(PADDED_LENGTH, length);
+  }
+
+  public boolean isPaddedLength() {
+    return typeName.equals(PADDED_LENGTH);
   }
 
   /** Throws 22003 if the inferred scale would round {@code number}. */

@@ -81,6 +81,9 @@ final class AssignmentConverter {
     Coercions coercions = context.coercions;
     Expression converted = coercions.convertForAssignment(value, createField(column));
     TypeModifier modifier = column.modifier();
+    if (modifier != null && modifier.isPaddedLength()) {
+      return converted;
+    }
     if (modifier == null || !modifier.hasInferredScale()) {
       return coercions.applyModifier(converted, modifier);
     }

@@ -4,9 +4,12 @@ import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restores the trailing spaces of CHAR(n) values, which are not stored, for output and patterns.
@@ -19,9 +22,44 @@ final class CharPadding {
   private static final Pattern OPEN_END = Pattern.compile("[^ _%\\\\]%+\\z");
 
   private final DeclaredModifiers modifiers;
+  private final IdentityHashMap<Expression, Expression> untrimmedLiterals = new IdentityHashMap<>();
 
   CharPadding(DeclaredModifiers modifiers) {
     this.modifiers = modifiers;
+  }
+
+  /** Returns {@code converted}, and records the text of {@code untyped} if it became a CHAR. */
+  Expression recordLiteral(Expression.Literal untyped, Expression.Literal converted) {
+    if (converted.type().isChar()) {
+      untrimmedLiterals.put(converted, new Expression.Literal(DataType.TEXT, untyped.value()));
+    }
+    return converted;
+  }
+
+  /** Returns the text that was converted to the CHAR {@code value}, with its trailing spaces. */
+  private @Nullable Expression findUntrimmedText(Expression value) {
+    return value instanceof Expression.Call call && call.name().equals("rtrim")
+        ? call.arguments().getFirst()
+        : untrimmedLiterals.get(value);
+  }
+
+  /** Returns true if {@link #padValue} restores all trailing spaces of the CHAR {@code value}. */
+  private boolean hasKnownPadding(Expression value) {
+    if (modifiers.findModifier(value) != null
+        || modifiers.charLengths.hasLengths(value)
+        || findUntrimmedText(value) != null) {
+      return true;
+    }
+    return switch (value) {
+      case Expression.Literal literal -> literal.value().isNull();
+      case Expression.Coalesce coalesce ->
+          coalesce.operands().stream().allMatch(this::hasKnownPadding);
+      case Expression.Case conditional ->
+          hasKnownPadding(conditional.defaultResult())
+              && conditional.branches().stream()
+                  .allMatch(branch -> hasKnownPadding(branch.result()));
+      default -> false;
+    };
   }
 
   /** Pads {@code value} as far as its length is known. The result must not be compared. */
@@ -31,7 +69,7 @@ final class CharPadding {
     } else if (consistsOfOperands(value)) {
       return value.mapChildren(this::padValue);
     } else if (!modifiers.charLengths.hasLengths(value)) {
-      return value;
+      return Objects.requireNonNullElse(findUntrimmedText(value), value);
     }
     List<Expression> arguments = new ArrayList<>(List.of(value));
     for (int length : modifiers.charLengths.getLengths(value)) {
@@ -65,8 +103,7 @@ final class CharPadding {
             && (pattern.value().isNull() || OPEN_END.matcher(pattern.value().toString()).find()))) {
       return arguments;
     }
-    if (modifiers.findModifier(arguments.getFirst()) == null
-        && !modifiers.charLengths.hasLengths(arguments.getFirst())) {
+    if (!hasKnownPadding(arguments.getFirst())) {
       throw QueryException.createUnsupported(
           "pattern matching on a CHAR value without a declared length; cast it to char(n) or text");
     }

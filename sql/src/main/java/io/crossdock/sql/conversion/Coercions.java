@@ -152,7 +152,9 @@ final class Coercions {
       }
       return literal.value().isNull()
           ? Literal.ofNull(type)
-          : new Literal(type, ValueText.parse(type, literal.value().toString(), timeZone));
+          : charPadding.recordLiteral(
+              literal,
+              new Literal(type, ValueText.parse(type, literal.value().toString(), timeZone)));
     } else if (expression instanceof Literal(DataType literalType, ScalarValue value)
         && isExactNumber(literalType)
         && !value.isNull()) {

@@ -28,7 +28,7 @@ final class DeclaredModifiers {
         setModifier(column, new TypeModifier("numeric", source.type().precision()));
       }
     } else if (!source.modifier().hasInferredScale()) {
-      setModifier(column, source.modifier());
+      setModifier(column, source.modifier().isPaddedLength() ? null : source.modifier());
       charLengths.setLengths(column, column.type(), List.of(source.modifier().value()));
     }
   }

@@ -91,11 +91,10 @@ public final class QueryConverter {
     for (int i = 0; i < names.size(); i++) {
       TypeModifier modifier = context.coercions.modifiers.findModifier(values.get(i));
       CharLengths charLengths = context.coercions.modifiers.charLengths;
-      // Only its query writes a materialized view, so a length rejects none of its values.
-      if (context.resolver.isStreaming()
+      if (modifier == null
           && values.get(i).type().isChar()
           && charLengths.hasLengths(values.get(i))) {
-        modifier = new TypeModifier("bpchar", charLengths.getLengths(values.get(i)).getFirst());
+        modifier = TypeModifier.ofPaddedLength(charLengths.getLengths(values.get(i)).getFirst());
       }
       if (modifier != null && !modifier.typeName().equals(TypeName.SINGLE_BYTE_CHAR)) {
         modifiers.put(i, modifier);

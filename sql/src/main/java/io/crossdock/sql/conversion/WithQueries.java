@@ -95,7 +95,11 @@ final class WithQueries {
    */
   private static PlanNode addBarriers(PlanNode node) {
     return switch (node) {
-      case PlanNode.Project _, PlanNode.Aggregate _, PlanNode.Sort _, PlanNode.Window _, PlanNode.UnionAll _ ->
+      case PlanNode.Project _,
+          PlanNode.Aggregate _,
+          PlanNode.Sort _,
+          PlanNode.Window _,
+          PlanNode.UnionAll _ ->
           node.mapInputs(WithQueries::addBarriers);
       case PlanNode.Barrier _ -> node;
       default -> new PlanNode.Barrier(node);
