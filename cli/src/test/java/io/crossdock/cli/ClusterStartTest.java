@@ -24,6 +24,14 @@ class ClusterStartTest {
   }
 
   @Test
+  void keepsTheAddedWorkersAfterAFailedStart() throws IOException {
+    startWithoutBuild(directory, "--workers=1");
+    startWithoutBuild(directory, "--workers=4");
+    assertThat(Files.readString(directory.resolve("cluster.json")))
+        .containsPattern("(?i)\"worker_?count\" *: *4");
+  }
+
+  @Test
   void refusesADirectoryThatCannotBeInAClassPath() {
     assertThat(startWithoutBuild(directory.resolve("12:00"), "--workers=1"))
         .contains("must not contain ':'");

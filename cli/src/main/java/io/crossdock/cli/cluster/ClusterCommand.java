@@ -126,8 +126,9 @@ public final class ClusterCommand {
       try {
         new ClusterLauncher(directory, spec).startCluster(Path.of(buildDirectory), nodes);
       } catch (IOException | RuntimeException failure) {
-        // An invalid option would otherwise fail every later start.
-        directory.writeSpec(storedSpec.orElse(spec));
+        // An invalid option would otherwise fail every later start. Added workers must stay in the
+        // spec, because they can already store checkpoints.
+        directory.writeSpec(storedSpec.filter(stored -> stored.workerCount() == spec.workerCount()).orElse(spec));
         throw failure;
       }
       getOutput()
