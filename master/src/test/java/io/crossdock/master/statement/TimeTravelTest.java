@@ -153,6 +153,11 @@ class TimeTravelTest {
   }
 
   @Test
+  void acceptsATypeNameAsTheUnquotedTableOfACall() {
+    assertSqlState(session, "CALL system.expire_snapshots(timestamp)", "42P01");
+  }
+
+  @Test
   void keepsTheCurrentSnapshotIdThroughAnExpiry() {
     Commit first = commitSql("CREATE TABLE t AS SELECT generate_series(1, 2) AS id");
     Commit second = commitSql("UPDATE t SET id = 3 WHERE id = 2");

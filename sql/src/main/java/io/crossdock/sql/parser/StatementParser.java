@@ -78,12 +78,12 @@ final class StatementParser {
   }
 
   private String parseCallArgument() throws ParseException {
-    boolean hasType =
-        cursor.acceptTokens("timestamp", "with", "time", "zone")
-            || cursor.acceptTokens("timestamp")
-            || cursor.acceptTokens("timestamptz");
     if (cursor.peekToken().category != Category.PARAMETER && !cursor.isAt("(")) {
-      String value = hasType ? cursor.parseString() : parseValue();
+      boolean isTypeName = (cursor.isAt("timestamp") && !cursor.isAt("timestamp", "with")) || cursor.isAt("timestamptz");
+      String value = cursor.acceptTokens("timestamp", "with", "time", "zone") ? cursor.parseString() : parseValue();
+      if (isTypeName && cursor.peekToken().category == Category.STRING) {
+        value = cursor.parseString();
+      }
       if (cursor.isAt(",") || cursor.isAt(")") || cursor.isAtEnd()) {
         return value;
       }
