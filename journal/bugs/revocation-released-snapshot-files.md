@@ -10,7 +10,7 @@ expired, and received `SELECT` afterwards.
 **Fix.** A pin counts from the time that its role is seen with a privilege until the role is dropped. Before that, it keeps the snapshot's version of
 each table that still exists, so such a role holds a bounded amount of space. The cost is that it can again delay the erasure of rows of those
 versions. Two options were rejected: 40001 at the first read after a grant weakens the promise, and a later snapshot returns other rows. A role
-without any privilege at its snapshot can still get 58P01 for time travel to an expired snapshot, or for a dropped table whose owner's member it has
+without any privilege at its snapshot [gets 40001](late-grant-read-deleted-files.md) for time travel to an expired snapshot, or for a dropped table whose owner's member it has
 become.
 
 **Test.** `PrivilegeTest.snapshotIsReadableAfterLaterGrant` and `GarbageCollectorTest.keepsFilesOfRoleAfterRevocationUntilItIsDropped`.

@@ -128,7 +128,8 @@ public final class ClusterCommand {
       } catch (IOException | RuntimeException failure) {
         // An invalid option would otherwise fail every later start. Added workers must stay in the
         // spec, because they can already store checkpoints.
-        directory.writeSpec(storedSpec.filter(stored -> stored.workerCount() == spec.workerCount()).orElse(spec));
+        directory.writeSpec(
+            storedSpec.filter(stored -> stored.workerCount() == spec.workerCount()).orElse(spec));
         throw failure;
       }
       getOutput()

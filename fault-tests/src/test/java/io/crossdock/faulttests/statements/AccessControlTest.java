@@ -6,6 +6,7 @@ import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -248,6 +249,54 @@ GRANT SELECT ON open_accounts TO account_reader
             .hasMessageNotContaining("hidden");
       }
       executeSql(admin, "DROP VIEW file_codes");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("totals that include hidden rows")
+  void workerCountersExcludeTasksOnHiddenRows() throws Exception {
+    String taskCounts =
+        "SELECT name FROM system.worker_counters WHERE name LIKE '%_task_count' AND total > 0";
+    try (Connection admin = CLUSTER.connectAdmin();
+        Connection user = createUser(admin, "counter_reader")) {
+      executeSql(
+          admin,
+          "CREATE TABLE counted_rows AS SELECT generate_series(1, 100) AS id; CREATE VIEW counted_part AS SELECT id FROM counted_rows WHERE id % 2 = 0; GRANT SELECT ON counted_part TO counter_reader");
+      assertThat(queryRows(user, "TABLE counted_part")).hasSize(50);
+      executeSql(admin, "DROP VIEW counted_part; DROP TABLE counted_rows");
+      TestCluster.waitUntil(
+          "the worker reports its tasks", () -> !queryRows(admin, taskCounts).isEmpty());
+      assertThat(queryRows(user, taskCounts)).as("totals that include hidden rows").isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("expired or was dropped while the role")
+  void snapshotKeepsEarlierVersionsUntilFirstGrant() throws Exception {
+    try (Connection admin = CLUSTER.connectAdmin();
+        Connection user = createUser(admin, "late_reader")) {
+      // Another test grants a view to PUBLIC.
+      executeSql(admin, "REVOKE ALL ON ALL TABLES IN SCHEMA public FROM PUBLIC");
+      executeSql(
+          admin, "CREATE TABLE late_rows AS SELECT 1 AS id; CREATE TABLE deletion_marker (id int)");
+      String snapshotId =
+          queryRows(admin, "SELECT snapshot_id FROM \"late_rows$snapshots\"").getFirst();
+      Path metadataFile =
+          Path.of(
+              queryRows(
+                      admin,
+                      "SELECT metadata_location FROM system.tables WHERE name = 'deletion_marker'")
+                  .getFirst()
+                  .replaceFirst("^file:", ""));
+      assertThat(metadataFile).exists();
+      executeSql(admin, "INSERT OVERWRITE late_rows VALUES (2)");
+      executeSql(user, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      executeSql(admin, "CALL system.expire_snapshots('late_rows')");
+      executeSql(admin, "DROP TABLE deletion_marker");
+      TestCluster.waitUntil("the garbage collector has run", () -> !Files.exists(metadataFile));
+      executeSql(admin, "GRANT SELECT ON late_rows TO late_reader");
+      assertThat(queryRows(user, "SELECT id FROM late_rows FOR VERSION AS OF " + snapshotId))
+          .containsExactly("1");
     }
   }
 

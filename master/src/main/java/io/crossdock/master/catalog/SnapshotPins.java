@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,6 +32,12 @@ public final class SnapshotPins {
     public static final PinnedFiles NONE = new PinnedFiles(Long.MAX_VALUE, List.of());
   }
 
+  /**
+   * What remains protected by a pin whose role had no privilege for a time: the table versions that
+   * {@code snapshot} retains, and those at {@code metadataLocations}.
+   */
+  public record PartialProtection(MetadataSnapshot snapshot, Set<String> metadataLocations) {}
+
   /** The table versions of a job, which stay pinned when its master fails. */
   public record DurablePin(List<String> metadataLocations) {}
 
@@ -50,7 +57,12 @@ public final class SnapshotPins {
     private final boolean isRepeatableRead;
 
     /** Set once {@code role} is known to have had a privilege during the life of this pin. */
-    private volatile boolean hadPrivilege;
+    private boolean hadPrivilege;
+
+    /** The last snapshot in which {@code role} was found to have no privilege. */
+    private @Nullable MetadataSnapshot unprivilegedSnapshot;
+
+    private @Nullable PartialProtection partialProtection;
 
     private Pin(@Nullable Role role, boolean isRepeatableRead) {
       this.role = role;
@@ -63,13 +75,47 @@ public final class SnapshotPins {
     }
 
     /** A revocation releases nothing, because the privilege can be granted again. */
-    private boolean protectsAllTables(MetadataSnapshot latest) {
-      hadPrivilege =
-          hadPrivilege
-              || role == null
-              || new AccessControl(snapshot, role.name()).canUseWarehouse()
-              || new AccessControl(latest, role.name()).canUseWarehouse();
+    private synchronized boolean protectsAllTables(MetadataSnapshot latest) {
+      if (!hadPrivilege && !latest.equals(unprivilegedSnapshot)) {
+        hadPrivilege =
+            role == null
+                || new AccessControl(snapshot, role.name()).canUseWarehouse()
+                || new AccessControl(latest, role.name()).canUseWarehouse();
+        unprivilegedSnapshot = hadPrivilege ? null : latest;
+      }
       return hadPrivilege;
+    }
+
+    /**
+     * Returns nothing if this pin has released no file. If its role has a privilege in {@code
+     * statementSnapshot}, it releases no further one.
+     */
+    public synchronized Optional<PartialProtection> findPartialProtection(
+        MetadataSnapshot statementSnapshot) {
+      protectsAllTables(statementSnapshot);
+      return Optional.ofNullable(partialProtection);
+    }
+
+    private synchronized PinnedFiles updateProtection(long pinnedIndex, MetadataSnapshot latest) {
+      if (protectsAllTables(latest)) {
+        // The deletions that have already started still depend on the listed versions.
+        return new PinnedFiles(
+            pinnedIndex,
+            partialProtection == null
+                ? List.of()
+                : List.copyOf(partialProtection.metadataLocations()));
+      } else if (!isRepeatableRead) {
+        return PinnedFiles.NONE;
+      }
+      if (partialProtection == null
+          || partialProtection.snapshot().getIndex() < latest.getIndex()) {
+        Set<String> locations = new HashSet<>(listGrantableVersions(latest));
+        if (partialProtection != null) {
+          locations.retainAll(partialProtection.metadataLocations());
+        }
+        partialProtection = new PartialProtection(latest, locations);
+      }
+      return new PinnedFiles(latest.getIndex(), List.copyOf(partialProtection.metadataLocations()));
     }
 
     /** Returns the versions in this pin's snapshot that a later grant can make readable. */
@@ -149,14 +195,14 @@ public final class SnapshotPins {
     long oldestIndex = latest.getIndex();
     for (Map.Entry<Pin, Long> entry : indexesByPin.entrySet()) {
       Pin pin = entry.getKey();
-      if (entry.getValue() >= oldestIndex || (pin.role != null && pin.role.isDropped(latest))) {
+      // An older pin can close first, and a version that was once omitted counts as released.
+      long coveredIndex = pin.isRepeatableRead ? latest.getIndex() : oldestIndex;
+      if (entry.getValue() >= coveredIndex || (pin.role != null && pin.role.isDropped(latest))) {
         continue;
       }
-      if (pin.protectsAllTables(latest)) {
-        oldestIndex = entry.getValue();
-      } else if (pin.isRepeatableRead) {
-        locations.addAll(pin.listGrantableVersions(latest));
-      }
+      PinnedFiles files = pin.updateProtection(entry.getValue(), latest);
+      oldestIndex = Math.min(oldestIndex, files.oldestIndex());
+      locations.addAll(files.metadataLocations());
     }
     return new PinnedFiles(oldestIndex, List.copyOf(locations));
   }

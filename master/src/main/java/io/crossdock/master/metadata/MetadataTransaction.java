@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class MetadataTransaction implements MetadataView {
 
   private @Nullable Set<Binding> bindings;
   private Consumer<CatalogObject> resolutionListener = _ -> {};
+  private BiConsumer<CatalogObject, String> versionCheck = (_, _) -> {};
 
   public MetadataTransaction(MetadataSnapshot snapshot) {
     this.snapshot = snapshot;
@@ -71,6 +73,16 @@ public final class MetadataTransaction implements MetadataView {
   /** {@code listener} receives every object that {@link #get} returns, committed or not. */
   public void setResolutionListener(Consumer<CatalogObject> listener) {
     resolutionListener = listener;
+  }
+
+  /** Sets the implementation of {@link #checkVersionReadable}, which by default accepts all. */
+  public void setVersionCheck(BiConsumer<CatalogObject, String> check) {
+    versionCheck = check;
+  }
+
+  /** Throws if files of the version of {@code table} at {@code metadataLocation} may be deleted. */
+  public void checkVersionReadable(CatalogObject table, String metadataLocation) {
+    versionCheck.accept(table, metadataLocation);
   }
 
   /** Adds {@code binding} to the result of the running {@link #applyChange}, if there is one. */

@@ -28,6 +28,7 @@ import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -415,7 +416,15 @@ final class CatalogResolver implements PostgresCatalog.SessionView {
     Relation relation =
         Relations.getRelation(scope.transaction(), scope.resolveSchema(name), name.name());
     if (relation.kind() != Relation.Kind.VIEW) {
-      return createScan(relation).columns();
+      try {
+        return createScan(relation).columns();
+      } catch (QueryException e) {
+        if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+          throw e;
+        }
+        // The table was dropped after this transaction's snapshot, and its files were released.
+        return List.of();
+      }
     }
     View view = convertView(BoundView.of(relation, scope.transaction()));
     try {

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.catalog.TableStore;
 import io.crossdock.master.catalog.Grants;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.Relations;
@@ -7,9 +8,12 @@ import io.crossdock.master.catalog.ReplacedTables;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.catalog.ViewBinding;
 import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The snapshot of a REPEATABLE READ transaction, and the pin that protects its files. */
 record FixedSnapshot(SnapshotPins.Pin pin, MetadataSnapshot snapshot) implements AutoCloseable {
@@ -51,6 +55,43 @@ record FixedSnapshot(SnapshotPins.Pin pin, MetadataSnapshot snapshot) implements
     // A renamed relation still has grants of its own.
     currentRelations.values().forEach(current -> grantsById.remove(current.id()));
     return grantsById;
+  }
+
+  /**
+   * Throws 40001 if the pin has released the version of {@code table} at {@code metadataLocation}.
+   * Only a role that had no privilege at the snapshot has such a pin.
+   */
+  void checkVersionReadable(
+      Relation table,
+      String metadataLocation,
+      MetadataSnapshot statementSnapshot,
+      TableStore store) {
+    SnapshotPins.PartialProtection protection =
+        pin.findPartialProtection(statementSnapshot).orElse(null);
+    if (protection != null
+        && !protection.metadataLocations().contains(metadataLocation)
+        && retainsVersion(snapshot, table, metadataLocation, store)
+        && !retainsVersion(protection.snapshot(), table, metadataLocation, store)) {
+      throw new QueryException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: a version of table \"%s\" expired or was dropped while the role of this transaction had no privilege"
+              .formatted(table.name()));
+    }
+  }
+
+  private static boolean retainsVersion(
+      MetadataSnapshot metadata, Relation table, String metadataLocation, TableStore store) {
+    return Stream.concat(
+            metadata.list(Relations.KEYSPACE).values().stream(),
+            metadata.list(ReplacedTables.KEYSPACE).values().stream()
+                .flatMap(tables -> tables.entries().stream())
+                .map(ReplacedTables.Entry::table))
+        .filter(relation -> relation.id().equals(table.id()))
+        .flatMap(relation -> Stream.ofNullable(relation.metadataLocation()))
+        .anyMatch(location ->
+            location.equals(metadataLocation)
+                || store.loadTable(location).getHistory().listVersions().stream()
+                    .anyMatch(point -> point.metadataLocation().equals(metadataLocation)));
   }
 
   @Override

@@ -8,6 +8,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
+import io.crossdock.catalog.TableStore;
 import io.crossdock.master.MasterContext;
 import io.crossdock.master.catalog.Garbage;
 import io.crossdock.master.catalog.Relation;
@@ -93,6 +94,7 @@ public final class SqlTransaction {
   private final MetadataLog log;
   private final SnapshotPins pins;
   private final BlobStore blobStore;
+  private final TableStore tableStore;
   private final WarehouseLease warehouseLease;
 
   private final CommitQueue commitQueue;
@@ -140,6 +142,7 @@ public final class SqlTransaction {
     log = context.log();
     pins = context.pins();
     blobStore = context.blobStore();
+    tableStore = context.tableStore();
     warehouseLease = context.warehouseLease();
     reads = new TransactionReads(context.tableStore());
     fileWrites = new FileWrites(this, context.tableStore());
@@ -262,6 +265,11 @@ public final class SqlTransaction {
         if (!isReapplying && currentStatement != null) {
           reads.addRead(relation, next.getSnapshot());
         }
+      }
+    });
+    next.setVersionCheck((object, metadataLocation) -> {
+      if (fixedSnapshot != null && object instanceof Relation table) {
+        fixedSnapshot.checkVersionReadable(table, metadataLocation, next.getSnapshot(), tableStore);
       }
     });
     if (user != null) {

@@ -169,7 +169,9 @@ public record StatementScope(
 
   /** Returns the current version of a table or materialized view. */
   IcebergTable loadTable(Relation table) {
-    return services.context().tableStore().loadTable(requireNonNull(table.metadataLocation()));
+    String metadataLocation = requireNonNull(table.metadataLocation());
+    transaction.checkVersionReadable(table, metadataLocation);
+    return services.context().tableStore().loadTable(metadataLocation);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.crossdock.master.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.catalog.ConcurrentCalls;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.RestorePoint;
@@ -54,6 +56,9 @@ final class TableVersions {
     this.scope = scope;
     TableStore store = scope.services().context().tableStore();
     for (ReplacedTables.Entry entry : ReplacedTables.listEntries(scope.transaction(), table)) {
+      scope
+          .transaction()
+          .checkVersionReadable(entry.table(), requireNonNull(entry.table().metadataLocation()));
       addVersions(
           entry.table(),
           entry.replacedAt(),
@@ -127,7 +132,13 @@ final class TableVersions {
         versions.reversed(), point -> point.isValidAt(time), "that was current at " + time);
   }
 
+  private Version checkReadable(Version version) {
+    scope.transaction().checkVersionReadable(version.table(), version.point().metadataLocation());
+    return version;
+  }
+
   Rows buildListing() {
+    versions.forEach(this::checkReadable);
     return new Rows(
         LISTING_FIELDS, ConcurrentCalls.mapAll(versions, version -> buildRow(version.point())));
   }
@@ -157,6 +168,7 @@ final class TableVersions {
     return candidates.stream()
         .filter(version -> filter.test(version.point()))
         .findFirst()
+        .map(this::checkReadable)
         .orElseThrow(() ->
             new QueryException(
                 SqlState.UNDEFINED_OBJECT,

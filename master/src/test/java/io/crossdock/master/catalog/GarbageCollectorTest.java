@@ -91,6 +91,37 @@ class GarbageCollectorTest {
   }
 
   @Test
+  void listsVersionsOfUnprivilegedTransactionBesideOlderPins() {
+    Role role = new Role("id", "reader", false, true, null, List.of());
+    // Pins are visited in hash order, so many make it likely that an older one is first.
+    for (int i = 0; i < 100; i++) {
+      pins.acquirePin();
+    }
+    log.update(transaction -> {
+      transaction.put(Role.KEYSPACE, role.name(), role);
+      transaction.put(
+          Relations.KEYSPACE,
+          "key",
+          new Relation(
+              "table",
+              "public",
+              "t",
+              Relation.Kind.TABLE,
+              "admin",
+              "directory",
+              "version",
+              null,
+              null,
+              null,
+              null));
+    });
+    try (SnapshotPins.Pin _ = pins.acquirePin(role, true)) {
+      log.update(transaction -> Garbage.addFiles(transaction, List.of("version")));
+      assertThat(pins.getPinnedFiles().metadataLocations()).containsExactly("version");
+    }
+  }
+
+  @Test
   void keepsTheFilesThatAFencedMasterStillPins() throws IOException {
     Path file = createFile("table/a");
     try (SnapshotPins.Pin _ = pins.acquirePin()) {

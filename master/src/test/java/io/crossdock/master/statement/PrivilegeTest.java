@@ -439,6 +439,39 @@ class PrivilegeTest {
     assertThat(runSql(user, "TABLE kept")).containsExactly("7");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT OVERWRITE %s", "CREATE OR REPLACE TABLE %s AS"})
+  void versionThatExpiredBeforeFirstGrantIsSerializationFailure(String overwriteFormat) {
+    String tableName = userName + "_versions";
+    runSql(admin, "CREATE TABLE %s AS SELECT 1 AS id".formatted(tableName));
+    String listing = "SELECT snapshot_id FROM \"%s$snapshots\"".formatted(tableName);
+    String firstId = runSql(admin, listing).getFirst();
+    Path firstFile = getMetadataFile(tableName);
+    runSql(admin, overwriteFormat.formatted(tableName) + " SELECT 2 AS id");
+    runSql(user, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT initial_state");
+    runSql(admin, "CALL system.expire_snapshots('%s')".formatted(tableName));
+    waitUntil(() -> !Files.exists(firstFile));
+    runSql(admin, "GRANT SELECT ON %s TO %s".formatted(tableName, userName));
+    for (String sql :
+        List.of("SELECT id FROM %s FOR VERSION AS OF %s".formatted(tableName, firstId), listing)) {
+      assertSqlState(user, sql, "40001");
+      runSql(user, "ROLLBACK TO initial_state");
+    }
+    assertThat(runSql(user, "TABLE " + tableName)).containsExactly("2");
+  }
+
+  @Test
+  void tableThatWasDroppedBeforeFirstGrantIsSerializationFailure() {
+    runSql(admin, "CREATE TABLE released AS SELECT 1 AS id");
+    Path metadataFile = getMetadataFile("released");
+    runSql(user, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    runSql(admin, "DROP TABLE released");
+    waitUntil(() -> !Files.exists(metadataFile));
+    assertThat(runSql(user, "SELECT table_name FROM information_schema.columns")).contains("t");
+    runSql(admin, "GRANT admin TO " + userName);
+    assertSqlState(user, "TABLE released", "40001");
+  }
+
   private static Path getMetadataFile(String tableName) {
     String sql = "SELECT metadata_location FROM system.tables WHERE name = '" + tableName + "'";
     return Path.of(runSql(admin, sql).getFirst().replaceFirst("^file:", ""));

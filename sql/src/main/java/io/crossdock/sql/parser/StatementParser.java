@@ -79,8 +79,13 @@ final class StatementParser {
 
   private String parseCallArgument() throws ParseException {
     if (cursor.peekToken().category != Category.PARAMETER && !cursor.isAt("(")) {
-      boolean isTypeName = (cursor.isAt("timestamp") && !cursor.isAt("timestamp", "with")) || cursor.isAt("timestamptz");
-      String value = cursor.acceptTokens("timestamp", "with", "time", "zone") ? cursor.parseString() : parseValue();
+      boolean isTypeName =
+          (cursor.isAt("timestamp") && !cursor.isAt("timestamp", "with"))
+              || cursor.isAt("timestamptz");
+      String value =
+          cursor.acceptTokens("timestamp", "with", "time", "zone")
+              ? cursor.parseString()
+              : parseValue();
       if (isTypeName && cursor.peekToken().category == Category.STRING) {
         value = cursor.parseString();
       }
