@@ -18,7 +18,7 @@ The cost is further reads, at worst one page for each row. These are single runs
 | A cache of one working set, if memory is free | 1.7 s | 4.8 s | Over 40 s |
 | A cache of two working sets, always reserved (chosen) | Not run | 6.0 s | 4.1 s |
 
-Random offsets over more values than the cache holds are as slow as without it, even if they fitted in memory before. The rows of one peer group, and those between the current row and a bounded end of its frame, must
+The cache also [grows into free memory](window-page-cache-thrashed.md). Random offsets over more values than it can hold are as slow as without it. The rows of one peer group, and those between the current row and a bounded end of its frame, must
 still fit in memory.
 
 **Test.** `WindowOperatorTest.spillsPartitionsWhoseCallsReadDistantRows` and `WorkerLimitsTest.windowWhoseOffsetSpansThePartitionSpills`.
