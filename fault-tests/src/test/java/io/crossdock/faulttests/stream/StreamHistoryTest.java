@@ -1,11 +1,13 @@
 package io.crossdock.faulttests.stream;
 
 import static io.crossdock.faulttests.SqlAssertions.assertSqlError;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.faulttests.TestCluster;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.Statement;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -441,6 +443,26 @@ class StreamHistoryTest {
     fixture.sendValues("short", 2, 3);
     fixture.executeSql(createSource);
     fixture.assertRows("SELECT v FROM short", "3");
+  }
+
+  @Test
+  void waitsForAStartupTimestampInTheNearFuture() throws Exception {
+    fixture.createTopic("early", 1);
+    fixture.sendValues("early", 1);
+    String createSource =
+        fixture.formatCreateSource(
+            "early", "early", "v INTEGER", "startup_mode = 'timestamp'", "startup_timestamp = '%s'");
+    Instant startupTime = Instant.now().plusSeconds(2);
+    fixture.executeSql(createSource.formatted(startupTime));
+    assertThat(Instant.now()).as("time of the next event").isAfterOrEqualTo(startupTime);
+    fixture.sendValues("early", 2);
+    fixture.assertRows("SELECT v FROM early", "2");
+    fixture.executeSql("DROP SOURCE early");
+    String waitingStatement = createSource.formatted(Instant.now().plusSeconds(59));
+    assertSqlError(
+        () -> fixture.executeSql("SET statement_timeout = '500ms'", waitingStatement),
+        "57014",
+        waitingStatement);
   }
 
   @Test

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -34,6 +36,7 @@ final class StartupOffsets {
   private static final String RESOLVED_EPOCHS = "startup_leader_epochs";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
+  private static final Duration CLOCK_POLL_INTERVAL = Duration.ofMillis(50);
 
   private StartupOffsets() {}
 
@@ -111,6 +114,11 @@ final class StartupOffsets {
           SqlState.INVALID_PARAMETER_VALUE,
           "%s '%s' is in the future, so it has no offsets yet; a time without a zone is in UTC"
               .formatted(TIMESTAMP, text));
+    }
+    // Until then, the end of a partition precedes events that the source must not read.
+    while (System.currentTimeMillis() < millis) {
+      CancellationCheck.throwIfCancelled();
+      Uninterruptibles.sleepUninterruptibly(CLOCK_POLL_INTERVAL);
     }
     Map<Integer, SourceOffsets.Position> positions =
         topics.readHighWatermarks(source, topic, TIMEOUT);
