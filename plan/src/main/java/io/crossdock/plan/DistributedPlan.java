@@ -40,13 +40,7 @@ public record DistributedPlan(
   public DistributedPlan withProfiling() {
     return new DistributedPlan(
         stages,
-        new EvaluationContext(
-            context.nowMicros(),
-            context.scheduledTimeMicros(),
-            context.timeZone(),
-            context.userName(),
-            true,
-            context.operatorMemoryBytes()),
+        context.withProfiling(),
         hasHiddenRows,
         hasHiddenScans);
   }

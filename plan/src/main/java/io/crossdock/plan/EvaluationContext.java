@@ -12,6 +12,8 @@ package io.crossdock.plan;
  *     memory; 0 for none
  * @param isStream whether the job outlives {@code nowMicros}, so that no text can be cast to a time
  *     that is relative to it
+ * @param functionVersion the {@link #FUNCTION_VERSION} of the release that planned the job; 0 in a
+ *     stored plan that lacks it
  */
 public record EvaluationContext(
     long nowMicros,
@@ -20,7 +22,11 @@ public record EvaluationContext(
     String userName,
     boolean isProfiled,
     long operatorMemoryBytes,
-    boolean isStream) {
+    boolean isStream,
+    int functionVersion) {
+  /** Increases when a release changes the result of a function, which a stored plan must keep. */
+  public static final int FUNCTION_VERSION = 1;
+
   public EvaluationContext(
       long nowMicros,
       long scheduledTimeMicros,
@@ -29,7 +35,7 @@ public record EvaluationContext(
       boolean isProfiled,
       long operatorMemoryBytes) {
     this(
-        nowMicros, scheduledTimeMicros, timeZone, userName, isProfiled, operatorMemoryBytes, false);
+        nowMicros, scheduledTimeMicros, timeZone, userName, isProfiled, operatorMemoryBytes, false, FUNCTION_VERSION);
   }
 
   public EvaluationContext(
@@ -39,11 +45,16 @@ public record EvaluationContext(
 
   public EvaluationContext withUserName(String name) {
     return new EvaluationContext(
-        nowMicros, scheduledTimeMicros, timeZone, name, isProfiled, operatorMemoryBytes, isStream);
+        nowMicros, scheduledTimeMicros, timeZone, name, isProfiled, operatorMemoryBytes, isStream, functionVersion);
+  }
+
+  EvaluationContext withProfiling() {
+    return new EvaluationContext(
+        nowMicros, scheduledTimeMicros, timeZone, userName, true, operatorMemoryBytes, isStream, functionVersion);
   }
 
   public EvaluationContext toStreamContext() {
     return new EvaluationContext(
-        nowMicros, scheduledTimeMicros, timeZone, userName, isProfiled, operatorMemoryBytes, true);
+        nowMicros, scheduledTimeMicros, timeZone, userName, isProfiled, operatorMemoryBytes, true, functionVersion);
   }
 }

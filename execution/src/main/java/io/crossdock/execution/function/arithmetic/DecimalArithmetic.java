@@ -81,12 +81,15 @@ public final class DecimalArithmetic {
                     : createNumericType(
                         Math.min(getIntegerDigits(types.get(0)), getIntegerDigits(types.get(1))),
                         getMaxScale(types)),
-            mapRows(row ->
-                row.getDecimal(0)
-                    .remainder(checkDivisor(row.getDecimal(1)))
-                    .setScale(
-                        Math.max(row.getDecimal(0).scale(), row.getDecimal(1).scale()),
-                        RoundingMode.UNNECESSARY)));
+            mapRows(row -> {
+              BigDecimal dividend = row.getDecimal(0);
+              BigDecimal divisor = checkDivisor(row.getDecimal(1));
+              BigDecimal remainder = dividend.remainder(divisor);
+              return row.getSite().usesLegacyResults()
+                  ? remainder
+                  : remainder.setScale(
+                      Math.max(dividend.scale(), divisor.scale()), RoundingMode.UNNECESSARY);
+            }));
     table
         .define(
             "widen_for_comparison",

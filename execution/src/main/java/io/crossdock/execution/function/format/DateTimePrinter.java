@@ -38,6 +38,7 @@ final class DateTimePrinter {
               .split(" "));
 
   private final boolean isInterval;
+  private final boolean printsFractionSign;
   private final long epochDay;
   private final long year;
   private final int month;
@@ -45,7 +46,8 @@ final class DateTimePrinter {
   private final long micros;
   private final @Nullable ZonedDateTime zonedTime;
 
-  DateTimePrinter(Interval interval) {
+  DateTimePrinter(Interval interval, boolean printsFractionSign) {
+    this.printsFractionSign = printsFractionSign;
     isInterval = true;
     epochDay = 0;
     year = interval.months() / 12;
@@ -59,6 +61,7 @@ final class DateTimePrinter {
   DateTimePrinter(long timestamp, @Nullable ZoneId zone) {
     long local = zone == null ? timestamp : TimeZones.toLocal(zone, timestamp);
     isInterval = false;
+    printsFractionSign = false;
     epochDay = Math.floorDiv(local, MICROS_PER_DAY);
     long date = Dates.toCivilDate(epochDay);
     year = Dates.getYear(date);
@@ -167,7 +170,7 @@ final class DateTimePrinter {
 
   private String formatFraction(int digitCount) {
     long fraction = micros % MICROS_PER_SECOND / Decimals.getPowerOfTen(6 - digitCount);
-    String sign = fraction < 0 ? "-" : "";
+    String sign = fraction < 0 && printsFractionSign ? "-" : "";
     return sign + new TextBuffer().appendMagnitude(fraction, digitCount - sign.length());
   }
 

@@ -33,8 +33,8 @@ public final class FormattingFunctions {
             formatTimes(row -> new DateTimePrinter(row.getLong(0), null)))
         .add(
             "time, text -> text",
-            formatTimes(row -> new DateTimePrinter(new Interval(0, 0, row.getLong(0)))))
-        .add("interval, text -> text", formatTimes(row -> new DateTimePrinter(row.getInterval(0))));
+            formatTimes(row -> new DateTimePrinter(new Interval(0, 0, row.getLong(0)), false)))
+        .add("interval, text -> text", formatTimes(row -> new DateTimePrinter(row.getInterval(0), !row.getSite().usesLegacyResults())));
     KernelFactory exact =
         mapTemplate(
             NumberTemplate::new,
