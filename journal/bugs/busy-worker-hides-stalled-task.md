@@ -6,9 +6,9 @@
 
 **Cause.** A blocked task counted as advancing while any task of its worker waited for memory, or while the I/O queue of its class was not empty and moved.
 
-**Fix.** A read or write of a table file in a directory names its job. Once it has run for 5 s, the worker's queues no longer count for that job's tasks.
+**Fix.** A read or write of a table file in a directory, and the read of one batch of a local CSV or JSON file, names its job. Once it has run for 5 s, the worker's queues no longer count for that job's tasks.
 
-A busy worker still hides a wait for S3 or the exchange store, which ends at their timeouts, and a hung read of a local CSV or JSON file, which runs as a remote operation. Those can wait for
+A busy worker still hides a wait for S3 or the exchange store, which ends at their timeouts. Those can wait for
 admission or for other operations, so their duration alone shows no fault.
 
-**Test.** `StalledTaskTest.retriesAHungTaskWhileOtherWorkOfItsWorkerWaitsForMemory`.
+**Test.** `StalledTaskTest.retriesAHungTaskWhileOtherWorkOfItsWorkerWaitsForMemory` and `attributesAHungReadOfATextFileToItsJob`.

@@ -17,6 +17,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -41,11 +42,8 @@ class StalledTaskTest {
         dataFile =
             paths.filter(path -> path.toString().endsWith(".parquet")).findAny().orElseThrow();
       }
-      // Opening a FIFO blocks until it has a writer, like a file of a hung mount.
       Path savedFile = Files.move(dataFile, directory.resolve("saved"));
-      Path fifo = directory.resolve("fifo");
-      assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
-      Files.createLink(dataFile, fifo);
+      Path fifo = createHungFile(dataFile);
       WorkerContext worker = cluster.getWorker("worker-1").getContext();
 
       try (MemoryReservation holder = worker.memoryPool().createReservation(MemoryClass.BATCH);
@@ -79,6 +77,43 @@ class StalledTaskTest {
         FileChannel.open(fifo, StandardOpenOption.READ, StandardOpenOption.WRITE).close();
       }
     }
+  }
+
+  /** The previous test shows that such an operation causes a retry on a busy worker. */
+  @Test
+  void attributesAHungReadOfATextFileToItsJob() throws Exception {
+    Path file = Files.writeString(directory.resolve("numbers.csv"), "n\n1\n2\n");
+    try (ExecutorService executor = Executors.newSingleThreadExecutor();
+        InProcessCluster cluster = new InProcessCluster(directory, 1, 0);
+        Session session = cluster.openSession("master-1");
+        Session observer = cluster.openSession("master-1")) {
+      // The master samples the file, and the job then waits for a worker.
+      Future<List<String>> result =
+          executor.submit(() -> runSql(session, "SELECT sum(n) FROM read_csv('%s')".formatted(file)));
+      String jobQuery = "SELECT job_id FROM system.jobs WHERE sql LIKE 'SELECT sum%'";
+      waitUntil(() -> !runSql(observer, jobQuery).isEmpty());
+      String jobId = runSql(observer, jobQuery).getFirst();
+      Path savedFile = Files.move(file, directory.resolve("saved"));
+      Path fifo = createHungFile(file);
+      try {
+        cluster.startWorker("worker-1");
+        WorkerContext worker = cluster.getWorker("worker-1").getContext();
+        waitUntil(() -> worker.ioScheduler().hasOverdueOperation(jobId, Duration.ofSeconds(1)));
+        assertThat(result).isNotDone();
+      } finally {
+        Files.move(savedFile, file, StandardCopyOption.ATOMIC_MOVE);
+        FileChannel.open(fifo, StandardOpenOption.READ, StandardOpenOption.WRITE).close();
+      }
+      waitUntil(result::isDone);
+    }
+  }
+
+  /** Links {@code file} to the returned FIFO, whose opening blocks until it has a writer. */
+  private Path createHungFile(Path file) throws IOException, InterruptedException {
+    Path fifo = directory.resolve("fifo");
+    assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
+    Files.createLink(file, fifo);
+    return fifo;
   }
 
   @Test

@@ -103,6 +103,25 @@ public final class IoScheduler implements AutoCloseable {
     return operation.result();
   }
 
+  /**
+   * Like {@link #submitRemote}, for an action that blocks only on local files but is too long for
+   * the queues. {@link #hasOverdueOperation} includes it.
+   */
+  public <T extends @Nullable Object> CompletableFuture<T> submitUnqueued(
+      IoClass ioClass, String jobId, Callable<T> action) {
+    Operation<T> operation = new Operation<>(ioClass, jobId, action, new CompletableFuture<>());
+    Thread.ofVirtual().name("local-io").start(() -> {
+      synchronized (this) {
+        startNanosByRunningOperation.put(operation, System.nanoTime());
+      }
+      operation.run();
+      synchronized (this) {
+        startNanosByRunningOperation.remove(operation);
+      }
+    });
+    return operation.result();
+  }
+
   /** Calls {@link #submitRemote} if {@code location} is in S3, and otherwise {@link #submit}. */
   public <T extends @Nullable Object> CompletableFuture<T> submitForLocation(
       String location, IoClass ioClass, String jobId, Callable<T> action) {

@@ -15,6 +15,7 @@ import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.ConstantVector;
@@ -45,6 +46,7 @@ public final class TextScanOperator implements SourceOperator {
   private final OperatorContext context;
   private final ZoneId zone;
   private final Iterator<FileSplit> files;
+  private final boolean hasRemoteFiles;
   private final List<TableColumn> columns;
   private final List<Integer> columnIndexes;
   private final Operator filter;
@@ -67,7 +69,9 @@ public final class TextScanOperator implements SourceOperator {
     this.ioScheduler = ioScheduler;
     this.context = context;
     zone = TimeZones.parseZone(context.getEvaluationContext().timeZone());
-    files = splits.stream().map(split -> ((Split.File) split).file()).iterator();
+    List<FileSplit> fileSplits = splits.stream().map(split -> ((Split.File) split).file()).toList();
+    files = fileSplits.iterator();
+    hasRemoteFiles = fileSplits.stream().map(FileSplit::path).anyMatch(BlobStores::isRemote);
     columns = scan.columns().stream().map(PlanNode.ScanColumn::source).toList();
     columnIndexes = columns.stream().map(source.columns()::indexOf).toList();
     filter =
@@ -82,7 +86,7 @@ public final class TextScanOperator implements SourceOperator {
   public @Nullable RowBatch pollOutput() {
     if (pendingBatch == null && !isFinished) {
       pendingBatch =
-          ioScheduler.submitRemote(context.getIoClass(), context.getJobId(), this::readBatch);
+          hasRemoteFiles ? ioScheduler.submitRemote(context.getIoClass(), context.getJobId(), this::readBatch) : ioScheduler.submitUnqueued(context.getIoClass(), context.getJobId(), this::readBatch);
     }
     if (pendingBatch == null || !isReady()) {
       return null;
