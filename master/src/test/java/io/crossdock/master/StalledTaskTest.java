@@ -89,7 +89,8 @@ class StalledTaskTest {
         Session observer = cluster.openSession("master-1")) {
       // The master samples the file, and the job then waits for a worker.
       Future<List<String>> result =
-          executor.submit(() -> runSql(session, "SELECT sum(n) FROM read_csv('%s')".formatted(file)));
+          executor.submit(
+              () -> runSql(session, "SELECT sum(n) FROM read_csv('%s')".formatted(file)));
       String jobQuery = "SELECT job_id FROM system.jobs WHERE sql LIKE 'SELECT sum%'";
       waitUntil(() -> !runSql(observer, jobQuery).isEmpty());
       String jobId = runSql(observer, jobQuery).getFirst();

@@ -38,10 +38,6 @@ public record DistributedPlan(
 
   /** Returns this plan with the measurement of each operator enabled. */
   public DistributedPlan withProfiling() {
-    return new DistributedPlan(
-        stages,
-        context.withProfiling(),
-        hasHiddenRows,
-        hasHiddenScans);
+    return new DistributedPlan(stages, context.withProfiling(), hasHiddenRows, hasHiddenScans);
   }
 }

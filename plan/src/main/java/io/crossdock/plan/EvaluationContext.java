@@ -35,7 +35,14 @@ public record EvaluationContext(
       boolean isProfiled,
       long operatorMemoryBytes) {
     this(
-        nowMicros, scheduledTimeMicros, timeZone, userName, isProfiled, operatorMemoryBytes, false, FUNCTION_VERSION);
+        nowMicros,
+        scheduledTimeMicros,
+        timeZone,
+        userName,
+        isProfiled,
+        operatorMemoryBytes,
+        false,
+        FUNCTION_VERSION);
   }
 
   public EvaluationContext(
@@ -45,16 +52,37 @@ public record EvaluationContext(
 
   public EvaluationContext withUserName(String name) {
     return new EvaluationContext(
-        nowMicros, scheduledTimeMicros, timeZone, name, isProfiled, operatorMemoryBytes, isStream, functionVersion);
+        nowMicros,
+        scheduledTimeMicros,
+        timeZone,
+        name,
+        isProfiled,
+        operatorMemoryBytes,
+        isStream,
+        functionVersion);
   }
 
   EvaluationContext withProfiling() {
     return new EvaluationContext(
-        nowMicros, scheduledTimeMicros, timeZone, userName, true, operatorMemoryBytes, isStream, functionVersion);
+        nowMicros,
+        scheduledTimeMicros,
+        timeZone,
+        userName,
+        true,
+        operatorMemoryBytes,
+        isStream,
+        functionVersion);
   }
 
   public EvaluationContext toStreamContext() {
     return new EvaluationContext(
-        nowMicros, scheduledTimeMicros, timeZone, userName, isProfiled, operatorMemoryBytes, true, functionVersion);
+        nowMicros,
+        scheduledTimeMicros,
+        timeZone,
+        userName,
+        isProfiled,
+        operatorMemoryBytes,
+        true,
+        functionVersion);
   }
 }

@@ -110,15 +110,17 @@ public final class IoScheduler implements AutoCloseable {
   public <T extends @Nullable Object> CompletableFuture<T> submitUnqueued(
       IoClass ioClass, String jobId, Callable<T> action) {
     Operation<T> operation = new Operation<>(ioClass, jobId, action, new CompletableFuture<>());
-    Thread.ofVirtual().name("local-io").start(() -> {
-      synchronized (this) {
-        startNanosByRunningOperation.put(operation, System.nanoTime());
-      }
-      operation.run();
-      synchronized (this) {
-        startNanosByRunningOperation.remove(operation);
-      }
-    });
+    Thread.ofVirtual()
+        .name("local-io")
+        .start(() -> {
+          synchronized (this) {
+            startNanosByRunningOperation.put(operation, System.nanoTime());
+          }
+          operation.run();
+          synchronized (this) {
+            startNanosByRunningOperation.remove(operation);
+          }
+        });
     return operation.result();
   }
 

@@ -86,7 +86,10 @@ public final class TextScanOperator implements SourceOperator {
   public @Nullable RowBatch pollOutput() {
     if (pendingBatch == null && !isFinished) {
       pendingBatch =
-          hasRemoteFiles ? ioScheduler.submitRemote(context.getIoClass(), context.getJobId(), this::readBatch) : ioScheduler.submitUnqueued(context.getIoClass(), context.getJobId(), this::readBatch);
+          hasRemoteFiles
+              ? ioScheduler.submitRemote(context.getIoClass(), context.getJobId(), this::readBatch)
+              : ioScheduler.submitUnqueued(
+                  context.getIoClass(), context.getJobId(), this::readBatch);
     }
     if (pendingBatch == null || !isReady()) {
       return null;

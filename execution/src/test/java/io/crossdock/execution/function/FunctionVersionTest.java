@@ -55,18 +55,38 @@ class FunctionVersionTest {
   @Test
   void keepsTheGroupsOfAPatternWithABackReference() {
     assertResults(
-        "a", "ab", "substring", Literal.ofText("abcdxx"), Literal.ofText("(a|ab)(c|bcd)(d*)(x)\\4"));
+        "a",
+        "ab",
+        "substring",
+        Literal.ofText("abcdxx"),
+        Literal.ofText("(a|ab)(c|bcd)(d*)(x)\\4"));
+  }
+
+  @Test
+  void keepsTheLastValueOfARepeatedTemplateField() {
+    assertResults(
+        "2020-01-01 00:00:02.00123+00",
+        "2020-01-01 00:00:02.02123+00",
+        "to_timestamp",
+        Literal.ofText("2020 02.020.001230"),
+        Literal.ofText("YYYY SS.MS.US"));
+    Expression conflict =
+        createCall("to_date", List.of(Literal.ofText("2020 02 20"), Literal.ofText("YYYY DD DD")));
+    assertThat(ConstantFolder.evaluateConstant(conflict, STORED_CONTEXT))
+        .isEqualTo(parseLiteral(DataType.DATE, "2020-01-20").value());
   }
 
   private static void assertResults(
       String expectedStoredResult, String expectedNewResult, String name, Expression... arguments) {
     Expression text = createCall("concat", List.of(createCall(name, List.of(arguments))));
-    assertThat(ConstantFolder.evaluateConstant(text, STORED_CONTEXT)).hasToString(expectedStoredResult);
+    assertThat(ConstantFolder.evaluateConstant(text, STORED_CONTEXT))
+        .hasToString(expectedStoredResult);
     assertThat(ConstantFolder.evaluateConstant(text, NEW_CONTEXT)).hasToString(expectedNewResult);
   }
 
   private static EvaluationContext decodeContext(Object context) {
-    return RecordCodec.decode(RecordCodec.encode(context), EvaluationContext.class).toStreamContext();
+    return RecordCodec.decode(RecordCodec.encode(context), EvaluationContext.class)
+        .toStreamContext();
   }
 
   private static Literal parseLiteral(DataType type, String text) {

@@ -451,7 +451,11 @@ class StreamHistoryTest {
     fixture.sendValues("early", 1);
     String createSource =
         fixture.formatCreateSource(
-            "early", "early", "v INTEGER", "startup_mode = 'timestamp'", "startup_timestamp = '%s'");
+            "early",
+            "early",
+            "v INTEGER",
+            "startup_mode = 'timestamp'",
+            "startup_timestamp = '%s'");
     Instant startupTime = Instant.now().plusSeconds(2);
     fixture.executeSql(createSource.formatted(startupTime));
     assertThat(Instant.now()).as("time of the next event").isAfterOrEqualTo(startupTime);

@@ -4,6 +4,7 @@ import static io.crossdock.faulttests.stream.ReleaseArchives.checkArchive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import io.crossdock.faulttests.statements.IcebergPruning;
 import java.math.BigDecimal;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -30,9 +32,12 @@ class UpgradedStreamTest {
   private static final Path EVENT_FILE =
       Path.of("src/test/resources/formats/function-events.jsonl");
   private static final Pattern NUMBER = Pattern.compile("-?[\\d.]+");
+  private static final Pattern REMAINDER = Pattern.compile("^remainder\\((.*),(.*)\\)$");
 
   /** An array of NUMERIC(38, 20), whose scale the catalog does not show. */
   private static final Pattern FIXED_SCALE_ARRAY = Pattern.compile("\\{(-?\\d+\\.\\d{20}[,}])+");
+
+  private static @Nullable List<String> secondReleaseDifferences;
 
   @Test
   void continuesTheStreamsOfTheFirstRelease() throws Throwable {
@@ -50,12 +55,35 @@ class UpgradedStreamTest {
 
   @Test
   void continuesTheStreamsOfTheSecondRelease() throws Throwable {
-    checkArchive(
-        "2-functions",
-        fixture -> {
-          fixture.assertRows("SELECT name FROM system.streams WHERE state = 'failed'");
-          checkObjects(fixture, query -> query, _ -> true);
-        });
+    upgradeSecondReleaseOnce();
+  }
+
+  @Test
+  @ExpectedFailure("has '[tf]' instead of '(true|false)'")
+  void viewsOfTheSecondReleaseHaveTheTextOfTheirQueries() throws Throwable {
+    assertThat(upgradeSecondReleaseOnce()).isEmpty();
+  }
+
+  /** Checks the archive, and returns the differences of its views from their unchanged queries. */
+  private static List<String> upgradeSecondReleaseOnce() throws Throwable {
+    if (secondReleaseDifferences == null) {
+      List<String> differences = new ArrayList<>();
+      checkArchive(
+          "2-functions",
+          fixture -> {
+            fixture.assertRows("SELECT name FROM system.streams WHERE state = 'failed'");
+            checkObjects(fixture, query -> query, _ -> true);
+            for (List<String> view :
+                readRows(
+                    fixture,
+                    "SELECT view_name, query FROM function_views WHERE calls LIKE '%quote_literal%'")) {
+              differences.addAll(
+                  findDifferences(fixture, view.get(0), removeInvalidPath(view.get(1))).values());
+            }
+          });
+      secondReleaseDifferences = differences;
+    }
+    return secondReleaseDifferences;
   }
 
   @Test
@@ -79,6 +107,28 @@ class UpgradedStreamTest {
   /** Stored plans ignore a text key into an array, like an empty path. A new query fails. */
   private static String removeInvalidPath(String query) {
     return query.replaceAll("\"(#-|jsonb_set)\"\\(\\(raw -> 'ab'\\), labels", "$0[1:0]");
+  }
+
+  /**
+   * Stored plans quote a boolean as 't' or 'f'. {@link #evaluateRemainder} computes their
+   * remainders.
+   */
+  private static String applyLegacyResults(String query) {
+    return query
+        .replaceAll("(\"quote_(literal|nullable)\")\\(flag\\)", "$1(left(flag::text, 1))")
+        .replaceAll("\"%\"\\((.*?)\\) AS c", "'remainder' || ROW($1)::text AS c");
+  }
+
+  /** Stored plans do not pad a remainder to the scale of its operands. Other text is unchanged. */
+  private static String evaluateRemainder(String text) {
+    return REMAINDER
+        .matcher(text)
+        .replaceAll(call ->
+            call.group(1).isEmpty() || call.group(2).isEmpty()
+                ? "null"
+                : new BigDecimal(call.group(1))
+                    .remainder(new BigDecimal(call.group(2)))
+                    .toPlainString());
   }
 
   private static List<String> findPrunedUuids(StreamFixture fixture) throws Exception {
@@ -129,7 +179,10 @@ class UpgradedStreamTest {
     for (List<String> view : views) {
       fixture.assertRows("SELECT reason FROM %s_errors".formatted(view.get(0)));
       List<String> calls = ("key\n" + view.get(2)).lines().toList();
-      findDifferences(fixture, view.get(0), queryRewriter.apply(removeInvalidPath(view.get(1))))
+      findDifferences(
+              fixture,
+              view.get(0),
+              queryRewriter.apply(applyLegacyResults(removeInvalidPath(view.get(1)))))
           .forEach((column, difference) -> {
             if (callFilter.test(calls.get(column))) {
               differences.add(
@@ -185,7 +238,7 @@ class UpgradedStreamTest {
     for (int row = 0; row < actualRows.size(); row++) {
       for (int column = 0; column < actualRows.get(row).size(); column++) {
         String actual = actualRows.get(row).get(column);
-        String expected = expectedRows.get(row).get(column);
+        String expected = evaluateRemainder(expectedRows.get(row).get(column));
         if (!scales.get(column).equals("null")) {
           expected = roundNumbers(expected, Integer.parseInt(scales.get(column)));
         } else if (FIXED_SCALE_ARRAY.matcher(actual).matches()) {

@@ -19,11 +19,16 @@ import java.util.stream.Stream;
 /** {@code to_timestamp} and {@code to_date}: reads text according to a template. */
 final class DateTimeScanner {
   private final String text;
+  private final boolean overwritesFields;
   private final Map<String, Long> fields = new HashMap<>();
   private int position;
 
-  DateTimeScanner(String text, DateTimeTemplate template) {
+  /**
+   * With {@code overwritesFields}, the last pattern of a field wins, and MS and US are one field.
+   */
+  DateTimeScanner(String text, DateTimeTemplate template, boolean overwritesFields) {
     this.text = text;
+    this.overwritesFields = overwritesFields;
     List<DateTimeTemplate.Item> items = template.items();
     for (int i = 0; i < items.size() && position < text.length(); i++) {
       DateTimeTemplate.Item item = items.get(i);
@@ -106,7 +111,7 @@ final class DateTimeScanner {
   /** As in PostgreSQL, a later pattern can replace a zero. */
   private void setField(String name, long value) {
     Long previous = fields.put(name, value);
-    if (previous != null && previous != 0 && previous != value) {
+    if (!overwritesFields && previous != null && previous != 0 && previous != value) {
       throw new QueryException(
           SqlState.INVALID_DATETIME_FORMAT,
           "conflicting values for \"%s\" field in formatting string".formatted(name));
@@ -162,7 +167,7 @@ final class DateTimeScanner {
         checkRange(position - start <= (keyword.equals("MS") ? 3 : 6));
         long unit = Decimals.getPowerOfTen(6 - width);
         setField(
-            keyword.equals("MS") ? "MS" : "US",
+            keyword.equals("MS") && !overwritesFields ? "MS" : "US",
             Decimals.divideRounding(digits * Decimals.getPowerOfTen(6 - (position - start)), unit)
                 * unit);
       }

@@ -34,7 +34,10 @@ public final class FormattingFunctions {
         .add(
             "time, text -> text",
             formatTimes(row -> new DateTimePrinter(new Interval(0, 0, row.getLong(0)), false)))
-        .add("interval, text -> text", formatTimes(row -> new DateTimePrinter(row.getInterval(0), !row.getSite().usesLegacyResults())));
+        .add(
+            "interval, text -> text",
+            formatTimes(row ->
+                new DateTimePrinter(row.getInterval(0), !row.getSite().usesLegacyResults())));
     KernelFactory exact =
         mapTemplate(
             NumberTemplate::new,
@@ -52,15 +55,14 @@ public final class FormattingFunctions {
             "text, text -> date",
             mapTemplate(
                 DateTimeTemplate::parseTemplate,
-                (row, template) -> new DateTimeScanner(row.getString(0), template).getEpochDay()));
+                (row, template) -> scanDateTime(row, template).getEpochDay()));
     table
         .define("to_timestamp", "Parses a timestamp with the patterns of `to_char`.")
         .add(
             "text, text -> timestamptz",
             mapTemplate(
                 DateTimeTemplate::parseTemplate,
-                (row, template) ->
-                    new DateTimeScanner(row.getString(0), template).getInstant(row.getZone())));
+                (row, template) -> scanDateTime(row, template).getInstant(row.getZone())));
     table
         .define("to_number", "Parses a number with the patterns of `to_char`.")
         .add(
@@ -68,6 +70,10 @@ public final class FormattingFunctions {
             (_, _) -> DataType.NUMERIC,
             mapTemplate(
                 NumberTemplate::new, (row, template) -> template.parseNumber(row.getString(0))));
+  }
+
+  private static DateTimeScanner scanDateTime(Arguments row, DateTimeTemplate template) {
+    return new DateTimeScanner(row.getString(0), template, row.getSite().usesLegacyResults());
   }
 
   private static KernelFactory formatFloatingPoint(MathContext digits) {

@@ -190,7 +190,8 @@ public final class RegexFunctions {
     return site -> {
       LastValueCache<List<String>, Function<String, RegexMatcher>> patterns =
           new LastValueCache<>(key ->
-              RegexTranslator.compilePattern(Arguments.checkPattern(key.get(0)), key.get(1), site.usesLegacyResults()));
+              RegexTranslator.compilePattern(
+                  Arguments.checkPattern(key.get(0)), key.get(1), site.usesLegacyResults()));
       boolean isConstant = site.areConstantFrom(1);
       Arguments row = new Arguments(site);
       return (arguments, rowCount, result) -> {
