@@ -10,4 +10,9 @@
 partition's value, as Spark does, was rejected: the file's column bounds would then prune the row. Only tables with a name mapping
 are compared, which Spark's `add_files` stores; Iceberg's own writers derive the partition from the rows.
 
-**Test.** `ImportedFileTest.refusesFileWhoseValuesContradictItsPartition`.
+An independent model-run test showed that a check in the scan is not enough: with bounds in the manifest, both `d = 7` and `d = 1`
+pruned the file without an error. `register_table` therefore also compares the files whose bounds differ from their partition,
+which costs one more pass over the manifests. Without such bounds, or in a table that was registered earlier, a filter that
+prunes the file still gives no error.
+
+**Test.** `ImportedFileTest.refusesFileWhoseValuesContradictItsPartition` and `refusesRegistrationIfRecordedBoundsContradictAPartition`.

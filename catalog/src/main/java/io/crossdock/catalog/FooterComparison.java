@@ -66,7 +66,11 @@ final class FooterComparison {
       int changedIndex =
           ConcurrentCalls.mapAll(
                   files,
-                  file -> hasChanged(file, requireNonNull(blobsByLocation.get(file.location()))))
+                  file ->
+                      hasChanged(
+                          file,
+                          ParquetFooter.readFooter(
+                              blobStore, requireNonNull(blobsByLocation.get(file.location())))))
               .indexOf(true);
       if (changedIndex >= 0) {
         return Optional.of(files.get(changedIndex).location());
@@ -75,8 +79,49 @@ final class FooterComparison {
     return Optional.empty();
   }
 
-  private boolean hasChanged(DataFile file, BlobInfo blob) {
-    ParquetFooter footer = ParquetFooter.readFooter(blobStore, blob);
+  /**
+   * Compares the files whose recorded bounds contradict their identity partition. Filters on either
+   * value prune such a file, so their scans would not compare it.
+   */
+  void checkPartitions() {
+    List<NestedField> sources =
+        fields.stream()
+            .filter(field ->
+                table.getMetadata().specs().stream()
+                    .anyMatch(spec -> spec.identitySourceIds().contains(field.fieldId())))
+            .toList();
+    if (sources.isEmpty()) {
+      return;
+    }
+    List<DataFile> files = new ArrayList<>();
+    for (Manifest manifest : table.getDataManifests()) {
+      manifest.visitFilesWithMetrics(
+          sources,
+          file -> {
+            if (sources.stream().anyMatch(source -> exceedsPartition(file, source))) {
+              files.add(file.copy());
+            }
+          });
+    }
+    // Recorded bounds can be inexact, so the footer decides. A scan reports other differences.
+    var _ =
+        ConcurrentCalls.mapAll(
+            files,
+            file ->
+                hasChanged(
+                    file,
+                    ParquetFooter.readFooter(blobStore, file.location(), file.fileSizeInBytes())));
+  }
+
+  private boolean exceedsPartition(DataFile file, NestedField source) {
+    ColumnBounds recorded = ColumnSummary.decodeMetrics(file, source).bounds();
+    ColumnBounds partition = getPartitionBounds(file, source);
+    DataType type = IcebergTypes.toSqlType(source.type());
+    return isLess(type, recorded.min(), partition.min())
+        || isLess(type, partition.max(), recorded.max());
+  }
+
+  private boolean hasChanged(DataFile file, ParquetFooter footer) {
     List<ParquetField> storedFields =
         nameMapping.isEmpty()
             ? footer.fields()

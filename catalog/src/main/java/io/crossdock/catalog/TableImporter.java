@@ -55,6 +55,9 @@ final class TableImporter {
           }
         });
     checkFieldIds(foreign, blobStore);
+    if (AdoptedFileVersions.mayHaveAddedFiles(metadata)) {
+      new FooterComparison(foreign, blobStore).checkPartitions();
+    }
     Snapshot current = metadata.currentSnapshot();
     StagedTable staged =
         new StagedTable(

@@ -358,7 +358,8 @@ class ImportedFileTest {
     Files.writeString(file, content.replace(original, replacement), ISO_8859_1);
   }
 
-  private String registerInPartition(Path file, long partitionValue) throws Exception {
+  private String registerInPartition(
+      Path file, long partitionValue, WrittenFile.ColumnMetrics... metrics) throws Exception {
     return registerFile(
         store.createTable(
             createRootDirectory(),
@@ -370,7 +371,7 @@ class ImportedFileTest {
             1,
             List.of(new LongValue(partitionValue)),
             List.of(),
-            List.of()),
+            List.of(metrics)),
         "[{'field-id': 1, 'names': ['day']}]");
   }
 
@@ -381,6 +382,16 @@ class ImportedFileTest {
     String location = registerInPartition(file, 1);
     assertThatThrownBy(() -> readTable(location))
         .hasMessageContainingAll(file.toString(), "\"day\"", "partition");
+  }
+
+  @Test
+  void refusesRegistrationIfRecordedBoundsContradictAPartition() throws Exception {
+    Path file = writeFile("a.parquet", "SELECT 7 AS day");
+    LongValue bound = new LongValue(7);
+    var metrics = new WrittenFile.ColumnMetrics(1, 4, 0, 0, bound, bound, new byte[0]);
+    assertThat(readTable(registerInPartition(file, 7, metrics))).containsExactly(List.of(bound));
+    assertThatThrownBy(() -> registerInPartition(file, 1, metrics))
+        .hasMessageContainingAll(file.toString(), "partition");
   }
 
   @Test
