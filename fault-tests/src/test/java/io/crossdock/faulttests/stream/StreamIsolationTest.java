@@ -307,6 +307,7 @@ class StreamIsolationTest {
     List<Map.Entry<String, String>> expectedSums =
         List.of(
             Map.entry("JOIN zones ON v = id WHERE code::int > 0", "1"),
+            Map.entry("JOIN zones ON v >= id AND v < id + 1 WHERE code::int > 0", "1"),
             Map.entry("LEFT JOIN zones ON v = id AND code::int > 0 WHERE id IS NULL", "6"),
             Map.entry("WHERE v IN (SELECT id FROM zones WHERE code::int > 0)", "1"),
             Map.entry("WHERE v NOT IN (SELECT id + 0 FROM zones WHERE code::int > 0)", "6"),

@@ -31,7 +31,9 @@ final class DeferredConditions {
     }
     DeferredConditions deferred = new DeferredConditions();
     PlanNode build = deferred.rewriteBuild(join.right());
-    deferred.conditions.addAll(Expressions.splitConjuncts(join.filter()));
+    // The join's own filter comes first, because it decides which rows an event matches.
+    Expression filter = deferred.relaxPredicate(join.filter());
+    deferred.conditions.addAll(0, Expressions.splitConjuncts(filter));
     return new PlanNode.Join(
         join.type(),
         rewritePlan(join.left()),
