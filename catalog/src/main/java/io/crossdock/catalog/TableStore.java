@@ -15,8 +15,8 @@ import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -220,8 +220,9 @@ public final class TableStore implements ScanPlanner {
         .filter(location -> !BlobStores.isRemote(location))
         .forEach(location -> {
           try {
+            // A NoSuchFileException would mean a damaged table, for which a stream stops retrying.
             var _ =
-                blobStore.findInfo(location).orElseThrow(() -> new NoSuchFileException(location));
+                blobStore.findInfo(location).orElseThrow(() -> new FileNotFoundException(location));
           } catch (IOException failure) {
             throw new QueryException(
                 SqlState.IO_ERROR,

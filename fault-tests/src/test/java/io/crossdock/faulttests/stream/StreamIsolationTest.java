@@ -413,6 +413,48 @@ class StreamIsolationTest {
   }
 
   @Test
+  void failsOnlyTheViewWhoseOwnMetadataIsMissing() throws Exception {
+    fixture.createSource("filed", 1, "v INTEGER");
+    fixture.executeSql("CREATE MATERIALIZED VIEW intact AS SELECT v FROM filed");
+    List<Path> directories =
+        fixture.createTables("CREATE MATERIALIZED VIEW damaged AS SELECT v FROM filed");
+    // The master caches the metadata files.
+    fixture.getCluster().killNode("master-1");
+    for (Path directory : directories) {
+      for (Path metadataFile : StreamFixture.listFiles(directory, ".metadata.json")) {
+        Files.delete(metadataFile);
+      }
+    }
+    fixture.getCluster().startNodes("master-1");
+    fixture.sendValues("filed", 1);
+    assertThat(fixture.waitForFailure("damaged")).contains(".metadata.json");
+    fixture.waitUntilCommitted("intact");
+  }
+
+  @Test
+  void failsOnlyTheViewWhoseStateFileIsMissing() throws Exception {
+    fixture.createSource("tallied", 1, "v INTEGER");
+    fixture.executeSql("CREATE MATERIALIZED VIEW all_tallied AS SELECT v FROM tallied");
+    List<Path> directories =
+        fixture.createTables(
+            "CREATE MATERIALIZED VIEW tallies AS SELECT v, count(*) FROM tallied GROUP BY v");
+    fixture.sendValues("tallied", 1);
+    fixture.waitUntilCommitted("tallies");
+    // The worker has a copy of the state, and the master could delete files during the listing.
+    fixture.getCluster().killNode("master-1");
+    fixture.getCluster().destroyNode("worker-1");
+    for (Path directory : directories) {
+      for (Path segment : StreamFixture.listFiles(directory, ".segment")) {
+        Files.delete(segment);
+      }
+    }
+    fixture.getCluster().startNodes("master-1", "worker-1");
+    fixture.sendValues("tallied", 1);
+    assertThat(fixture.waitForFailure("tallies")).contains(".segment");
+    fixture.waitUntilCommitted("all_tallied");
+  }
+
+  @Test
   void rejectsEventWhoseTextIsCastToARelativeTime() throws Exception {
     fixture.createSource("spelled", 1, "spelling TEXT");
     fixture.sendEvents("spelled", 0, "{'ts': '2026-03-15 10:00:00', 'spelling': 'now'}");

@@ -522,11 +522,14 @@ final class CheckpointCoordinator {
 
   private void handleTaskFailure(StreamReport.TaskFailed failure) {
     NodeAddress worker = getDeployment().workers().get(failure.workerIndex());
-    if (failure.sqlState() == SqlState.DISK_FULL
-        || (failure.sqlState() == SqlState.IO_ERROR && history.getLastError() != null)) {
+    Long loadId = failure.loadCheckpointId();
+    // Another worker may find a missing state file, if this one has not mounted the warehouse.
+    boolean isIoError =
+        failure.sqlState() == SqlState.IO_ERROR
+            || (failure.sqlState() == SqlState.UNDEFINED_FILE && loadId == null);
+    if (failure.sqlState() == SqlState.DISK_FULL || (isIoError && history.getLastError() != null)) {
       history.excludeWorker(worker, environment.getMonotonicMillis());
     }
-    Long loadId = failure.loadCheckpointId();
     if (loadId != null && failure.sqlState().isDataError()) {
       failedJoins.putAll(
           Maps.filterKeys(
@@ -535,7 +538,7 @@ final class CheckpointCoordinator {
     handleOutputFailure(
         "a task on worker " + worker,
         failure.outputIds(),
-        loadId == null ? failure.sqlState() : classifyTableError(failure.sqlState()),
+        classifyTableError(failure.sqlState()),
         failure.message());
   }
 

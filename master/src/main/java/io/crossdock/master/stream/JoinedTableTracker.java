@@ -2,7 +2,6 @@ package io.crossdock.master.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Throwables;
 import io.crossdock.master.catalog.Relation;
 import io.crossdock.master.catalog.SnapshotPins;
 import io.crossdock.master.metadata.MetadataLog;
@@ -11,8 +10,6 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.vector.QueryException;
-import io.crossdock.vector.SqlState;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -70,11 +67,7 @@ final class JoinedTableTracker implements AutoCloseable {
             changedTables.add(
                 tables.bindScan(output.getId(), scans.get(i), relations.get(i).orElse(null)));
           } catch (QueryException e) {
-            throw new TableCommitException(
-                output.getId(),
-                Throwables.getRootCause(e) instanceof NoSuchFileException
-                    ? new QueryException(SqlState.UNDEFINED_FILE, e.getMessage(), e)
-                    : e);
+            throw new TableCommitException(output.getId(), e);
           }
         }
       }

@@ -1,5 +1,6 @@
 package io.crossdock.worker.stream;
 
+import com.google.common.base.Throwables;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.channel.GateId;
 import io.crossdock.exchange.channel.OutputChannel;
@@ -20,6 +21,7 @@ import io.crossdock.vector.WorkloadClass;
 import io.crossdock.worker.context.TaskContext;
 import io.crossdock.worker.context.TaskFailures;
 import io.crossdock.worker.context.WorkerContext;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -159,6 +161,9 @@ final class DeployedJob {
   void reportFailure(List<String> outputIds, Throwable failure) {
     if (!isStopped) {
       QueryException error = TaskFailures.toQueryException(Failures.unwrap(failure));
+      if (isStateFileMissing(failure)) {
+        error = new QueryException(SqlState.UNDEFINED_FILE, error.getMessage());
+      }
       LOG.warn(
           "A task of stream job {} failed: {}",
           getEpoch(),
@@ -173,6 +178,13 @@ final class DeployedJob {
               error.getMessage(),
               error instanceof JoinLoadException load ? load.getCheckpointId() : null));
     }
+  }
+
+  private boolean isStateFileMissing(Throwable failure) {
+    return Throwables.getRootCause(failure) instanceof NoSuchFileException missing
+        && deploy.outputs().stream()
+            .anyMatch(output ->
+                String.valueOf(missing.getFile()).startsWith(output.spec().stateDirectory()));
   }
 
   /** Counts the imminent exit of the worker against the outputs whose work is running. */
