@@ -46,6 +46,7 @@ final class CharPadding {
   /** Returns true if {@link #padValue} restores all trailing spaces of the CHAR {@code value}. */
   private boolean hasKnownPadding(Expression value) {
     if (modifiers.findModifier(value) != null
+        || modifiers.isUnmodifiedColumn(value)
         || modifiers.charLengths.hasLengths(value)
         || findUntrimmedText(value) != null) {
       return true;

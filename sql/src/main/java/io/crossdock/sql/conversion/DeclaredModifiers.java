@@ -1,5 +1,6 @@
 package io.crossdock.sql.conversion;
 
+import com.google.common.collect.Sets;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.table.TableColumn;
@@ -8,6 +9,7 @@ import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.TypeKind;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +19,20 @@ import org.jspecify.annotations.Nullable;
 final class DeclaredModifiers {
   final CharLengths charLengths = new CharLengths();
   private final IdentityHashMap<Expression, TypeModifier> modifiers = new IdentityHashMap<>();
+  private final Set<Expression> unmodifiedColumns = Sets.newIdentityHashSet();
 
   @Nullable TypeModifier findModifier(Expression value) {
     return modifiers.get(value);
   }
 
+  /** Returns true if {@code value} reads a stored column that has no modifier. */
+  boolean isUnmodifiedColumn(Expression value) {
+    return unmodifiedColumns.contains(value);
+  }
+
   void recordScanColumn(Column column, TableColumn source) {
     if (source.modifier() == null) {
+      unmodifiedColumns.add(column);
       if (source.type().kind() == TypeKind.NUMERIC && !source.type().isUnconstrainedNumeric()) {
         setModifier(column, new TypeModifier("numeric", source.type().precision()));
       }
@@ -61,6 +70,11 @@ final class DeclaredModifiers {
 
   <T extends Expression> T copyModifier(Expression value, T copy) {
     setModifier(copy, findModifier(value));
+    if (isUnmodifiedColumn(value)) {
+      unmodifiedColumns.add(copy);
+    } else {
+      unmodifiedColumns.remove(copy);
+    }
     return charLengths.copyLengths(value, copy);
   }
 
