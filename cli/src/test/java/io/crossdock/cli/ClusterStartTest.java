@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,24 +33,32 @@ class ClusterStartTest {
   }
 
   @Test
+  void discardsTheNodeOptionsOfAFailedStartThatAddsWorkers() throws IOException {
+    startWithoutBuild(directory, "--workers=1");
+    startWithoutBuild(directory, "--workers=4", "--jvm-option=-XX:Invalid");
+    assertThat(Files.readString(directory.resolve("cluster.json")))
+        .containsPattern("(?i)\"worker_?count\" *: *4")
+        .doesNotContain("-XX:Invalid");
+  }
+
+  @Test
   void refusesADirectoryThatCannotBeInAClassPath() {
     assertThat(startWithoutBuild(directory.resolve("12:00"), "--workers=1"))
         .contains("must not contain ':'");
   }
 
   /** Returns the error output. */
-  private String startWithoutBuild(Path clusterDirectory, String option) {
+  private String startWithoutBuild(Path clusterDirectory, String... options) {
     StringWriter errorOutput = new StringWriter();
     assertThat(
             Main.createCommandLine()
                 .setErr(new PrintWriter(errorOutput))
                 .execute(
-                    "cluster",
+Stream.concat(Stream.of("cluster",
                     "start",
                     "--directory=" + clusterDirectory,
                     "--base-port=11000",
-                    "--build=" + directory.resolve("missing-build"),
-                    option))
+                    "--build=" + directory.resolve("missing-build")), Stream.of(options)).toArray(String[]::new)))
         .isNotZero();
     return errorOutput.toString();
   }

@@ -129,7 +129,7 @@ public final class ClusterCommand {
         // An invalid option would otherwise fail every later start. Added workers must stay in the
         // spec, because they can already store checkpoints.
         directory.writeSpec(
-            storedSpec.filter(stored -> stored.workerCount() == spec.workerCount()).orElse(spec));
+            storedSpec.map(stored -> stored.withAddedWorkers(spec)).orElse(spec));
         throw failure;
       }
       getOutput()

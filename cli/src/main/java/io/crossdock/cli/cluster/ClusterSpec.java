@@ -85,6 +85,13 @@ record ClusterSpec(
     }
   }
 
+  /** Takes the count, size and CPUs of the workers from {@code updated}, if it has more workers. */
+  ClusterSpec withAddedWorkers(ClusterSpec updated) {
+    return updated.workerCount == workerCount
+        ? this
+        : new ClusterSpec(formatVersion, masterCount, masterMemoryBytes, updated.workerCount, updated.workerCores, updated.workerMemoryBytes, isColumnCacheEnabled, brokerCount, blobStore, basePort, updated.engineCpus, serviceCpus, nodeJvmOptions, masterSettings, hosts);
+  }
+
   List<Node> listNodes() {
     return Arrays.stream(NodeRole.values()).flatMap(role -> listNodes(role).stream()).toList();
   }
