@@ -12,4 +12,5 @@ because of the limit.
 **Fix.** Both store the modifier `padded_length(n)`, which limits nothing. It is a new value of an existing table property. Unlike in
 PostgreSQL, a shorter value that is written to such a table later is also padded.
 
-**Test.** `type_modifiers.slt` and `StreamSemanticsTest.paddedViewColumnHasNoLengthLimit`.
+**Test.** `type_modifiers.slt` and `StreamSemanticsTest.paddedViewColumnHasNoLengthLimit`. The expected failure
+`SqlFileTest.derivedCharColumnDoesNotPadInsertedValues` shows the remaining difference, whose fix needs stored trailing spaces.

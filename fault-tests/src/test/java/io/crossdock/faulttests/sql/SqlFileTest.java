@@ -105,6 +105,19 @@ class SqlFileTest {
   }
 
   @Test
+  @ExpectedFailure("the length of the inserted value")
+  void derivedCharColumnDoesNotPadInsertedValues() throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      SqlCluster.useNewSchema(connection);
+      Outcome.requireSuccess(connection, "CREATE TABLE t AS SELECT max('a'::char(4)) AS c");
+      Outcome.requireSuccess(connection, "INSERT INTO t VALUES ('z')");
+      assertThat(Outcome.executeSql(connection, "SELECT octet_length(c) FROM t WHERE c = 'z'").getLines(false))
+          .as("the length of the inserted value")
+          .containsExactly("1");
+    }
+  }
+
+  @Test
   @ExpectedFailure("merged keys")
   void separatesNameAndTextInGroupingSets() throws SQLException {
     assertReturnsOne(
