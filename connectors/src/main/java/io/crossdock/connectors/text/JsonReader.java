@@ -11,15 +11,13 @@ import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
-import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
-import io.crossdock.vector.text.ValueText;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -32,25 +30,34 @@ final class JsonReader implements BatchReader {
   private final List<TableColumn> columns;
   private final ColumnConstraints constraints = new ColumnConstraints();
   private final JsonDecoder decoder;
-  private final Map<String, ScalarValue> directoryTexts;
-  private final ZoneId zone;
+  private final Map<Integer, DirectoryColumn> directoryColumnsByIndex = new HashMap<>();
+  private final boolean hasInferredColumns;
   private final boolean requiresColumnKey;
   private final BytesVector objects = new BytesVector(DataType.BYTEA);
   private final long[] lines = new long[RowBatch.MAX_ROW_COUNT];
+  private boolean hasObjects;
 
-  /** {@code directoryTexts} has, by column name, the text of the value for objects without one. */
+  /** {@code directoryTexts} has, by column name, the value for objects without that key. */
   JsonReader(
       TextInput input,
       TextFormat format,
       List<TableColumn> columns,
       Map<String, ScalarValue> directoryTexts,
       ZoneId zone) {
-    this.directoryTexts = directoryTexts;
-    this.zone = zone;
+    hasInferredColumns = format.header() == TextFormat.Header.MATCH;
     requiresColumnKey = format.emptyRows() == TextFormat.EmptyRows.ERROR;
     this.input = input;
     records = new JsonRecords(input, columns, format);
     this.columns = columns;
+    for (int i = 0; i < columns.size(); i++) {
+      ScalarValue text = directoryTexts.get(columns.get(i).name());
+      if (text != null && !text.isNull()) {
+        directoryColumnsByIndex.put(i, new DirectoryColumn(columns.get(i), text.toString(), zone));
+      }
+    }
+    if (!directoryColumnsByIndex.isEmpty()) {
+      records.setKeyListener(key -> directoryColumnsByIndex.values().forEach(column -> column.recordKey(key, objects.getSize())));
+    }
     decoder =
         new JsonDecoder(
             columns.stream()
@@ -70,8 +77,12 @@ final class JsonReader implements BatchReader {
         if (requiresColumnKey) {
           records.checkColumnKeyFound();
         }
+        if (hasObjects && !hasInferredColumns) {
+          directoryColumnsByIndex.values().forEach(column -> column.checkConversion(input));
+        }
         break;
       }
+      hasObjects = true;
       lines[objects.getSize()] = records.getLine();
       objects.appendBytes(object);
     }
@@ -94,23 +105,10 @@ final class JsonReader implements BatchReader {
 
   private RowBatch fillDirectoryValues(RowBatch batch) {
     List<ColumnVector> vectors = new ArrayList<>();
-    for (TableColumn column : columns) {
-      ColumnVector values = batch.getColumn(vectors.size());
-      ScalarValue text = directoryTexts.getOrDefault(column.name(), ScalarValue.ofNull());
-      if (text.isNull() || IntStream.range(0, batch.rowCount()).noneMatch(values::isNull)) {
-        vectors.add(values);
-        continue;
-      }
-      ColumnVector constant =
-          ConstantVector.of(
-              column.type(),
-              ValueText.parse(column.type(), text.toString(), zone),
-              batch.rowCount());
-      FlatVector filled = FlatVector.create(column.type());
-      for (int row = 0; row < batch.rowCount(); row++) {
-        filled.appendRow(values.isNull(row) ? constant : values, row);
-      }
-      vectors.add(filled);
+    for (int i = 0; i < columns.size(); i++) {
+      DirectoryColumn directoryColumn = directoryColumnsByIndex.get(i);
+      ColumnVector values = batch.getColumn(i);
+      vectors.add(directoryColumn == null ? values : directoryColumn.fillMissingValues(values, batch.rowCount()));
     }
     return new RowBatch(vectors, batch.rowCount());
   }

@@ -139,6 +139,7 @@ record FileLayout(
     String tiedDelimiter = null;
     long bestScore = 0;
     boolean bestHasTypedColumn = false;
+    boolean hasCommaOutsideNumber = COMMA_OUTSIDE_NUMBER.matcher(input.getSample()).find();
     // A quote inside a field suggests a wrong delimiter, and is an error in COPY.
     int innerQuoteWeight = format.isCopy() ? 0 : 1;
     for (String candidate : DELIMITERS) {
@@ -163,7 +164,8 @@ record FileLayout(
         // Before a space, the character can be punctuation, as in "12, Main Street".
         bestHasTypedColumn =
             hasTypedFirstColumn(records, columnCount)
-                && !input.getSample().contains(candidate + " ");
+                && !input.getSample().contains(candidate + " ")
+                && (hasCommaOutsideNumber || !candidate.equals(","));
       } else if (score > 0
           && score == bestScore
           && (!bestHasTypedColumn || hasTypedFirstColumn(records, columnCount))
@@ -176,7 +178,7 @@ record FileLayout(
     if (tiedDelimiter != null
         && !(format.isCopy()
             && best.equals(",")
-            && COMMA_OUTSIDE_NUMBER.matcher(input.getSample()).find())) {
+            && hasCommaOutsideNumber)) {
       throw createDelimiterError(input, best, tiedDelimiter);
     }
     return best;

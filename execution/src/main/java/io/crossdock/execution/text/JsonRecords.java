@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -37,6 +38,7 @@ public final class JsonRecords {
   private long line = 1;
   private boolean hasColumnKey;
   private @Nullable String firstKey;
+  private Consumer<String> keyListener = _ -> {};
 
   /** Creates a reader of a sample, which does not compare the objects with {@code columns}. */
   JsonRecords(TextInput input, List<TableColumn> columns) {
@@ -63,6 +65,11 @@ public final class JsonRecords {
         column -> typesByName.putIfAbsent(column.name().toLowerCase(Locale.ROOT), column.type()));
     this.input = input;
     parser = MAPPER.createParser(input);
+  }
+
+  /** {@link #readObject} passes each top-level key to {@code listener}. */
+  public void setKeyListener(Consumer<String> listener) {
+    keyListener = listener;
   }
 
   /** Returns the first line of the last object. */
@@ -119,11 +126,11 @@ public final class JsonRecords {
     objectKeys.clear();
     do {
       JsonToken token = parser.currentToken();
-      if (!hasColumnKey
-          && token == JsonToken.PROPERTY_NAME
+      if (token == JsonToken.PROPERTY_NAME
           && generator.streamWriteContext().getNestingDepth() == 1) {
+        keyListener.accept(parser.currentName());
         firstKey = firstKey == null ? parser.currentName() : firstKey;
-        hasColumnKey = typesByName.containsKey(parser.currentName().toLowerCase(Locale.ROOT));
+        hasColumnKey = hasColumnKey || typesByName.containsKey(parser.currentName().toLowerCase(Locale.ROOT));
       }
       if (hasInferredColumns
           && generator.streamWriteContext().getNestingDepth() == 1
