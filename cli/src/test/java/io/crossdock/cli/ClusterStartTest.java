@@ -54,11 +54,15 @@ class ClusterStartTest {
             Main.createCommandLine()
                 .setErr(new PrintWriter(errorOutput))
                 .execute(
-Stream.concat(Stream.of("cluster",
-                    "start",
-                    "--directory=" + clusterDirectory,
-                    "--base-port=11000",
-                    "--build=" + directory.resolve("missing-build")), Stream.of(options)).toArray(String[]::new)))
+                    Stream.concat(
+                            Stream.of(
+                                "cluster",
+                                "start",
+                                "--directory=" + clusterDirectory,
+                                "--base-port=11000",
+                                "--build=" + directory.resolve("missing-build")),
+                            Stream.of(options))
+                        .toArray(String[]::new)))
         .isNotZero();
     return errorOutput.toString();
   }

@@ -128,8 +128,7 @@ public final class ClusterCommand {
       } catch (IOException | RuntimeException failure) {
         // An invalid option would otherwise fail every later start. Added workers must stay in the
         // spec, because they can already store checkpoints.
-        directory.writeSpec(
-            storedSpec.map(stored -> stored.withAddedWorkers(spec)).orElse(spec));
+        directory.writeSpec(storedSpec.map(stored -> stored.withAddedWorkers(spec)).orElse(spec));
         throw failure;
       }
       getOutput()

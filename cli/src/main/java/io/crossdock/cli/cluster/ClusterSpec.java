@@ -89,7 +89,22 @@ record ClusterSpec(
   ClusterSpec withAddedWorkers(ClusterSpec updated) {
     return updated.workerCount == workerCount
         ? this
-        : new ClusterSpec(formatVersion, masterCount, masterMemoryBytes, updated.workerCount, updated.workerCores, updated.workerMemoryBytes, isColumnCacheEnabled, brokerCount, blobStore, basePort, updated.engineCpus, serviceCpus, nodeJvmOptions, masterSettings, hosts);
+        : new ClusterSpec(
+            formatVersion,
+            masterCount,
+            masterMemoryBytes,
+            updated.workerCount,
+            updated.workerCores,
+            updated.workerMemoryBytes,
+            isColumnCacheEnabled,
+            brokerCount,
+            blobStore,
+            basePort,
+            updated.engineCpus,
+            serviceCpus,
+            nodeJvmOptions,
+            masterSettings,
+            hosts);
   }
 
   List<Node> listNodes() {

@@ -56,7 +56,10 @@ final class JsonReader implements BatchReader {
       }
     }
     if (!directoryColumnsByIndex.isEmpty()) {
-      records.setKeyListener(key -> directoryColumnsByIndex.values().forEach(column -> column.recordKey(key, objects.getSize())));
+      records.setKeyListener(key ->
+          directoryColumnsByIndex
+              .values()
+              .forEach(column -> column.recordKey(key, objects.getSize())));
     }
     decoder =
         new JsonDecoder(
@@ -108,7 +111,10 @@ final class JsonReader implements BatchReader {
     for (int i = 0; i < columns.size(); i++) {
       DirectoryColumn directoryColumn = directoryColumnsByIndex.get(i);
       ColumnVector values = batch.getColumn(i);
-      vectors.add(directoryColumn == null ? values : directoryColumn.fillMissingValues(values, batch.rowCount()));
+      vectors.add(
+          directoryColumn == null
+              ? values
+              : directoryColumn.fillMissingValues(values, batch.rowCount()));
     }
     return new RowBatch(vectors, batch.rowCount());
   }

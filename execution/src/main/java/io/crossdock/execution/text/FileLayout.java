@@ -175,10 +175,7 @@ record FileLayout(
       }
     }
     // COPY keeps PostgreSQL's comma, unless every comma can be a decimal separator.
-    if (tiedDelimiter != null
-        && !(format.isCopy()
-            && best.equals(",")
-            && hasCommaOutsideNumber)) {
+    if (tiedDelimiter != null && !(format.isCopy() && best.equals(",") && hasCommaOutsideNumber)) {
       throw createDelimiterError(input, best, tiedDelimiter);
     }
     return best;

@@ -130,7 +130,8 @@ public final class JsonRecords {
           && generator.streamWriteContext().getNestingDepth() == 1) {
         keyListener.accept(parser.currentName());
         firstKey = firstKey == null ? parser.currentName() : firstKey;
-        hasColumnKey = hasColumnKey || typesByName.containsKey(parser.currentName().toLowerCase(Locale.ROOT));
+        hasColumnKey =
+            hasColumnKey || typesByName.containsKey(parser.currentName().toLowerCase(Locale.ROOT));
       }
       if (hasInferredColumns
           && generator.streamWriteContext().getNestingDepth() == 1

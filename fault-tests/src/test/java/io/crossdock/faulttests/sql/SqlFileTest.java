@@ -111,7 +111,9 @@ class SqlFileTest {
       SqlCluster.useNewSchema(connection);
       Outcome.requireSuccess(connection, "CREATE TABLE t AS SELECT max('a'::char(4)) AS c");
       Outcome.requireSuccess(connection, "INSERT INTO t VALUES ('z')");
-      assertThat(Outcome.executeSql(connection, "SELECT octet_length(c) FROM t WHERE c = 'z'").getLines(false))
+      assertThat(
+              Outcome.executeSql(connection, "SELECT octet_length(c) FROM t WHERE c = 'z'")
+                  .getLines(false))
           .as("the length of the inserted value")
           .containsExactly("1");
     }

@@ -215,7 +215,8 @@ class FileDetectionTest {
   void decimalCommaDoesNotDecideBetweenTwoDelimiters() {
     String query = "SELECT * FROM read_csv('%s', header => false)";
     for (String content : List.of("1,5 kg;Kiel\n2,5 kg;Ulm\n", "2026-03-01 10:00:00,123|INFO\n")) {
-      assertRefused(() -> queryRows(connection, query.formatted(writeFiles(content))), "option delimiter");
+      assertRefused(
+          () -> queryRows(connection, query.formatted(writeFiles(content))), "option delimiter");
       assertRefused(() -> copyFiles(TEXT_COLUMNS, CSV, content), "option delimiter");
     }
   }
@@ -270,7 +271,8 @@ class FileDetectionTest {
 
   @Test
   void directoryDoesNotReplaceAnExplicitJsonNull() throws Exception {
-    String objects = "{\"id\": 1, \"Day\": null} {\"id\": 2, \"Day\": 8} {\"id\": 3, \"due\": {\"day\": 9}}\n";
+    String objects =
+        "{\"id\": 1, \"Day\": null} {\"id\": 2, \"Day\": 8} {\"id\": 3, \"due\": {\"day\": 9}}\n";
     Files.move(writeFiles(objects.repeat(5000)), directory.resolve("day=1"));
     String query = "SELECT id, day, count(*) FROM read_json('%s'%s) GROUP BY 1, 2 ORDER BY 1";
     for (String options : List.of("", ", columns => 'id int, day int'")) {
@@ -281,12 +283,18 @@ class FileDetectionTest {
 
   @Test
   void jsonKeyCanHaveAnotherTypeThanItsDirectory() throws Exception {
-    Files.move(writeFiles("{\"day\": null} {} {\"day\": \"2026-03-01\"}", ""), directory.resolve("day=1"));
+    Files.move(
+        writeFiles("{\"day\": null} {} {\"day\": \"2026-03-01\"}", ""), directory.resolve("day=1"));
     String query = "SELECT count(*), count(day), max(day) FROM read_json('%s'%s)";
-    assertThat(queryRows(connection, query.formatted(directory, ", columns => 'day date'"))).containsExactly("3|1|2026-03-01");
+    assertThat(queryRows(connection, query.formatted(directory, ", columns => 'day date'")))
+        .containsExactly("3|1|2026-03-01");
     Files.move(writeFiles("{}"), directory.resolve("day=2"));
-    assertThat(queryRows(connection, query.formatted(directory, ""))).containsExactly("4|1|2026-03-01");
-    assertRefused(() -> queryRows(connection, query.formatted(directory, ", columns => 'day date'")), "day=2/part0", "column \"day\"");
+    assertThat(queryRows(connection, query.formatted(directory, "")))
+        .containsExactly("4|1|2026-03-01");
+    assertRefused(
+        () -> queryRows(connection, query.formatted(directory, ", columns => 'day date'")),
+        "day=2/part0",
+        "column \"day\"");
   }
 
   @Test
