@@ -213,10 +213,13 @@ class FileDetectionTest {
 
   @Test
   void decimalCommaDoesNotDecideBetweenTwoDelimiters() {
-    String query = "SELECT * FROM read_csv('%s', header => false)";
     for (String content : List.of("1,5 kg;Kiel\n2,5 kg;Ulm\n", "2026-03-01 10:00:00,123|INFO\n")) {
       assertRefused(
-          () -> queryRows(connection, query.formatted(writeFiles(content))), "option delimiter");
+          () ->
+              queryRows(
+                  connection,
+                  "SELECT * FROM read_csv('%s', header => false)".formatted(writeFiles(content))),
+          "option delimiter");
       assertRefused(() -> copyFiles(TEXT_COLUMNS, CSV, content), "option delimiter");
     }
   }
@@ -274,9 +277,12 @@ class FileDetectionTest {
     String objects =
         "{\"id\": 1, \"Day\": null} {\"id\": 2, \"Day\": 8} {\"id\": 3, \"due\": {\"day\": 9}}\n";
     Files.move(writeFiles(objects.repeat(5000)), directory.resolve("day=1"));
-    String query = "SELECT id, day, count(*) FROM read_json('%s'%s) GROUP BY 1, 2 ORDER BY 1";
     for (String options : List.of("", ", columns => 'id int, day int'")) {
-      assertThat(queryRows(connection, query.formatted(directory, options)))
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT id, day, count(*) FROM read_json('%s'%s) GROUP BY 1, 2 ORDER BY 1"
+                      .formatted(directory, options)))
           .containsExactly("1|null|5000", "2|8|5000", "3|1|5000");
     }
   }
