@@ -11,8 +11,8 @@ with `US` in `to_timestamp`. A date template that sets a field twice turned even
 **Fix.** The `EvaluationContext` of a plan has a `functionVersion`, and these kernels keep their earlier results if it is absent. [New
 names](path-errors-rejected-events-of-upgraded-streams.md) were rejected: more than ten functions would need one, and `EXPLAIN` would show them.
 
-The cost is one stored field, and that such a view differs from its query until it is created again. A plan of an unreleased commit
-such as f0d47fe lacks the field too, so it returns to the results of 39e6f95.
+The cost is one stored field, and that such a view differs from its query until it is created again. A plan of f0d47fe lacks the
+field too, which needed [a second fix](views-of-f0d47fe-got-earlier-function-results.md).
 
 **Test.** `FunctionVersionTest` and `UpgradedStreamTest`. Its `viewsOfTheSecondReleaseHaveTheTextOfTheirQueries` is an expected failure for
 the remaining difference.

@@ -12,8 +12,7 @@ package io.crossdock.plan;
  *     memory; 0 for none
  * @param isStream whether the job outlives {@code nowMicros}, so that no text can be cast to a time
  *     that is relative to it
- * @param functionVersion the {@link #FUNCTION_VERSION} of the release that planned the job; 0 in a
- *     stored plan that lacks it
+ * @param functionVersion the {@link #FUNCTION_VERSION} of the release that planned the job
  */
 public record EvaluationContext(
     long nowMicros,
@@ -22,10 +21,25 @@ public record EvaluationContext(
     String userName,
     boolean isProfiled,
     long operatorMemoryBytes,
-    boolean isStream,
+    Boolean isStream,
     int functionVersion) {
   /** Increases when a release changes the result of a function, which a stored plan must keep. */
-  public static final int FUNCTION_VERSION = 1;
+  public static final int FUNCTION_VERSION = 2;
+
+  /** The function version of 39e6f95 and earlier releases. */
+  public static final int LEGACY_FUNCTION_VERSION = 1;
+
+  /**
+   * Derives a {@code functionVersion} that a stored plan lacks. The decoder passes null for a
+   * missing {@code isStream}, which only code with the results of version 2 stored without a
+   * version.
+   */
+  public EvaluationContext {
+    if (functionVersion == 0) {
+      functionVersion = isStream == null ? LEGACY_FUNCTION_VERSION : 2;
+    }
+    isStream = isStream != null && isStream;
+  }
 
   public EvaluationContext(
       long nowMicros,

@@ -25,6 +25,18 @@ class FunctionVersionTest {
       boolean isProfiled,
       long operatorMemoryBytes) {}
 
+  /** The fields in f0d47fe, which had the new results but no {@code functionVersion}. */
+  record UnversionedContext(
+      long nowMicros,
+      long scheduledTimeMicros,
+      String timeZone,
+      String userName,
+      boolean isProfiled,
+      long operatorMemoryBytes,
+      boolean isStream) {}
+
+  private static final EvaluationContext UNVERSIONED_CONTEXT =
+      decodeContext(new UnversionedContext(0, 0, "UTC", "test", false, 0, false));
   private static final EvaluationContext STORED_CONTEXT =
       decodeContext(new StoredContext(0, 0, "UTC", "test", false, 0));
   private static final EvaluationContext NEW_CONTEXT =
@@ -82,10 +94,15 @@ class FunctionVersionTest {
     assertThat(ConstantFolder.evaluateConstant(text, STORED_CONTEXT))
         .hasToString(expectedStoredResult);
     assertThat(ConstantFolder.evaluateConstant(text, NEW_CONTEXT)).hasToString(expectedNewResult);
+    assertThat(ConstantFolder.evaluateConstant(text, UNVERSIONED_CONTEXT))
+        .hasToString(expectedNewResult);
   }
 
+  /** Decodes {@code context} as a master does from its log, and then as a worker does. */
   private static EvaluationContext decodeContext(Object context) {
-    return RecordCodec.decode(RecordCodec.encode(context), EvaluationContext.class)
+    EvaluationContext masterContext =
+        RecordCodec.decode(RecordCodec.encode(context), EvaluationContext.class);
+    return RecordCodec.decode(RecordCodec.encode(masterContext), EvaluationContext.class)
         .toStreamContext();
   }
 

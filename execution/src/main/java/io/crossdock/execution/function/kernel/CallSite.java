@@ -23,7 +23,7 @@ public record CallSite(List<Expression> arguments, DataType resultType, Evaluati
 
   /** Returns true if the plan requires the function results of 39e6f95 and earlier releases. */
   public boolean usesLegacyResults() {
-    return context.functionVersion() == 0;
+    return context.functionVersion() == EvaluationContext.LEGACY_FUNCTION_VERSION;
   }
 
   /** Returns true if all arguments from {@code firstIndex} are literals. */
