@@ -56,6 +56,35 @@ In shortened runs it was 98% busy at 380 MB/s, of which Garage wrote two thirds.
 because Garage keeps three copies of each nightly output for about 10 minutes after its deletion. Outside the 90 s after
 the kill, freshness p99 is 8.7.
 
+## Cost of the correctness fixes
+
+```sh
+bin/crossdock bench mixed --seed 5 --data-seed 5 --warmup-seconds 30 --measured-seconds 100 --idle-queries 50 --idle-batch-runs 1 --jit-rounds 2
+```
+
+Each cell has the median and range of three runs that alternate between the commits, on an otherwise idle VM with 32 vCPUs of an
+AMD EPYC. Times are in seconds. Every check held in every run. These runs are later than those of the other sections.
+
+| Measure | Before the fixes, `39e6f95` | With the fixes, `9342cb8` |
+| --- | ---: | ---: |
+| p50 | 0.031 (0.030-0.033) | 0.033 (0.031-0.045) |
+| p95 | 0.241 (0.222-0.286) | 0.262 (0.235-0.318) |
+| p99 | 0.581 (0.580-0.845) | 0.681 (0.571-0.943) |
+| Short queries: p95 | 0.056 (0.044-0.077) | 0.065 (0.047-0.072) |
+| Nightly join under load | 2.03 (2.01-2.51) | 2.10 (2.00-2.35) |
+| Append to visible: p99 | 2.83 (2.78-3.15) | 2.73 (2.65-3.27) |
+| Kill to the next checkpoint | 1.7 (1.7-1.7) | 1.7 (1.7-1.9) |
+| CPU time of interactive tasks | 142 (142-145) | 148 (146-153) |
+| CPU time of stream tasks | 53.9 (53.6-62.5) | 55.2 (55.1-65.5) |
+| CPU time of batch tasks | 653 (641-670) | 654 (623-673) |
+
+Interactive tasks use 4% more CPU time, and the ranges do not overlap. Every other median is within the range of `39e6f95`. The query
+latency medians are 6-17% higher, which three runs of 192 queries cannot distinguish from noise.
+
+The table includes two runs with CPU contention on the VM's host. The vCPUs waited 238 s in total in the third run of `9342cb8`, which
+has that commit's highest latencies, and 20 s in the first run of `39e6f95`, which also generated the data. In the other runs they
+waited less than 1 s.
+
 ## Serial SQL
 
 ```sh
