@@ -29,6 +29,8 @@ class KafkaSourceTest {
           fixture.formatCreateSource(
               "later_events", "events", "v INTEGER", "startup_mode = 'latest'"));
 
+      createViewsAtLogStart(fixture);
+
       // The partition loses its records and then grows past the committed offset, so only the
       // leader epoch shows that the offsets now belong to other records.
       TestCluster cluster = fixture.getCluster();
@@ -36,14 +38,18 @@ class KafkaSourceTest {
       List<Path> partitionDirectories;
       try (Stream<Path> paths =
           Files.walk(Path.of(cluster.getCommands().getNode("broker-1").dataDirectory()))) {
-        partitionDirectories = paths.filter(path -> path.endsWith("events-1")).toList();
+        partitionDirectories =
+            paths.filter(path -> path.endsWith("events-1") || path.endsWith("expired-0")).toList();
       }
-      assertThat(partitionDirectories).hasSize(1);
-      LocalCluster.deleteDirectory(partitionDirectories.getFirst());
+      assertThat(partitionDirectories).hasSize(2);
+      for (Path directory : partitionDirectories) {
+        LocalCluster.deleteDirectory(directory);
+      }
       cluster.startNodes("broker-1");
       try (var producer = fixture.createProducer(Map.of())) {
         for (String event : createEvents(20, 0)) {
           producer.send(StreamFixture.createRecord("events", 1, event)).get();
+          producer.send(StreamFixture.createRecord("expired", 0, event)).get();
         }
       }
       assertThat(fixture.queryRows("SELECT count(*) FROM later_events")).containsExactly("20");
@@ -56,8 +62,31 @@ class KafkaSourceTest {
       fixture.waitUntilCommitted("totals");
       fixture.assertRows("SELECT total FROM totals", "10023");
 
+      for (String view : List.of("skipped_total", "new_total")) {
+        fixture.executeSql("RESUME JOB " + view);
+        assertThat(fixture.waitForFailure(view)).contains("truncated");
+        fixture.executeSql("RESUME JOB %s SKIP MISSING OFFSETS".formatted(view));
+        fixture.waitUntilCommitted(view);
+        fixture.assertRows("SELECT total FROM " + view, "20");
+      }
+
       checkTopicRecreatedWhileRunning(fixture);
     }
+  }
+
+  /** Leaves two paused views at offset 5, with no consumed record that has a leader epoch. */
+  private static void createViewsAtLogStart(StreamFixture fixture) throws Exception {
+    String createView = "CREATE MATERIALIZED VIEW %s AS SELECT sum(v) AS total FROM expired";
+    fixture.createSource("expired", 1, "v INTEGER, note TEXT");
+    fixture.executeSql(createView.formatted("skipped_total"));
+    fixture.executeSql("PAUSE JOB skipped_total");
+    fixture.sendEvents("expired", 0, createEvents(5, 0));
+    fixture.deleteRecordsBefore("expired", 0, 5);
+    fixture.executeSql("RESUME JOB skipped_total SKIP MISSING OFFSETS");
+    fixture.executeSql(createView.formatted("new_total"));
+    fixture.waitUntilCommitted("skipped_total", "new_total");
+    fixture.executeSql("PAUSE JOB skipped_total");
+    fixture.executeSql("PAUSE JOB new_total");
   }
 
   private static void checkTopicRecreatedWhileRunning(StreamFixture fixture) throws Exception {

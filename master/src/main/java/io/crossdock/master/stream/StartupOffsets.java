@@ -170,13 +170,25 @@ final class StartupOffsets {
           topic.topicId().equals(startup.topicId())
               ? startup.positions().get(range.partitionId())
               : null;
-      positions.put(
-          range.partitionId(),
+      SourceOffsets.Position start =
           position == null || range.startOffset() == 0
               ? new SourceOffsets.Position(range.startOffset(), -1, System.currentTimeMillis())
-              : position.withNextOffset(range.startOffset()));
+              : position.withNextOffset(range.startOffset());
+      positions.put(range.partitionId(), addLeaderEpoch(start, range));
     }
     return new SourceOffsets(topic.topicId(), positions);
+  }
+
+  /**
+   * Gives a {@code position} without a leader epoch the current one of {@code partition}, so that a
+   * reader detects a later truncation. No truncation affects offset 0.
+   */
+  private static SourceOffsets.Position addLeaderEpoch(
+      SourceOffsets.Position position, Split.Kafka partition) {
+    Integer leaderEpoch = partition.leaderEpoch();
+    return position.leaderEpoch() >= 0 || position.nextOffset() == 0 || leaderEpoch == null
+        ? position
+        : new SourceOffsets.Position(position.nextOffset(), leaderEpoch, position.timeMillis());
   }
 
   /**
@@ -225,7 +237,8 @@ final class StartupOffsets {
               partition.partitionId(),
               new SourceOffsets.Position(0, -1, System.currentTimeMillis()));
       long offset = Math.clamp(position.nextOffset(), partition.startOffset(), endOffset);
-      positions.put(partition.partitionId(), position.withNextOffset(offset));
+      positions.put(
+          partition.partitionId(), addLeaderEpoch(position.withNextOffset(offset), partition));
     }
     return new SourceOffsets(topic.topicId(), positions);
   }
