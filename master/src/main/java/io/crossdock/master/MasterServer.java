@@ -124,7 +124,9 @@ public final class MasterServer implements AutoCloseable {
             log,
             pins,
             admission::getLoads,
-            () -> new MasterGroup.MonitoringStatus(httpPort, workers.getLostWorkers()));
+            () ->
+                new MasterGroup.MonitoringStatus(
+                    httpPort, getLiveWorkerCount(), workers.getLostWorkers()));
     LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);
     TableStore tableStore =
         TableMetadataBroadcast.createTableStore(blobStore, transport, masters::getPeerConnections);
@@ -230,6 +232,8 @@ public final class MasterServer implements AutoCloseable {
             warehouse.startRenewal(failure::complete);
             masters.start();
             leases.start();
+            leases.startTransfers(
+                () -> getLiveWorkerCount() == 0 ? masters.listPeersWithWorkers() : List.of());
             collector.start(warehouse.getLease());
             expirer.start();
             durableJobs.start();

@@ -74,11 +74,16 @@ public final class InProcessCluster implements AutoCloseable {
   }
 
   public void startWorker(String name) throws IOException {
+    startWorker(name, List.copyOf(masterAddresses.keySet()));
+  }
+
+  /** Starts a worker that connects only to {@code masterNames}. */
+  public void startWorker(String name, List<String> masterNames) throws IOException {
     WorkerConfig config =
         new WorkerConfig(
             name,
             new NodeAddress("127.0.0.1", 0),
-            List.copyOf(masterAddresses.values()),
+            masterNames.stream().map(masterAddresses::get).toList(),
             directory.resolve(name),
             "test-secret",
             2,

@@ -14,7 +14,6 @@ import io.crossdock.rpc.RpcException;
 import io.crossdock.rpc.Transport;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,12 +58,12 @@ public final class MasterGroup implements AutoCloseable {
       MonitoringStatus monitoring) {}
 
   /**
-   * What other masters need for {@code system.nodes}.
+   * What other masters need for {@code system.nodes} and for the transfer of leases.
    *
    * @param httpPort 0 until the web server listens
    * @param lostWorkers lets a restarted master list the workers that never registered with it
    */
-  public record MonitoringStatus(int httpPort, List<WorkerInfo> lostWorkers) {}
+  public record MonitoringStatus(int httpPort, int liveWorkerCount, List<WorkerInfo> lostWorkers) {}
 
   private static final class Peer {
     final AtomicInteger silentRounds = new AtomicInteger();
@@ -197,14 +197,25 @@ public final class MasterGroup implements AutoCloseable {
 
   /** Returns the connections to the other masters that are live and not suspected. */
   public List<Connection> getPeerConnections() {
-    List<Connection> connections = new ArrayList<>();
-    for (MasterRegistration master : MasterRegistration.listLive(log.getLocalSnapshot())) {
-      Peer peer = peers.get(master.name());
-      if (peer != null && !peer.isSuspected()) {
-        connections.add(getConnection(master.name()));
-      }
-    }
-    return connections;
+    return streamResponsivePeers().map(master -> getConnection(master.name())).toList();
+  }
+
+  /** Returns the other masters that are live, are not suspected and last reported a worker. */
+  public List<MasterRegistration> listPeersWithWorkers() {
+    return streamResponsivePeers()
+        .filter(master ->
+            findStatus(master.name())
+                .filter(status -> status.monitoring().liveWorkerCount() > 0)
+                .isPresent())
+        .toList();
+  }
+
+  private Stream<MasterRegistration> streamResponsivePeers() {
+    return MasterRegistration.listLive(log.getLocalSnapshot()).stream()
+        .filter(master -> {
+          Peer peer = peers.get(master.name());
+          return peer != null && !peer.isSuspected();
+        });
   }
 
   public Connection getConnection(String masterName) {

@@ -14,10 +14,17 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Implements {@link JobOwnership} on the metadata log. */
 public final class LeaseManager implements JobOwnership, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaseManager.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+  /** 10 s, in which a worker that has just started registers with every reachable master. */
+  private static final int TRANSFER_DELAY_CHECK_COUNT = 40;
 
   private final MetadataLog log;
   private final String masterName;
@@ -25,7 +32,9 @@ public final class LeaseManager implements JobOwnership, AutoCloseable {
   private final AtomicLong nextJobNumber = new AtomicLong();
   private final PeriodicTask notifier = new PeriodicTask();
   private final PeriodicTask reassigner = new PeriodicTask();
+  private final PeriodicTask transferTask = new PeriodicTask();
   private final List<Subscription> subscriptions = new CopyOnWriteArrayList<>();
+  private long transferCheckCount;
 
   private record Subscription(JobKind kind, Listener listener, Set<JobLease> heldLeases) {}
 
@@ -42,6 +51,16 @@ public final class LeaseManager implements JobOwnership, AutoCloseable {
     });
     notifier.start("lease-notifier", CHECK_INTERVAL, this::notifyListeners);
     reassigner.start("lease-reassigner", CHECK_INTERVAL, this::reassignLeases);
+  }
+
+  /**
+   * Transfers this master's leases once {@code successors} has been non-empty for the transfer
+   * delay.
+   *
+   * @param successors the masters that can run jobs while this one cannot; otherwise empty
+   */
+  public void startTransfers(Supplier<List<MasterRegistration>> successors) {
+    transferTask.start("lease-transfer", CHECK_INTERVAL, () -> transferLeases(successors.get()));
   }
 
   @Override
@@ -64,11 +83,7 @@ public final class LeaseManager implements JobOwnership, AutoCloseable {
   }
 
   private void notifyListeners() {
-    long currentIncarnation = incarnation.getAsLong();
-    Set<JobLease> owned =
-        new LinkedHashSet<>(log.getLocalSnapshot().list(JobLease.KEYSPACE).values());
-    owned.removeIf(lease ->
-        !lease.masterName().equals(masterName) || lease.masterIncarnation() != currentIncarnation);
+    Set<JobLease> owned = findOwnedLeases(log.getLocalSnapshot());
     for (Subscription subscription : subscriptions) {
       for (JobLease lease : List.copyOf(subscription.heldLeases())) {
         if (!owned.contains(lease)) {
@@ -88,27 +103,55 @@ public final class LeaseManager implements JobOwnership, AutoCloseable {
     if (!log.isLeader() || findOrphanedLeases(log.getLocalSnapshot()).isEmpty()) {
       return;
     }
-    log.update(transaction -> {
-      for (JobLease lease : findOrphanedLeases(transaction)) {
-        Collection<JobLease> leases = transaction.list(JobLease.KEYSPACE).values();
-        MasterRegistration.listLive(transaction).stream()
-            .min(
-                Comparator.comparingLong(master ->
-                    leases.stream()
-                        .filter(other -> other.masterName().equals(master.name()))
-                        .count()))
-            .ifPresent(owner ->
-                transaction.put(
-                    JobLease.KEYSPACE,
-                    lease.jobId(),
-                    new JobLease(
-                        lease.jobId(),
-                        lease.kind(),
-                        owner.name(),
-                        owner.incarnation(),
-                        lease.epoch() + 1)));
-      }
-    });
+    log.update(transaction ->
+        assignLeases(
+            transaction,
+            findOrphanedLeases(transaction),
+            MasterRegistration.listLive(transaction)));
+  }
+
+  private void transferLeases(List<MasterRegistration> successors) {
+    transferCheckCount = successors.isEmpty() ? 0 : transferCheckCount + 1;
+    if (transferCheckCount > TRANSFER_DELAY_CHECK_COUNT
+        && !findOwnedLeases(log.getLocalSnapshot()).isEmpty()) {
+      LOGGER.warn("Master {} has no worker, and transfers its jobs to {}", masterName, successors);
+      log.update(
+          transaction -> assignLeases(transaction, findOwnedLeases(transaction), successors));
+    }
+  }
+
+  /** Assigns each of {@code movedLeases} to the candidate that has the fewest leases. */
+  private static void assignLeases(
+      MetadataTransaction transaction,
+      Collection<JobLease> movedLeases,
+      List<MasterRegistration> candidates) {
+    for (JobLease lease : movedLeases) {
+      Collection<JobLease> leases = transaction.list(JobLease.KEYSPACE).values();
+      candidates.stream()
+          .min(
+              Comparator.comparingLong(master ->
+                  leases.stream()
+                      .filter(other -> other.masterName().equals(master.name()))
+                      .count()))
+          .ifPresent(owner ->
+              transaction.put(
+                  JobLease.KEYSPACE,
+                  lease.jobId(),
+                  new JobLease(
+                      lease.jobId(),
+                      lease.kind(),
+                      owner.name(),
+                      owner.incarnation(),
+                      lease.epoch() + 1)));
+    }
+  }
+
+  private Set<JobLease> findOwnedLeases(MetadataView view) {
+    long currentIncarnation = incarnation.getAsLong();
+    Set<JobLease> owned = new LinkedHashSet<>(view.list(JobLease.KEYSPACE).values());
+    owned.removeIf(lease ->
+        !lease.masterName().equals(masterName) || lease.masterIncarnation() != currentIncarnation);
+    return owned;
   }
 
   private static List<JobLease> findOrphanedLeases(MetadataView view) {
@@ -122,5 +165,6 @@ public final class LeaseManager implements JobOwnership, AutoCloseable {
   public void close() {
     notifier.close();
     reassigner.close();
+    transferTask.close();
   }
 }

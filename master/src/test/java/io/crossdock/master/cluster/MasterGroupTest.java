@@ -105,7 +105,7 @@ class MasterGroupTest {
             masterLog,
             new SnapshotPins(masterLog),
             Map::of,
-            () -> new MasterGroup.MonitoringStatus(0, List.of()));
+            () -> new MasterGroup.MonitoringStatus(0, 0, List.of()));
     resources.addAll(List.of(group, transport));
     transport.startAccepting();
     return group;
