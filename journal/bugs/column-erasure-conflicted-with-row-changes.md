@@ -11,3 +11,4 @@ conflict. Those commits change no row, but outlast a rollback of the call. A tra
 table or has a fixed snapshot would conflict with them, and still runs the `UPDATE`. The call reads the footers once more.
 
 **Test.** `TimeTravelTest.erasesADroppedColumnBesideARowChange` and `erasureOfAColumnDoesNotConflictWithItsOwnTransaction`.
+`RowChangeTest.erasesADroppedColumnBesideARowChangeUnderRepeatableRead` is an expected failure.

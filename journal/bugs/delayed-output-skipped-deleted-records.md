@@ -15,3 +15,4 @@ Kafka keeps no time of a deletion, so the evidence is the records' timestamps. A
 fails the output without a loss. A loss stays unreported if the producer gives new records a timestamp from before the statement.
 
 **Test.** `SecuredKafkaTest.readsWithSaslOverTlsAndReportsRejectedLogins`, in `verifyDelayedStart`.
+`delayedViewReportsDeletedRecordsWithBackdatedTimestamps` is an expected failure.

@@ -10,6 +10,7 @@ expressions instead of ordinals, PostgreSQL too has one key. Conversely, a `varc
 **Fix.** `SelectResolver` marks the later item as a `SeparateKey`. A cast to the declared type of its operand returns the operand.
 
 **Still open.** `name` is the same type as `text`, and `max` of a `varchar` is a `varchar`, so their casts to `text` make one key too few or
-too many.
+too many. With two identical select items as keys, `HAVING` or a subquery can read the other key than in PostgreSQL 15.
 
 **Test.** `type_modifiers.slt`. `SqlFileTest.separatesNameAndTextInGroupingSets` is an expected failure.
+So is `havingReadsTheFirstOfTwoIdenticalGroupingKeys`.

@@ -20,3 +20,4 @@ A view of 3 million groups and about 120 MB had four rescales, one with a worker
 paused for up to 3.8 s, a sink of its source for up to 1.1 s, and both equalled their queries.
 
 **Test.** `StateRewriteTest.commitsOtherOutputsDuringTheRescaleOfALargeView`.
+`showsNewEventsOfALargeViewDuringItsRescale` is an expected failure.

@@ -16,3 +16,4 @@ Before a key such as `v::int = outer_v` is computed, a semi join applies the key
 **Still open.** A possible join key that follows no other, and an uncorrelated subquery with a volatile or set-returning function are computed for all rows. The domain is not used against numeric overflow, in streams, or above an outer plan of 200 nodes, where the copies could exceed the plan's size limit.
 
 **Test.** `subquery_guards.slt`. `SqlFileTest` has three further forms.
+Its `subqueryDoesNotOverflowOnTheRowOfAnotherKey` is an expected failure.

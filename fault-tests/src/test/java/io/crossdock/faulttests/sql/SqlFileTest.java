@@ -140,6 +140,21 @@ class SqlFileTest {
     }
   }
 
+  @Test
+  @ExpectedFailure("other key")
+  void havingReadsTheFirstOfTwoIdenticalGroupingKeys() throws SQLException {
+    assertReturnsOne(
+        "SELECT CASE WHEN count(*) = 2 THEN '1' ELSE 'other key' END"
+            + " FROM (SELECT k AS a, k AS b FROM attributes GROUP BY ROLLUP (b, a) HAVING k IS NOT NULL) u");
+  }
+
+  @Test
+  @ExpectedFailure("integer out of range")
+  void subqueryDoesNotOverflowOnTheRowOfAnotherKey() throws SQLException {
+    assertReturnsOne(
+        "SELECT (SELECT max(k + 2147483646) - 2147483646 FROM attributes WHERE k = o) FROM generate_series(1, 1) o");
+  }
+
   private static void assertReturnsOne(String query) throws SQLException {
     try (Connection connection = CLUSTER.openConnection()) {
       Outcome outcome =

@@ -5,6 +5,7 @@ import static io.crossdock.faulttests.statements.StatementCluster.executeSql;
 import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -45,6 +46,21 @@ class RowChangeTest {
       throws SQLException {
     assertThat(queryRows(connection, "SELECT * FROM " + table))
         .containsExactlyInAnyOrder(expectedRows);
+  }
+
+  @Test
+  @ExpectedFailure("another write changed the rows")
+  void erasesADroppedColumnBesideARowChangeUnderRepeatableRead() throws SQLException {
+    try (Connection eraser = CLUSTER.connectAdmin();
+        Connection writer = CLUSTER.connectAdmin()) {
+      executeSql(writer, "CREATE TABLE narrowed AS SELECT generate_series(1, 2) AS id, 7 AS pin");
+      executeSql(writer, "ALTER TABLE narrowed DROP COLUMN pin");
+      executeSql(eraser, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+      executeSql(eraser, "CALL system.expire_snapshots('narrowed')");
+      executeSql(writer, "UPDATE narrowed SET id = 3 WHERE id = 2");
+      executeSql(eraser, "COMMIT");
+      assertRows(writer, "narrowed", "1", "3");
+    }
   }
 
   @Test

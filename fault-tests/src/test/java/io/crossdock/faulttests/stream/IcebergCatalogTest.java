@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.data.SqlResources;
+import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.Prerequisites;
 import io.crossdock.faulttests.statements.EmptyTables;
 import java.nio.file.Files;
@@ -201,19 +202,31 @@ class IcebergCatalogTest {
 
   /** Returns the values of {@code value} in the rows that PyIceberg finds for {@code rowFilter}. */
   private static List<String> readWithPyIceberg(String tableName, String rowFilter) {
+    return readWithPyIceberg(tableName, rowFilter, "*");
+  }
+
+  /** Returns the values of {@code selectedField}, or those of {@code value} if it is "*". */
+  private static List<String> readWithPyIceberg(
+      String tableName, String rowFilter, String selectedField) {
     Prerequisites.requireProgram(
         "test -x \"$CROSSDOCK_PYICEBERG_PYTHON\"", "pyiceberg as .ci/run does");
     String script =
         OPEN_CATALOG_SCRIPT
             + """
-            for value in catalog.load_table(sys.argv[1]).scan(row_filter=sys.argv[2]).to_arrow()["value"]:
+            scan = catalog.load_table(sys.argv[1]).scan(row_filter=sys.argv[2], selected_fields=(sys.argv[3],))
+            for value in scan.to_arrow()[sys.argv[3].replace("*", "value")]:
                 print(value.as_py())
             """;
     CommandResult result =
         fixture
             .getCluster()
             .runClient(
-                script, System.getenv("CROSSDOCK_PYICEBERG_PYTHON"), "-", tableName, rowFilter);
+                script,
+                System.getenv("CROSSDOCK_PYICEBERG_PYTHON"),
+                "-",
+                tableName,
+                rowFilter,
+                selectedField);
     assertThat(result.exitCode()).as(result.errorOutput()).isZero();
     return result.output().lines().toList();
   }
@@ -231,15 +244,35 @@ class IcebergCatalogTest {
 
   @Test
   void pyIcebergReadsTheDirectoryValueZero(@TempDir Path directory) throws Exception {
-    Path file = Files.createDirectory(directory.resolve("value=0")).resolve("a.parquet");
+    createTableWithDirectoryValue("hours", 0, directory);
+    assertThat(readWithPyIceberg("public.hours", "true")).containsExactly("0");
+  }
+
+  @Test
+  @ExpectedFailure("Expecting actual:\\s+\\[]")
+  void pyIcebergFiltersOnAnUnselectedDirectoryValue(@TempDir Path directory) throws Exception {
+    createTableWithDirectoryValue("minutes", 1, directory);
+    assertThat(readWithPyIceberg("public.minutes", "value = 1", "id")).containsExactly("5");
+  }
+
+  @Test
+  @ExpectedFailure("Expecting actual:\\s+\\[]")
+  void pyIcebergFindsTheBucketOfANegativeNumeric() throws SQLException {
+    fixture.executeSql(
+        "CREATE TABLE refunds WITH (partitioning = 'bucket(value, 1000)') AS SELECT (-1.28)::numeric(9, 2) AS value");
+    assertThat(readWithPyIceberg("public.refunds", "value = -1.28")).containsExactly("-1.28");
+  }
+
+  private static void createTableWithDirectoryValue(String tableName, int value, Path directory)
+      throws Exception {
+    Path file = Files.createDirectory(directory.resolve("value=" + value)).resolve("a.parquet");
     try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = duckDb.createStatement()) {
       statement.execute("COPY (SELECT 5 AS id) TO '%s'".formatted(file));
     }
     fixture.executeSql(
-        "CREATE TABLE hours (id int, value int)",
-        "CALL system.add_files('hours', '%s')".formatted(directory));
-    assertThat(readWithPyIceberg("public.hours", "true")).containsExactly("0");
+        "CREATE TABLE %s (id int, value int)".formatted(tableName),
+        "CALL system.add_files('%s', '%s')".formatted(tableName, directory));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.cluster.CommandResult;
+import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import io.crossdock.faulttests.TestPorts;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,10 +36,33 @@ class SecuredKafkaTest {
   private static final String KEYSTORE_PASSWORD = "test-keystore";
   private static final int BROKER_STARTUP_TIMEOUT_MILLIS = 180_000;
 
+  private static @Nullable String backdatedViewOutcome;
+
   @TempDir Path directory;
 
   @Test
   void readsWithSaslOverTlsAndReportsRejectedLogins() throws Exception {
+    runScenarioOnce();
+  }
+
+  @Test
+  @ExpectedFailure("outcome of backdated_view.*\"7\"")
+  void delayedViewReportsDeletedRecordsWithBackdatedTimestamps() throws Exception {
+    runScenarioOnce();
+    assertThat(backdatedViewOutcome)
+        .as("outcome of backdated_view")
+        .contains("offsets 0 to 0 were deleted");
+  }
+
+  /** The tests share one run, because it starts a broker and stops its cluster. */
+  private void runScenarioOnce() throws Exception {
+    if (backdatedViewOutcome == null) {
+      backdatedViewOutcome = runScenario();
+    }
+  }
+
+  /** Returns the outcome of the view whose deleted record had a backdated timestamp. */
+  private String runScenario() throws Exception {
     int basePort = TestPorts.takeBasePort();
     String plaintextAddress = "127.0.0.1:" + basePort;
     String securedAddress = "127.0.0.1:" + (basePort + 1);
@@ -80,6 +105,7 @@ class SecuredKafkaTest {
             "the source uses the changed secret",
             () -> cluster.queryRows("SELECT * FROM rejected_view").equals(List.of("7")));
         verifyDelayedStart(cluster, plaintextAddress, securedAddress, trust);
+        String outcome = waitForOutcome(cluster, "backdated_view");
         assertThat(cluster.queryRows("EXPLAIN SELECT * FROM plain"))
             .noneMatch(line -> line.contains(PASSWORD));
         assertThat(cluster.queryRows("SELECT sql, error FROM system.jobs"))
@@ -99,13 +125,14 @@ class SecuredKafkaTest {
                 .isFalse();
           }
         }
+        return outcome;
       } finally {
         broker.destroyForcibly().waitFor();
       }
     }
   }
 
-  /** Kafka deletes the first record of two topics, whose views wait for their first offsets. */
+  /** Kafka deletes the first record of three topics, whose views wait for their first offsets. */
   private static void verifyDelayedStart(
       TestCluster cluster, String plaintextAddress, String securedAddress, String trust)
       throws Exception {
@@ -114,11 +141,13 @@ class SecuredKafkaTest {
     try (Admin admin = Admin.create(properties);
         KafkaProducer<byte[], byte[]> producer =
             new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
-      for (String topic : List.of("earlier", "later")) {
+      for (String topic : List.of("earlier", "later", "backdated")) {
         admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
         long earlierMillis = System.currentTimeMillis() - 1;
-        createView(cluster, topic, topic, securedAddress, "delayed_password" + trust);
-        long recordMillis = topic.equals("earlier") ? earlierMillis : System.currentTimeMillis();
+        if (!topic.equals("earlier")) {
+          createView(cluster, topic, topic, securedAddress, "delayed_password" + trust);
+        }
+        long recordMillis = topic.equals("later") ? System.currentTimeMillis() : earlierMillis;
         for (int i = 0; i < 2; i++) {
           producer
               .send(
@@ -132,11 +161,9 @@ class SecuredKafkaTest {
             .get();
       }
     }
+    createView(cluster, "earlier", "earlier", securedAddress, "delayed_password" + trust);
     cluster.executeSql("ALTER SECRET delayed_password AS '%s'".formatted(PASSWORD));
-    String outcome =
-        "SELECT error FROM system.streams WHERE name = 'later_view' AND state = 'failed' UNION ALL SELECT total::text FROM later_view WHERE total > 0";
-    TestCluster.waitUntil("the view has started", () -> !cluster.queryRows(outcome).isEmpty());
-    assertThat(cluster.queryRows(outcome).getFirst()).contains("offsets 0 to 0 were deleted");
+    assertThat(waitForOutcome(cluster, "later_view")).contains("offsets 0 to 0 were deleted");
     cluster.executeSql("RESUME JOB later_view SKIP MISSING OFFSETS");
     TestCluster.waitUntil(
         "both views have the remaining record",
@@ -159,6 +186,15 @@ class SecuredKafkaTest {
         "CREATE SOURCE %s (v INTEGER) WITH (connector = 'kafka', bootstrap_servers = '%s', topic = '%s', sasl_username = 'etl', sasl_password = SECRET %s)"
             .formatted(source, address, topic, secretAndOptions),
         "CREATE MATERIALIZED VIEW %1$s_view AS SELECT sum(v) AS total FROM %1$s".formatted(source));
+  }
+
+  /** Returns the error with which {@code view} has failed, or its first total. */
+  private static String waitForOutcome(TestCluster cluster, String view) throws Exception {
+    String query =
+        "SELECT error FROM system.streams WHERE name = '%1$s' AND state = 'failed' UNION ALL SELECT total::text FROM %1$s WHERE total > 0"
+            .formatted(view);
+    TestCluster.waitUntil(view + " has started", () -> !cluster.queryRows(query).isEmpty());
+    return cluster.queryRows(query).getFirst();
   }
 
   private static String waitForError(TestCluster cluster, String view) throws Exception {

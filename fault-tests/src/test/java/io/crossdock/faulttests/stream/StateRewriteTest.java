@@ -1,5 +1,8 @@
 package io.crossdock.faulttests.stream;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,6 +10,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -18,6 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class StateRewriteTest {
   private static StreamFixture fixture;
+  private static @Nullable List<String> eventCountsDuringRescale;
+
+  @TempDir Path backupDirectory;
 
   @BeforeAll
   static void startCluster() throws Exception {
@@ -36,8 +43,29 @@ class StateRewriteTest {
   }
 
   @Test
-  void commitsOtherOutputsDuringTheRescaleOfALargeView(@TempDir Path backupDirectory)
-      throws Exception {
+  void commitsOtherOutputsDuringTheRescaleOfALargeView() throws Exception {
+    rescaleViewOnce();
+    assertThat(eventCountsDuringRescale).containsExactlyInAnyOrder("90", "93");
+  }
+
+  /** The new events belong to a window that has no stored state. */
+  @Test
+  @ExpectedFailure("event counts during the rescale.*\"90\"")
+  void showsNewEventsOfALargeViewDuringItsRescale() throws Exception {
+    rescaleViewOnce();
+    assertThat(eventCountsDuringRescale)
+        .as("event counts during the rescale")
+        .containsExactly("93", "93");
+  }
+
+  private void rescaleViewOnce() throws Exception {
+    if (eventCountsDuringRescale == null) {
+      eventCountsDuringRescale = rescaleView();
+    }
+  }
+
+  /** Returns the event counts of the view and of another output while the rewrite is blocked. */
+  private List<String> rescaleView() throws Exception {
     fixture.createSource("wide", 1, "v INTEGER, payload TEXT");
     Random random = new Random(1);
     byte[] payload = new byte[600_000];
@@ -69,6 +97,7 @@ class StateRewriteTest {
             return paths.noneMatch(path -> path.getFileName().toString().startsWith(jobId + "~"));
           }
         });
+    List<String> eventCounts;
     try (BlockedFiles blockedFiles = new BlockedFiles(backupDirectory)) {
       // The master would delete obsolete segments during the listing.
       fixture.getCluster().signalNode("master-1", "STOP");
@@ -88,9 +117,10 @@ class StateRewriteTest {
         fixture.sendValues("wide", 0);
         fixture.waitUntilCommitted("wide_count");
       }
-      fixture.assertRows("SELECT sum(n) FROM rescaled UNION ALL TABLE wide_count", "90", "93");
+      eventCounts = fixture.queryRows("SELECT sum(n) FROM rescaled UNION ALL TABLE wide_count");
     }
     fixture.waitUntilCommitted("rescaled");
     fixture.assertRows("SELECT count(*), sum(n), min(size) FROM rescaled", "91|93|800000");
+    return eventCounts;
   }
 }
