@@ -1,0 +1,13 @@
+# A master is not ready on a full warehouse
+
+**Who found it.** An independent model-run test of a warehouse on a full tmpfs.
+
+**How it showed.** The only master was restarted while the file system had no free block. It refused connections, so no query could run, and no
+`DROP TABLE` could free space. It became ready by itself once there was space, and no data was lost.
+
+**Cause.** A starting master writes its claim before it serves or deletes anything, as the documentation of warehouse ownership states.
+
+**Fix.** None was attempted, because the claim is what keeps a copy of the cluster from deleting the original's files. The deployment page now
+says how to free a full warehouse.
+
+**Test.** None.
