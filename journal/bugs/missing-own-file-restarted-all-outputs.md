@@ -12,6 +12,7 @@ and no output of the source advanced.
 the state files. A worker without the warehouse's mount is treated as before: the job avoids it if it cannot read, and retries while the
 master does not see its new files.
 
-**Cost.** If the warehouse's files are absent on all nodes for five attempts and then return, the outputs need `RESUME JOB`.
+**Cost.** If a file is absent for five attempts and then returns, the output needs `RESUME JOB`, unless
+[the master missed the whole warehouse](warehouse-outage-failed-a-view.md).
 
 **Test.** `StreamIsolationTest.failsOnlyTheViewWhoseOwnMetadataIsMissing` and `failsOnlyTheViewWhoseStateFileIsMissing`.

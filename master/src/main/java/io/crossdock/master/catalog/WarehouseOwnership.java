@@ -47,6 +47,7 @@ public final class WarehouseOwnership implements AutoCloseable {
   static final Keyspace<Generation> GENERATIONS =
       new Keyspace<>("claim_generation", Generation.class);
   private static final String ID_KEY = "id";
+  private static final String CLAIM_DIRECTORY_NAME = "_owner";
   private static final String CLAIM_SUFFIX = ".claim";
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
@@ -118,9 +119,14 @@ public final class WarehouseOwnership implements AutoCloseable {
     this.config = config;
     this.log = log;
     this.blobStore = blobStore;
-    claimDirectory = config.resolveInWarehouse("_owner");
+    claimDirectory = config.resolveInWarehouse(CLAIM_DIRECTORY_NAME);
     ownClaimLocation = claimDirectory + "/" + config.name() + CLAIM_SUFFIX;
-    markerLocation = claimDirectory + "/warehouse";
+    markerLocation = getMarkerLocation(config);
+  }
+
+  /** Returns the file that distinguishes the warehouse from an empty mount point. */
+  public static String getMarkerLocation(MasterConfig config) {
+    return config.resolveInWarehouse(CLAIM_DIRECTORY_NAME) + "/warehouse";
   }
 
   public WarehouseLease getLease() {

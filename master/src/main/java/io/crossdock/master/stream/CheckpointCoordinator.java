@@ -544,9 +544,12 @@ final class CheckpointCoordinator {
 
   /**
    * A table's version is pinned, so a missing file is damage, which no restart of the job resolves.
+   * That does not hold while the whole warehouse is missing.
    */
-  private static SqlState classifyTableError(SqlState sqlState) {
-    return sqlState == SqlState.UNDEFINED_FILE ? SqlState.DATA_CORRUPTED : sqlState;
+  private SqlState classifyTableError(SqlState sqlState) {
+    return sqlState == SqlState.UNDEFINED_FILE && tables.isWarehouseMounted()
+        ? SqlState.DATA_CORRUPTED
+        : sqlState;
   }
 
   /** Ends the epoch, and detaches {@code outputIds} unless a restart may resolve the error. */

@@ -15,6 +15,7 @@ import io.crossdock.plan.table.TableColumn;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -49,10 +50,12 @@ final class IcebergStreamTables implements StreamTables {
 
   private final TableStore store;
   private final SnapshotPins pins;
+  private final String markerLocation;
 
-  IcebergStreamTables(TableStore store, SnapshotPins pins) {
+  IcebergStreamTables(TableStore store, SnapshotPins pins, String markerLocation) {
     this.store = store;
     this.pins = pins;
+    this.markerLocation = markerLocation;
   }
 
   @Override
@@ -141,6 +144,16 @@ final class IcebergStreamTables implements StreamTables {
   @Override
   public void checkFilesVisible(List<String> locations) {
     store.checkFilesVisible(locations);
+  }
+
+  @Override
+  public boolean isWarehouseMounted() {
+    try {
+      checkFilesVisible(List.of(markerLocation));
+      return true;
+    } catch (QueryException _) {
+      return false;
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.crossdock.master.stream;
 
 import io.crossdock.master.MasterContext;
 import io.crossdock.master.catalog.Relation;
+import io.crossdock.master.catalog.WarehouseOwnership;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.cluster.MasterThreads;
 import io.crossdock.master.cluster.Membership;
@@ -75,7 +76,11 @@ public final class StreamManager implements StreamService {
     TopicInspector periodicInspector = new TopicInspector(adminClients, 1);
     systemTables = new StreamSystemTables(context.log(), periodicInspector, this::getOwnedJobs);
     publisher = new GroupOffsetPublisher(periodicInspector);
-    tables = new IcebergStreamTables(context.tableStore(), context.pins());
+    tables =
+        new IcebergStreamTables(
+            context.tableStore(),
+            context.pins(),
+            WarehouseOwnership.getMarkerLocation(context.config()));
   }
 
   public static StreamService start(MasterContext context) {

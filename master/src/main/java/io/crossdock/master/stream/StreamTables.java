@@ -35,6 +35,9 @@ interface StreamTables {
   /** Throws 58030 unless the master sees the local files at {@code locations}. */
   void checkFilesVisible(List<String> locations);
 
+  /** Returns false if the warehouse is local and the master does not see its marker file. */
+  boolean isWarehouseMounted();
+
   /** Returns true if the table has each of {@code paths}, with no deleted rows. */
   boolean containsWholeFiles(String metadataLocation, List<String> paths);
 

@@ -43,8 +43,10 @@ class CheckpointCoordinatorTest {
   private boolean hasOfflinePartition;
   private boolean stallsSourceTask;
 
-  /** The time after the start of each epoch at which the view runs out of memory. */
+  /** The time after the start of each epoch at which the view fails. */
   private long failurePeriodMillis = Long.MAX_VALUE;
+
+  private SqlState failureState = SqlState.OUT_OF_MEMORY;
 
   @BeforeEach
   void createJob() {
@@ -92,6 +94,19 @@ class CheckpointCoordinatorTest {
       failurePeriodMillis = period.toMillis();
       runFor(period.multipliedBy(20));
     }
+    assertThat(getOutput("view").error()).isEqualTo("injected");
+  }
+
+  @Test
+  void countsMissingFilesOnlyWhileTheWarehouseIsMounted() {
+    failureState = SqlState.UNDEFINED_FILE;
+    failurePeriodMillis = 0;
+    tables.setWarehouseMounted(false);
+    runFor(Duration.ofMinutes(1));
+    assertThat(getOutput("view").isRunning()).isTrue();
+
+    tables.setWarehouseMounted(true);
+    runFor(Duration.ofSeconds(30));
     assertThat(getOutput("view").error()).isEqualTo("injected");
   }
 
@@ -218,7 +233,7 @@ class CheckpointCoordinatorTest {
         workers.setRecordMillis(START_MILLIS + nowMillis + kafkaClockOffset.toMillis());
         coordinator.handleEvent(new CheckpointCoordinator.TimerFired());
         if (nowMillis - epochStartMillis >= failurePeriodMillis) {
-          workers.failTask(WORKER, SqlState.OUT_OF_MEMORY);
+          workers.failTask(WORKER, failureState);
         }
         if (hidesStateFiles) {
           String stateDirectory = getOutput("view").spec().stateDirectory();

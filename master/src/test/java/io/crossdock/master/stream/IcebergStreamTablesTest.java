@@ -66,7 +66,8 @@ class IcebergStreamTablesTest {
         FileChanges.ofAppend(
             List.of(new WrittenFile(directory + "/data/a", 1, 1, List.of(), List.of(), List.of())));
     IcebergStreamTables tables =
-        new IcebergStreamTables(store, new SnapshotPins(new InMemoryMetadataLog()));
+        new IcebergStreamTables(
+            store, new SnapshotPins(new InMemoryMetadataLog()), "unused-marker");
     assertThatThrownBy(() -> tables.prepareCommit(location, changes, false))
         .hasMessageContaining("mounted the warehouse");
   }

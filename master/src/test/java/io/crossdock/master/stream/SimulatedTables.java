@@ -32,6 +32,7 @@ final class SimulatedTables implements StreamTables {
   private final Map<String, List<Long>> files = new HashMap<>();
   private final Runnable faultInjector;
   private int fileCount;
+  private boolean isWarehouseMounted = true;
 
   SimulatedTables(Runnable faultInjector) {
     this.faultInjector = faultInjector;
@@ -100,6 +101,15 @@ final class SimulatedTables implements StreamTables {
             .filter(path -> OutputSpec.isAppendedFile(outputId, path))
             .map(path -> FileSplit.ofFile(path, 1, 1, null))
             .toList());
+  }
+
+  void setWarehouseMounted(boolean isMounted) {
+    isWarehouseMounted = isMounted;
+  }
+
+  @Override
+  public boolean isWarehouseMounted() {
+    return isWarehouseMounted;
   }
 
   @Override

@@ -1,0 +1,13 @@
+# A warehouse outage failed a view
+
+**Who found it.** An independent model-run test of the [fix for missing files](missing-own-file-restarted-all-outputs.md).
+
+**How it showed.** A local warehouse was absent on all nodes for 30 s, and a worker was lost. A view with an aggregation failed,
+and needed `RESUME JOB` after the warehouse had returned.
+
+**Cause.** The remaining worker did not find the view's state files, which counted as damage.
+
+**Fix.** A missing file counts only while the master sees `_owner/warehouse`. This also applies to joined tables.
+Workers that lack the mount while the master has it can still use up the five attempts.
+
+**Test.** `CheckpointCoordinatorTest.countsMissingFilesOnlyWhileTheWarehouseIsMounted`.
