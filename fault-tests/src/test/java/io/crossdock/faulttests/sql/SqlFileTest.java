@@ -119,6 +119,15 @@ class SqlFileTest {
     }
   }
 
+  /** PostgreSQL rounds a tie away from 2000-01-01. */
+  @Test
+  @ExpectedFailure("1991-01-01")
+  void toTimestampRoundsATieBefore2000Down() throws SQLException {
+    assertReturnsOne(
+        "SELECT CASE WHEN t = TIMESTAMPTZ '1990-12-31 23:59:59.9' THEN '1' ELSE t::text END"
+            + " FROM (SELECT to_timestamp('1990-12-31 23:59:59.95', 'YYYY-MM-DD HH24:MI:SS.FF1') AS t) u");
+  }
+
   @Test
   @ExpectedFailure("merged keys")
   void separatesNameAndTextInGroupingSets() throws SQLException {
