@@ -22,5 +22,5 @@ The cache also [grows into free memory](window-page-cache-thrashed.md). Random o
 still fit in memory.
 
 **Test.** `WindowOperatorTest.spillsPartitionsWhoseCallsReadDistantRows` and `WorkerLimitsTest.windowWhoseOffsetSpansThePartitionSpills`.
-The bounded frame has no test. With `ROWS BETWEEN CURRENT ROW AND 1400 FOLLOWING`, the rows of the second test fail only after a wait of
+`WorkerLimitsTest.spillsWindowWhoseBoundedFrameExceedsMemory` is an expected failure; the peer group has no test. The query fails only after a wait of
 60 s for memory. Rows of 16 MB avoid that wait, but exhaust the heap instead.

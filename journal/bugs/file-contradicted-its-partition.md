@@ -16,3 +16,4 @@ which costs one more pass over the manifests. Without such bounds, or in a table
 prunes the file still gives no error.
 
 **Test.** `ImportedFileTest.refusesFileWhoseValuesContradictItsPartition` and `refusesRegistrationIfRecordedBoundsContradictAPartition`.
+`ExistingDataTest.filterDoesNotOmitFileThatContradictsItsPartition` is an expected failure for a manifest without bounds.

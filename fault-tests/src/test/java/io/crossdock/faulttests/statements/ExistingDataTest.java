@@ -6,6 +6,7 @@ import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossdock.faulttests.ExpectedFailure;
 import io.crossdock.faulttests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -111,6 +112,40 @@ class ExistingDataTest {
       dropAndWaitForDeletion(connection, "events");
     }
     assertThat(listFiles()).isEqualTo(foreignFiles);
+  }
+
+  /** The manifest has no column bounds. Either the row or the error XX001 is correct. */
+  @Test
+  @ExpectedFailure("rows with id = 77.*but could not find")
+  void filterDoesNotOmitFileThatContradictsItsPartition() throws Exception {
+    Table table = createForeignTable(2);
+    table.updateSpec().addField("id").commit();
+    table
+        .updateProperties()
+        .set(TableProperties.DEFAULT_NAME_MAPPING, "[{\"field-id\": 1, \"names\": [\"id\"]}]")
+        .commit();
+    Path file = writeParquet("contradicting.parquet", "SELECT 77::bigint AS id");
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(file.toString())
+                .withPartitionPath("id=100")
+                .withFileSizeInBytes(Files.size(file))
+                .withRecordCount(1)
+                .build())
+        .commit();
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(
+          connection,
+          "CALL system.register_table('public', 'contradicting', '%s')".formatted(directory));
+      assertThat(queryRows(connection, "SELECT id FROM contradicting WHERE id = 77"))
+          .as("rows with id = 77")
+          .containsExactly("77");
+    } catch (SQLException error) {
+      assertThat(error.getMessage()).contains(file.toString(), "partition");
+      assertThat(error.getSQLState()).isEqualTo("XX001");
+    }
   }
 
   @Test
