@@ -100,4 +100,6 @@ held a write, a quorum with the third would lose it: plain Ratis [lost 100 of 11
 ## The target scale is not shown
 
 **Kept, and still a gap.** The sentences say what was measured, and excuse no behaviour. One machine cannot run 200 workers or terabytes.
-[Small runs](../bugs/small-workers-fell-behind.md) with spilling and a lost worker held every check. The four benchmark scenarios were not repeated.
+[Small runs](../bugs/small-workers-fell-behind.md) with spilling and a lost worker held every check.
+All 12 benchmark scenarios [were repeated](../scenario-runs.md) at a small scale, and the main job ran twice on 100 worker processes, with a worker and the
+leading master lost. Every result was right. Six runs missed another check; in one of those on 100 workers, an event took 31.1 s to become visible.
