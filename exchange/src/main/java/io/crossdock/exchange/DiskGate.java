@@ -1,6 +1,6 @@
 package io.crossdock.exchange;
 
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoScheduler.IoAction;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -47,7 +47,7 @@ final class DiskGate {
 
   /** Runs a direct write of about {@link #PIECE_BYTES} when the device has room for it. */
   void runBulkWrite(IoAction write) throws IOException {
-    if (!Defence.DISK_GATE.isEnabled()) {
+    if (!FeatureFlag.DISK_GATE.isEnabled()) {
       write.run();
       return;
     }

@@ -4,8 +4,8 @@ import com.sun.management.OperatingSystemMXBean;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
-import io.crossdock.storage.Defence;
 import io.crossdock.storage.DirectWriter;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.LocalFiles;
 import io.crossdock.vector.QueryException;
@@ -137,7 +137,7 @@ final class SegmentDisk {
       if (needsSync) {
         gate.runSyncedWrite(() -> DirectWriter.writeBuffered(path, position, chunks, true));
       } else if (unsyncedBytes.get() + length <= maxUnsyncedBytes
-          || !Defence.DIRECT_IO.isEnabled()) {
+          || !FeatureFlag.DIRECT_IO.isEnabled()) {
         unsyncedBytes.addAndGet(length);
         ownUnsyncedBytes += length;
         DirectWriter.writeBuffered(path, position, chunks, false);

@@ -1,6 +1,6 @@
 package io.crossdock.exchange;
 
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ public record SegmentOptions(
       IoClass ioClass, Replication replication, int inlineLimitBytes) {
     if (ioClass == IoClass.QUERY
         && replication != Replication.AWAITED
-        && Defence.QUERY_REPLICA_DELAY.isEnabled()) {
+        && FeatureFlag.QUERY_REPLICA_DELAY.isEnabled()) {
       return new SegmentOptions(
           ioClass, replication, QUERY_COPY_DELAY, QUERY_COPY_DELAY, null, inlineLimitBytes);
     }

@@ -10,7 +10,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.RpcException;
 import io.crossdock.rpc.Transport;
 import io.crossdock.storage.Counter;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import java.nio.ByteBuffer;
@@ -53,7 +53,7 @@ final class SegmentReplicator {
   private final Map<StoredSegment, CompletableFuture<Void>> unfinished = new HashMap<>();
   private final Deque<StoredSegment> backgroundQueue = new ArrayDeque<>();
   private int backgroundTransferCount;
-  private volatile boolean isPaced = Defence.REPLICA_PACING.isEnabled();
+  private volatile boolean isPaced = FeatureFlag.REPLICA_PACING.isEnabled();
 
   SegmentReplicator(
       Transport transport,

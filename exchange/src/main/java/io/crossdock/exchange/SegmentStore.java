@@ -10,7 +10,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobWriter;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.DataType;
@@ -213,7 +213,9 @@ public final class SegmentStore implements AutoCloseable {
   public SegmentWriter createWriter(
       SegmentId id, List<DataType> types, int partitionCount, SegmentOptions options) {
     boolean isCompressed =
-        hasRemotePeers && options.blobLocation() == null && Defence.SHUFFLE_COMPRESSION.isEnabled();
+        hasRemotePeers
+            && options.blobLocation() == null
+            && FeatureFlag.SHUFFLE_COMPRESSION.isEnabled();
     return new SegmentWriter(
         this, addSegment(id, options, null), types, partitionCount, isCompressed);
   }

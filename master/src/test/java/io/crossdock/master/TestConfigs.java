@@ -12,11 +12,12 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Builds the configurations of masters that run inside a test's process. */
 public final class TestConfigs {
-  private static final int PORTS_PER_JVM = 800;
+  private static final int PORTS_PER_JVM = 250;
 
   /** Each test JVM has its own range, because a master does not hold its port while it restarts. */
   private static final int FIRST_PORT =
-      25_200 + (Integer.getInteger("crossdock.forkNumber", 1) - 1) * PORTS_PER_JVM;
+      Integer.parseInt(System.getenv().getOrDefault("CROSSDOCK_IN_PROCESS_BASE_PORT", "25200"))
+          + (Integer.getInteger("crossdock.forkNumber", 1) - 1) * PORTS_PER_JVM;
 
   private TestConfigs() {}
 

@@ -42,7 +42,7 @@ final class RequestAdmission {
                     "store_%s_%s".formatted(priority, directionName).toLowerCase(Locale.ROOT),
                     new CongestionWindow(
                         batchDelay.toNanos() * priority.delayFactor,
-                        Defence.STORE_CONGESTION_CONTROL.isEnabled()
+                        FeatureFlag.STORE_CONGESTION_CONTROL.isEnabled()
                             ? priority.minWindowBytes
                             : 4 * MAX_WINDOW_BYTES,
                         MAX_WINDOW_BYTES),

@@ -24,7 +24,7 @@ import io.crossdock.protocol.CachedPartitions;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.PartitionCacheKey;
 import io.crossdock.storage.Counter;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.worker.context.WorkerContext;
 import java.util.HashMap;
 import java.util.List;
@@ -139,7 +139,7 @@ final class CachedInputs {
     Object inputKey =
         context.getEvaluationContext().operatorMemoryBytes() > 0
                 || join.keys().isEmpty()
-                || !Defence.HASH_TABLE_CACHE.isEnabled()
+                || !FeatureFlag.HASH_TABLE_CACHE.isEnabled()
             ? null
             : findInputKey(join.right());
     return inputKey == null ? null : new CachedJoinBuild(cache, join, inputKey);

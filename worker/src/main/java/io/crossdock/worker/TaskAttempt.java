@@ -14,7 +14,7 @@ import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.storage.Counter;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.worker.context.TaskContext;
 import io.crossdock.worker.context.TaskFailures;
@@ -81,7 +81,7 @@ final class TaskAttempt implements CooperativeTask {
       factory = operators;
       executor = new TaskExecutor(stage.root, operators, stage.joinBuilds, context);
     }
-    if (getWorkloadClass() == WorkloadClass.INTERACTIVE && Defence.REPLICA_PACING.isEnabled()) {
+    if (getWorkloadClass() == WorkloadClass.INTERACTIVE && FeatureFlag.REPLICA_PACING.isEnabled()) {
       worker.transport().recordQueryActivity();
     }
     return executor.runQuantum(deadlineNanos);

@@ -37,7 +37,7 @@ import io.crossdock.rpc.TransportConfig;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.Counter;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.storage.LocalFiles;
 import io.crossdock.vector.WorkloadClass;
@@ -181,8 +181,8 @@ public final class WorkerServer implements AutoCloseable {
    */
   public static WorkerServer start(WorkerConfig config, Duration warmUpDuration)
       throws IOException {
-    Defence.getDisabledDefences()
-        .forEach(defence -> LOG.warn("The defence {} is disabled", defence));
+    FeatureFlag.getDisabledFeatures()
+        .forEach(feature -> LOG.warn("The feature {} is disabled", feature));
     DataDirectory dataDirectory = DataDirectory.lock(config.dataDirectory());
     NettyTransport transport = null;
     WorkerServer server;

@@ -59,11 +59,12 @@ public final class ClusterOptions {
   List<String> additionalOptions = new ArrayList<>();
 
   @Option(
-      names = "--disable-defences",
+      names = "--disable-features",
       split = ",",
       paramLabel = "NAME",
-      description = "Defences that the nodes of a new cluster run without, to measure their gain.")
-  List<String> disabledDefences = new ArrayList<>();
+      description =
+          "Feature flags that the nodes of a new cluster run without, to measure their gain.")
+  List<String> disabledFeatures = new ArrayList<>();
 
   @Option(names = "--keep-cluster", description = "Leave a new cluster running, with its data.")
   boolean keepsCluster;
@@ -131,9 +132,9 @@ public final class ClusterOptions {
     if (basePort != null) {
       options.add("--base-port=" + basePort);
     }
-    if (!disabledDefences.isEmpty()) {
+    if (!disabledFeatures.isEmpty()) {
       options.add(
-          "--jvm-option=-Dcrossdock.disabledDefences=" + String.join(",", disabledDefences));
+          "--jvm-option=-Dcrossdock.disabledFeatures=" + String.join(",", disabledFeatures));
     }
     options.addAll(additionalOptions);
     return options;

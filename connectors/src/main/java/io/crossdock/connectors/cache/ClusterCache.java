@@ -12,7 +12,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import java.nio.file.Path;
@@ -103,7 +103,7 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
     }
     disk.protectPages(section.blob(), pages);
     List<Member> owners = members.listRemoteOwners(section);
-    if (Defence.CACHE_REPLICATION.isEnabled()
+    if (FeatureFlag.CACHE_REPLICATION.isEnabled()
         && isOwned
         && use.recordOffer(Objects.hash(owners, pages.getCardinality()))) {
       owners.forEach(owner -> sendOffer(owner, section, pages, OfferReason.REUSED));
@@ -163,7 +163,9 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
   @Override
   public @Nullable FileCopy startWriteThrough(
       String location, int rowGroupsPerSplit, IoClass ioClass) {
-    if (!BlobStores.isRemote(location) || !disk.canAdmit(0) || !Defence.WRITE_THROUGH.isEnabled()) {
+    if (!BlobStores.isRemote(location)
+        || !disk.canAdmit(0)
+        || !FeatureFlag.WRITE_THROUGH.isEnabled()) {
       return null;
     }
     if (ioClass == IoClass.CHECKPOINT) {

@@ -2,7 +2,7 @@ package io.crossdock.execution.scheduler;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -271,7 +271,7 @@ public final class CpuScheduler implements AutoCloseable {
   private void pauseBatchFor(RunQueue.Job job) {
     if (job.workloadClass == WorkloadClass.INTERACTIVE
         && job.cpuNanos < SHORT_QUERY_NANOS
-        && Defence.BATCH_PAUSE.isEnabled()) {
+        && FeatureFlag.BATCH_PAUSE.isEnabled()) {
       batchPause.extendPause(System.nanoTime());
     }
   }

@@ -3,7 +3,7 @@ package io.crossdock.master.catalog;
 import io.crossdock.master.metadata.Keyspace;
 import io.crossdock.master.metadata.MetadataLog;
 import io.crossdock.master.metadata.MetadataSnapshot;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -136,7 +136,7 @@ public final class SnapshotPins {
      * the deletion of other files. They must be protected at the time of the call.
      */
     public void narrowTo(List<String> readLocations) {
-      if (Defence.NARROW_PINS.isEnabled()) {
+      if (FeatureFlag.NARROW_PINS.isEnabled()) {
         synchronized (SnapshotPins.this) {
           metadataLocations.addAll(readLocations);
           index = Long.MAX_VALUE;

@@ -6,7 +6,7 @@ import io.crossdock.master.MasterConfig;
 import io.crossdock.master.cluster.JobLoad;
 import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.cluster.Membership;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
@@ -89,7 +89,7 @@ public final class AdmissionController implements Membership.Listener {
       WorkloadClass workloadClass, String userName, boolean canBeRefused) {
     ClassQueue queue = queues.computeIfAbsent(workloadClass, ClassQueue::new);
     Ticket ticket =
-        new Ticket(queue, Defence.FAIR_QUEUES.isEnabled() ? userName : "*", canBeRefused);
+        new Ticket(queue, FeatureFlag.FAIR_QUEUES.isEnabled() ? userName : "*", canBeRefused);
     queue.addTicket(ticket);
     queue.admitJobs();
     if (canBeRefused && !ticket.admission.isDone() && queue.queuedCount > queue.getQueueLimit()) {

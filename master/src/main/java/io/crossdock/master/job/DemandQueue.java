@@ -1,7 +1,7 @@
 package io.crossdock.master.job;
 
 import io.crossdock.master.cluster.LiveWorker;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -95,7 +95,7 @@ final class DemandQueue {
       Optional<Permit> next =
           queued.stream()
               .filter(permit ->
-                  !Defence.DEMAND_ADMISSION.isEnabled()
+                  !FeatureFlag.DEMAND_ADMISSION.isEnabled()
                       || (fitsBudget(permit.demand, limit, QueryDemand::memoryBytes)
                           && fitsBudget(permit.demand, limit, QueryDemand::uncachedBytes)))
               .min(Comparator.comparingLong(permit -> countRunning(permit.userName)));

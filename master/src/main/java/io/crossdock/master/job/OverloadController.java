@@ -4,7 +4,7 @@ import io.crossdock.master.cluster.MasterGroup;
 import io.crossdock.master.cluster.PeriodicTask;
 import io.crossdock.master.query.QueryScheduler;
 import io.crossdock.master.statement.StreamService;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -37,7 +37,7 @@ public final class OverloadController implements AutoCloseable {
 
   public void start() {
     updater.start("limit-updater", UPDATE_INTERVAL, this::updateLimits);
-    if (Defence.LAG_THROTTLING.isEnabled()) {
+    if (FeatureFlag.LAG_THROTTLING.isEnabled()) {
       lagSampler.start("stream-lag-sampler", LAG_SAMPLE_INTERVAL, this::sampleLag);
     }
   }

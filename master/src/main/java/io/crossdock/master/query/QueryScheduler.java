@@ -17,7 +17,7 @@ import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
@@ -133,7 +133,7 @@ public final class QueryScheduler implements Membership.Listener {
     List<WorkerSlots> active = workers.values().stream().filter(WorkerSlots::isActive).toList();
     long busyCount = active.stream().filter(worker -> worker.getStreamLoad().isBusy()).count();
     boolean reserves =
-        Defence.STREAM_WORKER_RESERVATION.isEnabled()
+        FeatureFlag.STREAM_WORKER_RESERVATION.isEnabled()
             && busyCount * WORKERS_PER_RESERVED_WORKER <= active.size();
     for (WorkerSlots worker : active) {
       if (worker.setReservedForStreams(reserves && worker.getStreamLoad().isBusy())) {
@@ -148,7 +148,7 @@ public final class QueryScheduler implements Membership.Listener {
       // So many others have left that the slow workers are needed.
       active.forEach(worker -> worker.getCpuSlowdown().endAvoidance());
       active.forEach(this::fillWorker);
-    } else if (Defence.SLOW_WORKER_AVOIDANCE.isEnabled()) {
+    } else if (FeatureFlag.SLOW_WORKER_AVOIDANCE.isEnabled()) {
       CpuSlowdown.avoidSlowestWorker(active.stream().map(WorkerSlots::getCpuSlowdown).toList());
     }
   }

@@ -4,7 +4,7 @@ import io.crossdock.master.query.StageLayout.ProducerSlice;
 import io.crossdock.master.query.StageLayout.TaskInput;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Stage;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +38,7 @@ final class SkewSplitter {
    * the stage's output, no operator may depend on which other rows of it the task has.
    */
   static Optional<Integer> findProbeStageId(Stage stage) {
-    if (!Defence.PARTITION_SPLITTING.isEnabled()) {
+    if (!FeatureFlag.PARTITION_SPLITTING.isEnabled()) {
       return Optional.empty();
     }
     // The pieces of an indeterminate stage could compute different build sides.

@@ -24,7 +24,7 @@ import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobStores;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -667,7 +667,7 @@ final class StageRun {
     if (stage.isIndeterminate() || isRoot()) {
       return Replication.AWAITED;
     }
-    return Defence.SHUFFLE_REPLICATION.isEnabled() ? Replication.BACKGROUND : Replication.NONE;
+    return FeatureFlag.SHUFFLE_REPLICATION.isEnabled() ? Replication.BACKGROUND : Replication.NONE;
   }
 
   private int getInlineLimitBytes() {

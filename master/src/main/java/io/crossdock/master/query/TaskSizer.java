@@ -8,7 +8,7 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.storage.CachePlacement;
 import io.crossdock.storage.CachePlacement.Owners;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -126,7 +126,7 @@ final class TaskSizer {
 
   /** Returns the splits in the same order, some of them with their second owner as preference. */
   private List<SizedSplit> balanceSplits(List<SizedSplit> splits) {
-    if (!Defence.SCAN_BALANCING.isEnabled()) {
+    if (!FeatureFlag.SCAN_BALANCING.isEnabled()) {
       return splits;
     }
     SplitBalancer balancer =

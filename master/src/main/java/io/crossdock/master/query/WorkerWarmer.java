@@ -4,7 +4,7 @@ import io.crossdock.master.cluster.LiveWorker;
 import io.crossdock.master.cluster.Membership;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.WorkerMessage;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,7 +69,7 @@ public final class WorkerWarmer implements Membership.Listener {
     Long lastIncarnation = lastIncarnations.put(worker.name(), worker.incarnation());
     boolean isNewProcess = lastIncarnation == null || lastIncarnation != worker.incarnation();
     List<JobPlan> plans = recentQueries.listPlans();
-    if (!Defence.WORKER_WARM_UP.isEnabled()
+    if (!FeatureFlag.WORKER_WARM_UP.isEnabled()
         || !isNewProcess
         || plans.isEmpty()
         || 2 * (replays.size() + 1) > workers.size()) {

@@ -16,7 +16,7 @@ import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.sql.optimizer.Optimizer;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,7 +126,7 @@ record PlannedQuery(
     ScanPlanner scanPlanner = scope.getScanPlanner();
     Optimizer optimizer = new Optimizer(scanPlanner, ids, scope.getEvaluationContext(), settings);
     // Another master can adopt a write, and would not know which partitions its tasks have output.
-    if (root instanceof PlanNode.TableWrite || !Defence.PARTITION_CACHE.isEnabled()) {
+    if (root instanceof PlanNode.TableWrite || !FeatureFlag.PARTITION_CACHE.isEnabled()) {
       return optimizer.optimize(root);
     }
     return scope

@@ -311,7 +311,7 @@ public record WritePlan(
             .filter(column -> !column.isMetadata())
             .filter(column -> files.stream().anyMatch(file -> mayHaveValues(file, column)))
             .toList();
-    List<Garbage> strayFiles =
+    List<Garbage> orphanFiles =
         mayHaveStrayFiles
             ? owner.prepareGarbage(
                 new Garbage(
@@ -360,7 +360,7 @@ public record WritePlan(
       }
       fileWrites.addWrite(transaction, target, write);
       transaction.remove(WriteIntent.KEYSPACE, writeId);
-      strayFiles.forEach(garbage -> garbage.addTo(transaction));
+      orphanFiles.forEach(garbage -> garbage.addTo(transaction));
     };
   }
 

@@ -13,7 +13,7 @@ import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.storage.Defence;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
@@ -437,7 +437,7 @@ final class CheckpointCoordinator {
             history.getRetentionClock().recordKafkaTime(millis, environment.getMonotonicMillis()));
     // A new epoch would repeat a rewrite, whose load also distorts the times of the tasks.
     boolean hasRewrites = !current.rewrites().getOutputIds().isEmpty();
-    if (!hasRewrites && Defence.SLOW_WORKER_AVOIDANCE.isEnabled()) {
+    if (!hasRewrites && FeatureFlag.SLOW_WORKER_AVOIDANCE.isEnabled()) {
       for (int index :
           slowWorkers.findSlowWorkers(checkpoint.listKeyedTimes(), checkpoint.listSourceTimes())) {
         LOGGER.warn("Stream job {} avoids the slow worker {}", job, current.workers().get(index));

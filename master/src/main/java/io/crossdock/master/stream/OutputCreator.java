@@ -51,7 +51,7 @@ final class OutputCreator {
   private final StagedStatement staged;
   private final StatementContext context;
   private final MetadataTransaction transaction;
-  private final HistoryGuard history;
+  private final StartOffsetValidator history;
   private final String sql;
   private final IdAllocator ids = new IdAllocator();
   private final Set<Dependency> dependencies = new LinkedHashSet<>();
@@ -64,7 +64,7 @@ final class OutputCreator {
       MasterContext master,
       StagedStatement staged,
       StatementContext context,
-      HistoryGuard history,
+      StartOffsetValidator history,
       String sql) {
     this.history = history;
     this.master = master;

@@ -43,14 +43,14 @@ final class StreamStatements {
   private final StagedStatement staged;
   private final StatementContext context;
   private final MetadataTransaction transaction;
-  private final HistoryGuard history;
+  private final StartOffsetValidator history;
 
   StreamStatements(MasterContext master, StagedStatement staged, StatementContext context) {
     this.master = master;
     this.staged = staged;
     this.context = context;
     transaction = context.getTransaction();
-    history = new HistoryGuard(master, staged, context);
+    history = new StartOffsetValidator(master, staged, context);
   }
 
   /** Returns the command tag. */

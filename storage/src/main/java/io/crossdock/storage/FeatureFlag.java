@@ -8,11 +8,11 @@ import java.util.Set;
 
 /**
  * A mechanism that protects one workload from another or from a failure. All are enabled by
- * default. For benchmarks only, the system property {@code crossdock.disabledDefences} disables a
+ * default. For benchmarks only, the system property {@code crossdock.disabledFeatures} disables a
  * comma-separated list of them in one process, so that a scenario can measure the gain of each.
  * Disabling one costs time or memory, and never changes a result.
  */
-public enum Defence {
+public enum FeatureFlag {
   /** The I/O scheduler orders operations by class, and limits the threads of the lower classes. */
   IO_PRIORITY,
 
@@ -81,22 +81,23 @@ public enum Defence {
   /** Shuffle output is copied to a peer in the background. */
   SHUFFLE_REPLICATION;
 
-  private static final String PROPERTY_NAME = "crossdock.disabledDefences";
-  private static final Set<Defence> DISABLED = parseNames(System.getProperty(PROPERTY_NAME, ""));
+  private static final String PROPERTY_NAME = "crossdock.disabledFeatures";
+  private static final Set<FeatureFlag> DISABLED =
+      parseNames(System.getProperty(PROPERTY_NAME, ""));
 
   public boolean isEnabled() {
     return !DISABLED.contains(this);
   }
 
   /** Parses names such as {@code fair_queues,speculation}, in any letter case. */
-  static Set<Defence> parseNames(String names) {
+  static Set<FeatureFlag> parseNames(String names) {
     return Arrays.stream(names.split(","))
         .filter(name -> !name.isBlank())
-        .map(Defence::parseName)
+        .map(FeatureFlag::parseName)
         .collect(toUnmodifiableSet());
   }
 
-  private static Defence parseName(String name) {
+  private static FeatureFlag parseName(String name) {
     try {
       return valueOf(name.strip().toUpperCase(Locale.ROOT));
     } catch (IllegalArgumentException exception) {
@@ -107,8 +108,8 @@ public enum Defence {
     }
   }
 
-  /** Returns the disabled defences. A node calls this at its start, to reject an unknown name. */
-  public static Set<Defence> getDisabledDefences() {
+  /** Returns the disabled features. A node calls this at its start, to reject an unknown name. */
+  public static Set<FeatureFlag> getDisabledFeatures() {
     return DISABLED;
   }
 }

@@ -23,13 +23,13 @@ import java.util.stream.Stream;
  * Chooses the start offsets of new outputs, and refuses the statements that would append events
  * twice. Methods block.
  */
-final class HistoryGuard {
+final class StartOffsetValidator {
   private final MasterContext master;
   private final StagedStatement staged;
   private final StatementContext context;
   private final MetadataTransaction transaction;
 
-  HistoryGuard(MasterContext master, StagedStatement staged, StatementContext context) {
+  StartOffsetValidator(MasterContext master, StagedStatement staged, StatementContext context) {
     this.master = master;
     this.staged = staged;
     this.context = context;
