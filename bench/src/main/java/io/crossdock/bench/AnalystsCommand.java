@@ -3,7 +3,6 @@ package io.crossdock.bench;
 import io.crossdock.bench.cluster.TargetCluster;
 import io.crossdock.bench.cluster.UsageMonitor;
 import io.crossdock.bench.query.Execution;
-import io.crossdock.bench.query.NightlyJob;
 import io.crossdock.bench.query.OpenLoopDriver;
 import io.crossdock.bench.query.OpenLoopDriver.Arrival;
 import io.crossdock.bench.query.SqlClient;
@@ -69,7 +68,7 @@ final class AnalystsCommand extends BenchmarkCommand {
         OpenLoopDriver driver =
             new OpenLoopDriver(cluster::createClient, analysts.connectionCount, maxHeavyCount)) {
       if (!analysts.reusesTables) {
-        workload.loadTables(client);
+        workload.loadMissingTables(cluster, client);
       }
       List<Execution> statements =
           new ArrayList<>(workload.warmUpCluster(client, analysts.jitRoundCount));
@@ -77,7 +76,10 @@ final class AnalystsCommand extends BenchmarkCommand {
       Future<List<Execution>> batch =
           Tasks.startTask(
               "batch",
-              () -> NightlyJob.runRepeatedly(client, clock, runsBatchJob ? endSeconds : 0));
+              () ->
+                  workload
+                      .getNightlyJob()
+                      .runRepeatedly(client, clock, runsBatchJob ? endSeconds : 0));
       Future<List<Execution>> queries =
           Tasks.startTask("arrivals", () -> driver.runArrivals(arrivals, clock, endSeconds));
       UsageMonitor.Usage usage =
@@ -85,7 +87,8 @@ final class AnalystsCommand extends BenchmarkCommand {
               .measureUsage(clock, interval.warmupSeconds, () -> clock.getSeconds() >= endSeconds);
       statements.addAll(Tasks.awaitTask(queries));
       statements.addAll(Tasks.awaitTask(batch));
-      List<Execution> idleStatements = runsBatchJob ? NightlyJob.runOnce(client) : List.of();
+      List<Execution> idleStatements =
+          runsBatchJob ? workload.getNightlyJob().runOnce(client) : List.of();
       statements.addAll(idleStatements);
       writeStatementLog(outputDirectory, statements);
       List<Check> checks = new ArrayList<>(workload.checkResults(statements, outputDirectory));

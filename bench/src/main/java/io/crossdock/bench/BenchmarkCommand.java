@@ -49,7 +49,7 @@ public abstract class BenchmarkCommand implements Callable<Integer> {
 
   @Option(
       names = "--preset",
-      paramLabel = "reference|large|cluster|demo",
+      paramLabel = "reference|large|dense|cluster|demo",
       description = "The values of the options that state no default (default: reference).")
   PresetProvider.@Nullable Preset preset;
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.bench.data.FreightModel;
 import io.crossdock.bench.data.HistoryParts;
+import io.crossdock.bench.query.NightlyJob;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -43,6 +44,16 @@ public final class DataOptions {
       description =
           "The cluster multiplies the generated history by this (default: 1). Not for 'bench sql'.")
   private int historyPartCount;
+
+  @Option(
+      names = "--nightly-days",
+      paramLabel = "N",
+      description = "The nightly join reads this many of the history's last days.")
+  private int nightlyDayCount;
+
+  NightlyJob getNightlyJob() {
+    return new NightlyJob(nightlyDayCount);
+  }
 
   HistoryParts getHistoryParts() {
     return new HistoryParts(historyPartCount);

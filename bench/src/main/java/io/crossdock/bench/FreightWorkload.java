@@ -1,8 +1,8 @@
 package io.crossdock.bench;
 
+import io.crossdock.bench.cluster.TargetCluster;
 import io.crossdock.bench.data.Dataset;
 import io.crossdock.bench.data.FreightGenerator;
-import io.crossdock.bench.data.HistoryParts;
 import io.crossdock.bench.data.QueryRenderer;
 import io.crossdock.bench.data.Shard;
 import io.crossdock.bench.query.DuckDb;
@@ -14,6 +14,7 @@ import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -44,6 +45,30 @@ public final class FreightWorkload {
     return dataset;
   }
 
+  public NightlyJob getNightlyJob() {
+    return dataOptions.getNightlyJob();
+  }
+
+  /** Loads the tables, unless an earlier run has left the same ones in the cluster's directory. */
+  void loadMissingTables(TargetCluster cluster, SqlClient client)
+      throws IOException, SQLException, InterruptedException {
+    Path marker = cluster.findDatasetMarker().orElse(null);
+    if (marker == null) {
+      loadTables(client);
+      return;
+    }
+    String description = dataset.directory().getFileName() + " " + dataOptions.getHistoryParts();
+    if (!Files.exists(marker) || !Files.readString(marker).equals(description)) {
+      Files.deleteIfExists(marker);
+      loadTables(client);
+      Files.writeString(marker, description);
+    }
+  }
+
+  private String formatOracleQuery(Query query) {
+    return dataOptions.getHistoryParts().formatOracleQuery(query, getNightlyJob());
+  }
+
   public void loadTables(SqlClient client) throws IOException, SQLException, InterruptedException {
     dataset.loadTables(client, dataOptions.serverDataLocation);
     dataOptions
@@ -66,7 +91,7 @@ public final class FreightWorkload {
     Progress.printStep("Computing %d expected results with DuckDB", queries.size());
     try (DuckDb oracle = openOracle(outputDirectory)) {
       for (Query query : shard.selectItems(queries)) {
-        oracle.getExpectedResult(dataOptions.getHistoryParts().formatOracleQuery(query));
+        oracle.getExpectedResult(formatOracleQuery(query));
       }
     }
   }
@@ -103,7 +128,7 @@ public final class FreightWorkload {
       Progress.printStep(
           "Warming up: round %d of %d of the 16 templates and the nightly join", round, roundCount);
       renderer.renderRound().forEach(query -> executions.add(Execution.runQuery(client, query)));
-      executions.addAll(NightlyJob.runOnce(client));
+      executions.addAll(getNightlyJob().runOnce(client));
     }
     return executions;
   }
@@ -122,17 +147,16 @@ public final class FreightWorkload {
     Progress.printStep(
         "Checking %d answers and %d batch outputs against DuckDB",
         queries.size(), batchChecks.size());
-    HistoryParts parts = dataOptions.getHistoryParts();
     try (DuckDb oracle = openOracle(outputDirectory)) {
       return List.of(
           Check.of(
               "Every answer equals DuckDB's",
               queries.size() + " compared",
-              oracle.findWrongResults(queries, parts::formatOracleQuery)),
+              oracle.findWrongResults(queries, this::formatOracleQuery)),
           Check.of(
               "Every batch output equals DuckDB's",
               batchChecks.size() + " compared",
-              oracle.findWrongResults(batchChecks, parts::formatOracleQuery)));
+              oracle.findWrongResults(batchChecks, this::formatOracleQuery)));
     }
   }
 }

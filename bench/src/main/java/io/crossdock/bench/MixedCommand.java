@@ -7,7 +7,6 @@ import io.crossdock.bench.cluster.UsageMonitor;
 import io.crossdock.bench.data.Dataset;
 import io.crossdock.bench.query.DuckDb;
 import io.crossdock.bench.query.Execution;
-import io.crossdock.bench.query.NightlyJob;
 import io.crossdock.bench.query.OpenLoopDriver;
 import io.crossdock.bench.query.OpenLoopDriver.Arrival;
 import io.crossdock.bench.query.SqlClient;
@@ -88,6 +87,14 @@ final class MixedCommand extends BenchmarkCommand {
       description = "Also run the analysts' load on DuckDB alone, on the workers' CPUs.")
   private boolean comparesDuckDb;
 
+  @Option(
+      names = "--duckdb-serial",
+      arity = "1",
+      paramLabel = "true|false",
+      description =
+          "With --duckdb, run the measured queries one at a time instead of at their arrival times.")
+  private boolean isDuckDbSerial;
+
   @Override
   protected Report runBenchmark(Path outputDirectory)
       throws IOException, SQLException, InterruptedException {
@@ -107,11 +114,11 @@ final class MixedCommand extends BenchmarkCommand {
       faultOptions.checkTarget(cluster);
       cpus = cluster.getCpus();
       if (!analysts.reusesTables) {
-        workload.loadTables(client);
+        workload.loadMissingTables(cluster, client);
       }
       setupStatements = workload.warmUpCluster(client, analysts.jitRoundCount);
-      run = runLoad(cluster, arrivals);
-      idleStatements = runOnIdleCluster(client, run.queries());
+      run = runLoad(cluster, workload, arrivals);
+      idleStatements = runOnIdleCluster(client, workload, run.queries());
     }
     List<Execution> statements =
         Stream.of(run.queries(), run.batchStatements(), setupStatements, idleStatements)
@@ -120,7 +127,12 @@ final class MixedCommand extends BenchmarkCommand {
     writeStatementLog(outputDirectory, statements);
     List<Execution> duckDbQueries =
         comparesDuckDb
-            ? runOnDuckDb(workload.getDataset(), arrivals, cpus, outputDirectory)
+            ? runOnDuckDb(
+                workload.getDataset(),
+                arrivals,
+                interval.selectMeasured(run.queries()),
+                cpus,
+                outputDirectory)
             : List.of();
 
     MixedReport.BatchTimes batch =
@@ -134,7 +146,7 @@ final class MixedCommand extends BenchmarkCommand {
         MixedReport.Latencies.of(
             interval.selectMeasured(run.queries()),
             idleStatements,
-            interval.selectMeasured(duckDbQueries),
+            duckDbQueries,
             run.faultSeconds()),
         batch,
         run.streams(),
@@ -142,7 +154,8 @@ final class MixedCommand extends BenchmarkCommand {
         checks);
   }
 
-  private LoadRun runLoad(TargetCluster cluster, List<Arrival> staticArrivals)
+  private LoadRun runLoad(
+      TargetCluster cluster, FreightWorkload workload, List<Arrival> staticArrivals)
       throws SQLException, InterruptedException {
     try (StreamWorkload streams =
             new StreamWorkload(
@@ -167,7 +180,9 @@ final class MixedCommand extends BenchmarkCommand {
       Future<List<Execution>> queries =
           Tasks.startTask("arrivals", () -> driver.runArrivals(arrivals, clock, endSeconds));
       Future<List<Execution>> batch =
-          Tasks.startTask("batch", () -> NightlyJob.runRepeatedly(batchClient, clock, endSeconds));
+          Tasks.startTask(
+              "batch",
+              () -> workload.getNightlyJob().runRepeatedly(batchClient, clock, endSeconds));
       Future<Double> fault =
           Tasks.startTask(
               "fault", () -> faultOptions.injectFault(cluster, clock, interval.getFaultSeconds()));
@@ -220,7 +235,8 @@ final class MixedCommand extends BenchmarkCommand {
   }
 
   /** Repeats queries from the fault onwards first, because those are compared one by one. */
-  private List<Execution> runOnIdleCluster(SqlClient client, List<Execution> queries) {
+  private List<Execution> runOnIdleCluster(
+      SqlClient client, FreightWorkload workload, List<Execution> queries) {
     Progress.printStep("Repeating queries and the nightly join on the idle cluster");
     List<Execution> executions = new ArrayList<>();
     interval.selectMeasured(queries).stream()
@@ -232,21 +248,35 @@ final class MixedCommand extends BenchmarkCommand {
         .limit(idleQueryCount)
         .forEachOrdered(query -> executions.add(Execution.runQuery(client, query)));
     for (int index = 0; index < idleBatchRunCount; index++) {
-      executions.addAll(NightlyJob.runOnce(client));
+      executions.addAll(workload.getNightlyJob().runOnce(client));
     }
     return executions;
   }
 
   /** DuckDB's best configuration for this load is 4 concurrent queries, of which 1 is heavy. */
   private List<Execution> runOnDuckDb(
-      Dataset dataset, List<Arrival> arrivals, CpuAssignment cpus, Path outputDirectory)
+      Dataset dataset,
+      List<Arrival> arrivals,
+      List<Execution> measuredQueries,
+      CpuAssignment cpus,
+      Path outputDirectory)
       throws SQLException, IOException, InterruptedException {
     Progress.printStep("Running the analysts' load on DuckDB alone");
     CpuAssignment.pinThisProcess(cpus.engineCpus());
     try (DuckDb duckDb =
             new DuckDb(dataset, cpus.engineCpus().size(), outputDirectory.resolve("duckdb-spill"));
         OpenLoopDriver driver = new OpenLoopDriver(duckDb::createClient, DUCKDB_CONCURRENCY, 1)) {
-      return driver.runArrivals(arrivals, new RunClock(), interval.getEndSeconds());
+      if (!isDuckDbSerial) {
+        return interval.selectMeasured(
+            driver.runArrivals(arrivals, new RunClock(), interval.getEndSeconds()));
+      }
+      try (SqlClient client = duckDb.createClient()) {
+        return measuredQueries.stream()
+            .map(Execution::query)
+            .filter(query -> !query.queryClass().equals(StreamWorkload.LIVE_QUERY_CLASS))
+            .map(query -> Execution.runQuery(client, query))
+            .toList();
+      }
     } finally {
       CpuAssignment.pinThisProcess(cpus.allCpus());
     }

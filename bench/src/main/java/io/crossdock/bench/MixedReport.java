@@ -30,7 +30,8 @@ record MixedReport(
   /**
    * The latency of one query class. {@code p95Ratio} compares the queries that ran in both states.
    */
-  record ClassLatency(Distribution loaded, Distribution idle, double p95Ratio) {}
+  record ClassLatency(
+      Distribution loaded, Distribution idle, double p95Ratio, Distribution duckdb) {}
 
   /**
    * The latency of the analysts' measured queries.
@@ -71,7 +72,13 @@ record MixedReport(
           classes.put(
               queryClass,
               new ClassLatency(
-                  Distribution.ofLatencies(loaded.stream()), idle, repeated.p95() / idle.p95()));
+                  Distribution.ofLatencies(loaded.stream()),
+                  idle,
+                  repeated.p95() / idle.p95(),
+                  Distribution.ofLatencies(
+                      duckDbQueries.stream()
+                          .filter(
+                              execution -> execution.query().queryClass().equals(queryClass)))));
         }
       }
       List<Execution> afterFault =
@@ -113,6 +120,11 @@ record MixedReport(
       }
       if (duckdb.count() > 0) {
         text.addDistribution("DuckDB alone", duckdb);
+        classes.forEach((name, times) -> {
+          if (times.duckdb().count() > 0) {
+            text.addDistribution("  " + name, times.duckdb());
+          }
+        });
       }
     }
   }

@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "prepare",
     description =
-        "Generate the freight data and its expected results. With --url or --cluster-directory, also load the tables.")
+        "Generate the freight data and its expected results. With --url, --cluster-directory or --table-directory, also load the tables.")
 final class PrepareCommand extends BenchmarkCommand {
   @Mixin private DataOptions dataOptions;
   @Mixin private ShardOptions shardOptions;
@@ -46,10 +46,10 @@ final class PrepareCommand extends BenchmarkCommand {
     RunClock clock = new RunClock();
     List<Execution> statements = new ArrayList<>();
     FreightWorkload workload = new FreightWorkload(dataOptions, seed);
-    if (clusterOptions.namesExistingCluster()) {
+    if (clusterOptions.keepsTables()) {
       try (TargetCluster cluster = TargetCluster.open(clusterOptions, outputDirectory, false);
           SqlClient client = cluster.createClient()) {
-        workload.loadTables(client);
+        workload.loadMissingTables(cluster, client);
         statements.addAll(workload.warmUpCluster(client, warmsUp ? jitRoundCount : 0));
         writeStatementLog(outputDirectory, statements);
       }

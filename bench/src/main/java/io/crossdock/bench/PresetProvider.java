@@ -22,6 +22,7 @@ final class PresetProvider implements IDefaultValueProvider {
   enum Preset {
     REFERENCE,
     LARGE,
+    DENSE,
     CLUSTER,
     DEMO
   }

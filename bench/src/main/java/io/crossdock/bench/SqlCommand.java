@@ -259,7 +259,9 @@ final class SqlCommand extends BenchmarkCommand {
         Progress.printStep("%s: round %d of %d", name, round + 1, totalRoundCount);
       }
       Map<Engine.Kind, List<Execution>> results =
-          name.equals(NIGHTLY) ? runNightlyJob(oracle) : runQueries(listQueries(workload, oracle));
+          name.equals(NIGHTLY)
+              ? runNightlyJob(dataOptions.getNightlyJob(), oracle)
+              : runQueries(listQueries(workload, oracle));
       if (round >= factor * warmupRoundCount) {
         results.forEach(
             (kind, result) -> rounds.computeIfAbsent(kind, _ -> new ArrayList<>()).add(result));
@@ -316,15 +318,16 @@ final class SqlCommand extends BenchmarkCommand {
     }
   }
 
-  private Map<Engine.Kind, List<Execution>> runNightlyJob(DuckDbEngine oracle)
-      throws SQLException, IOException {
+  private Map<Engine.Kind, List<Execution>> runNightlyJob(
+      NightlyJob nightlyJob, DuckDbEngine oracle) throws SQLException, IOException {
     Map<Engine.Kind, List<Execution>> results = new EnumMap<>(Engine.Kind.class);
     for (Map.Entry<Engine.Kind, Engine> entry : engines.entrySet()) {
-      List<Execution> statements = entry.getValue().runNightlyJob();
+      List<Execution> statements = entry.getValue().runNightlyJob(nightlyJob);
       if (entry.getValue() instanceof ClusterEngine) {
         executions.addAll(statements);
         answerCount += NightlyJob.selectChecks(statements).size();
-        wrongResults.addAll(oracle.findWrongResults(NightlyJob.selectChecks(statements)));
+        wrongResults.addAll(
+            oracle.findWrongOutputs(nightlyJob, NightlyJob.selectChecks(statements)));
         statements = NightlyJob.selectJobRuns(statements);
       }
       results.put(entry.getKey(), statements);

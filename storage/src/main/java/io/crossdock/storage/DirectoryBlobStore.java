@@ -29,6 +29,8 @@ final class DirectoryBlobStore implements BlobStore {
 
   private static final Pattern URL_SCHEME = Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]*):/");
 
+  private static final Counter READ_BYTES = Counter.forName("file_read_bytes");
+
   /** Bounds the dirty pages of one writer, which another thread's fsync may have to wait for. */
   private static final int MAX_DIRTY_BYTES = 8 << 20;
 
@@ -64,6 +66,7 @@ final class DirectoryBlobStore implements BlobStore {
       public void readFully(long position, byte[] destination, int offset, int length)
           throws IOException {
         LocalFiles.readFully(channel, position, destination, offset, length);
+        READ_BYTES.add(length);
         verifyVersion();
       }
 

@@ -22,6 +22,12 @@ public final class ClusterOptions {
   @Option(names = "--worker-memory", paramLabel = "SIZE", description = "Heap of each worker.")
   String workerMemory;
 
+  @Option(
+      names = "--master-cores",
+      paramLabel = "N",
+      description = "CPUs that only the masters use; with 0 they share the workers' CPUs.")
+  int masterCores;
+
   @Option(names = "--brokers", paramLabel = "N", description = "Kafka brokers of a new cluster.")
   int brokerCount;
 
@@ -62,12 +68,18 @@ public final class ClusterOptions {
       names = "--disable-features",
       split = ",",
       paramLabel = "NAME",
-      description =
-          "Feature flags that the nodes of a new cluster run without, to measure their gain.")
+      description = "Features that the nodes of a new cluster run without, to measure their gain.")
   List<String> disabledFeatures = new ArrayList<>();
 
   @Option(names = "--keep-cluster", description = "Leave a new cluster running, with its data.")
   boolean keepsCluster;
+
+  @Option(
+      names = "--table-directory",
+      paramLabel = "DIRECTORY",
+      description =
+          "Keep a new cluster's tables here, so that later runs with the same data load nothing. Each run starts with empty workers.")
+  @Nullable Path tableDirectory;
 
   @Option(
       names = "--cluster-directory",
@@ -99,11 +111,17 @@ public final class ClusterOptions {
     return jdbcUrl != null || clusterDirectory != null;
   }
 
+  /** Returns whether loaded tables outlive the run. */
+  public boolean keepsTables() {
+    return namesExistingCluster() || tableDirectory != null;
+  }
+
   /** Returns the options of a cluster of the same size, on free ports. */
   ClusterOptions createVariant(boolean hasColumnCache) {
     ClusterOptions variant = new ClusterOptions();
     variant.workerCount = workerCount;
     variant.workerCores = workerCores;
+    variant.masterCores = masterCores;
     variant.workerMemory = workerMemory;
     variant.blobStore = blobStore;
     variant.pinning = pinning;
@@ -129,6 +147,9 @@ public final class ClusterOptions {
                 "--column-cache=" + isColumnCacheEnabled,
                 "--cpus=" + CpuAssignment.formatCpus(cpus.engineCpus()),
                 "--service-cpus=" + CpuAssignment.formatCpus(cpus.serviceCpus())));
+    if (!cpus.masterCpus().isEmpty()) {
+      options.add("--master-cpus=" + CpuAssignment.formatCpus(cpus.masterCpus()));
+    }
     if (basePort != null) {
       options.add("--base-port=" + basePort);
     }

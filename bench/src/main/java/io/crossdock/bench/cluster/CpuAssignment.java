@@ -12,25 +12,28 @@ import java.util.stream.IntStream;
 /**
  * The CPUs of a benchmark's processes, as taskset lists. All are empty if nothing is pinned.
  *
- * @param engineCpus for the masters and workers, and for DuckDB when it is measured
+ * @param engineCpus for the workers, and for DuckDB when it is measured
+ * @param masterCpus empty if the masters share {@code engineCpus}
  * @param serviceCpus for the brokers and the blob store
  * @param driverCpus for the producer and the load driver
  */
 public record CpuAssignment(
     List<Integer> engineCpus,
+    List<Integer> masterCpus,
     List<Integer> serviceCpus,
     List<Integer> driverCpus,
     List<Integer> allCpus) {
   public static final CpuAssignment UNPINNED =
-      new CpuAssignment(List.of(), List.of(), List.of(), List.of());
+      new CpuAssignment(List.of(), List.of(), List.of(), List.of(), List.of());
   private static final Path PROCESS_STATUS = Path.of("/proc/self/status");
   private static final int MIN_OTHER_CPU_COUNT = 2;
 
   /**
-   * Gives the engine the first CPUs that this process may use, and divides the rest between the
-   * services and the driver. Pins nothing if there are too few CPUs.
+   * Gives the workers and then the masters the first CPUs that this process may use, and divides
+   * the rest between the services and the driver. Pins nothing if there are too few CPUs.
    */
-  static CpuAssignment divideCpus(int engineCpuCount) throws IOException {
+  static CpuAssignment divideCpus(int workerCpuCount, int masterCpuCount) throws IOException {
+    int engineCpuCount = workerCpuCount + masterCpuCount;
     List<Integer> cpus = readAllowedCpus();
     if (cpus.size() < engineCpuCount + MIN_OTHER_CPU_COUNT) {
       Progress.printStep(
@@ -40,7 +43,8 @@ public record CpuAssignment(
     }
     int driverOffset = (engineCpuCount + cpus.size()) / 2;
     return new CpuAssignment(
-        cpus.subList(0, engineCpuCount),
+        cpus.subList(0, workerCpuCount),
+        cpus.subList(workerCpuCount, engineCpuCount),
         cpus.subList(engineCpuCount, driverOffset),
         cpus.subList(driverOffset, cpus.size()),
         cpus);

@@ -24,13 +24,19 @@ public final class TargetCluster implements AutoCloseable {
   /** On a cluster with other users, the benchmark creates and drops objects only in this schema. */
   private static final String SHARED_CLUSTER_SCHEMA = "crossdock_bench";
 
+  private record CleanupHook(Runnable action, Thread thread) {
+    CleanupHook(Runnable action) {
+      this(action, new Thread(action));
+    }
+  }
+
   private final String jdbcUrl;
   private final String bootstrapServers;
   private final @Nullable LocalCluster localCluster;
   private final CpuAssignment cpus;
   private final boolean isShared;
   private final int maxResubmissionCount;
-  private final @Nullable Thread cleanupHook;
+  private final @Nullable CleanupHook cleanupHook;
 
   private TargetCluster(
       Map<String, String> environment,
@@ -38,7 +44,7 @@ public final class TargetCluster implements AutoCloseable {
       CpuAssignment cpus,
       boolean isShared,
       int maxResubmissionCount,
-      @Nullable Thread cleanupHook) {
+      @Nullable CleanupHook cleanupHook) {
     this.jdbcUrl = requireNonNull(environment.get("CROSSDOCK_JDBC_URL"));
     this.bootstrapServers = environment.getOrDefault("KAFKA_BOOTSTRAP_SERVERS", "");
     this.localCluster = localCluster;
@@ -55,10 +61,14 @@ public final class TargetCluster implements AutoCloseable {
       ClusterOptions options, Path outputDirectory, boolean needsBrokers)
       throws IOException, SQLException {
     if (!options.namesExistingCluster()) {
-      return startCluster(options, outputDirectory.resolve("cluster"), needsBrokers, null);
+      Path directory =
+          requireNonNullElse(options.tableDirectory, outputDirectory.resolve("cluster"));
+      return startCluster(options, directory, needsBrokers, null);
     }
-    if (options.jdbcUrl != null && options.clusterDirectory != null) {
-      throw new BenchmarkException("--url and --cluster-directory exclude each other");
+    if (options.tableDirectory != null
+        || (options.jdbcUrl != null && options.clusterDirectory != null)) {
+      throw new BenchmarkException(
+          "--url, --cluster-directory and --table-directory exclude each other");
     }
     LocalCluster localCluster =
         options.clusterDirectory == null ? null : new LocalCluster(options.clusterDirectory);
@@ -114,27 +124,36 @@ public final class TargetCluster implements AutoCloseable {
       throws IOException {
     CpuAssignment cpus =
         options.pinning == ClusterOptions.Pinning.AUTO
-            ? CpuAssignment.divideCpus(options.workerCount * options.workerCores)
+            ? CpuAssignment.divideCpus(
+                options.workerCount * options.workerCores, options.masterCores)
             : CpuAssignment.UNPINNED;
     Progress.printStep(
         "Starting a cluster in %s (workers: %d, each with %d cores and %s)",
         directory, options.workerCount, options.workerCores, options.workerMemory);
     LocalCluster localCluster = new LocalCluster(directory, checkoutDirectory);
-    Thread cleanupHook =
-        options.keepsCluster ? null : new Thread(() -> removeCluster(localCluster));
+    CleanupHook cleanupHook =
+        options.keepsCluster
+            ? null
+            : new CleanupHook(() -> removeCluster(localCluster, options.tableDirectory != null));
     if (cleanupHook != null) {
-      Runtime.getRuntime().addShutdownHook(cleanupHook);
+      Runtime.getRuntime().addShutdownHook(cleanupHook.thread());
     }
     localCluster.startCluster(options.buildStartOptions(cpus, needsBrokers));
     return new TargetCluster(
         localCluster.readEnvironment(), localCluster, cpus, false, 0, cleanupHook);
   }
 
-  private static void removeCluster(LocalCluster localCluster) {
+  private static void removeCluster(LocalCluster localCluster, boolean keepsTables) {
     try {
       if (Files.exists(localCluster.getDirectory().resolve("cluster.json"))) {
         localCluster.stopCluster();
-        localCluster.deleteClusterData();
+        if (keepsTables) {
+          for (ClusterNode worker : localCluster.listNodes("worker")) {
+            LocalCluster.deleteNodeData(worker);
+          }
+        } else {
+          localCluster.deleteClusterData();
+        }
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -187,6 +206,13 @@ public final class TargetCluster implements AutoCloseable {
     return Optional.ofNullable(localCluster);
   }
 
+  /** Returns the file that names the loaded dataset, if the benchmark started this cluster. */
+  public Optional<Path> findDatasetMarker() {
+    return findLocalCluster()
+        .filter(_ -> !isShared)
+        .map(cluster -> cluster.getDirectory().resolve("loaded-dataset"));
+  }
+
   /** Returns whether the benchmark started this cluster and leaves it running. */
   public boolean isKept() {
     return !isShared && cleanupHook == null;
@@ -198,11 +224,9 @@ public final class TargetCluster implements AutoCloseable {
 
   @Override
   public void close() {
-    if (cleanupHook != null
-        && localCluster != null
-        && Runtime.getRuntime().removeShutdownHook(cleanupHook)) {
+    if (cleanupHook != null && Runtime.getRuntime().removeShutdownHook(cleanupHook.thread())) {
       Progress.printStep("Stopping the cluster");
-      removeCluster(localCluster);
+      cleanupHook.action().run();
     }
   }
 }

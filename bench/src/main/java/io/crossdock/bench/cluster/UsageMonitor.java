@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 public final class UsageMonitor {
   private static final double SAMPLE_INTERVAL_SECONDS = 5;
   private static final String JOBS_QUERY =
-      "SELECT DISTINCT job_id, kind, retried_task_count, spilled_bytes FROM system.jobs WHERE retried_task_count > 0 OR spilled_bytes > 0";
+      "SELECT DISTINCT job_id, kind, retried_task_count, spilled_bytes, shuffled_bytes FROM system.jobs WHERE retried_task_count > 0 OR spilled_bytes > 0 OR shuffled_bytes > 1000000";
   private static final String WORKERS_QUERY = "SELECT * FROM system.nodes WHERE role = 'worker'";
   private static final List<String> WORKLOAD_CLASSES = List.of("stream", "interactive", "batch");
 
@@ -25,19 +25,25 @@ public final class UsageMonitor {
    *
    * @param cpuSecondsByClass task CPU time of each workload class
    * @param cpuSecondsByRole process CPU time; empty for a remote cluster
+   * @param workerCpuSecondsByThread by thread pool; empty for a remote cluster
+   * @param shuffledBytes before compression, of the jobs that shuffled over 1 MB
    * @param workerCounters the increases of {@code system.worker_counters}, summed over the workers
    */
   public record Usage(
       Map<String, Double> cpuSecondsByClass,
       Map<String, Double> cpuSecondsByRole,
+      Map<String, Double> workerCpuSecondsByThread,
       long rerunTaskCount,
+      long shuffledBytes,
       long spilledBytes,
       Map<String, Double> workerCounters) {}
 
   private enum Metric {
     CLASS_CPU_SECONDS,
     PROCESS_CPU_SECONDS,
+    THREAD_CPU_SECONDS,
     RERUN_TASKS,
+    SHUFFLED_BYTES,
     SPILLED_BYTES,
     WORKER_COUNTER
   }
@@ -76,7 +82,9 @@ public final class UsageMonitor {
     return new Usage(
         sumByGroup(Metric.CLASS_CPU_SECONDS),
         sumByGroup(Metric.PROCESS_CPU_SECONDS),
+        sumByGroup(Metric.THREAD_CPU_SECONDS),
         sumTotal(Metric.RERUN_TASKS),
+        sumTotal(Metric.SHUFFLED_BYTES),
         sumTotal(Metric.SPILLED_BYTES),
         sumByGroup(Metric.WORKER_COUNTER));
   }
@@ -95,6 +103,9 @@ public final class UsageMonitor {
               recordValue(
                   new Counter(Metric.PROCESS_CPU_SECONDS, node.role(), String.valueOf(node.pid())),
                   cpu.toMillis() / 1e3));
+      if (node.role().equals("worker")) {
+        node.findProcess().ifPresent(this::sampleThreads);
+      }
     }
     try {
       client.readRows(
@@ -116,6 +127,8 @@ public final class UsageMonitor {
                 new Counter(Metric.RERUN_TASKS, kind, jobId), row.getDouble("retried_task_count"));
             recordValue(
                 new Counter(Metric.SPILLED_BYTES, kind, jobId), row.getDouble("spilled_bytes"));
+            recordValue(
+                new Counter(Metric.SHUFFLED_BYTES, kind, jobId), row.getDouble("shuffled_bytes"));
           });
       client.readRows(
           "SELECT * FROM system.worker_counters",
@@ -128,6 +141,15 @@ public final class UsageMonitor {
                   row.getDouble("total")));
     } catch (SQLException exception) {
       Progress.printStep("Cannot read the system tables: %s", exception);
+    }
+  }
+
+  private void sampleThreads(ProcessHandle process) {
+    for (ThreadTimes.ThreadTime thread : ThreadTimes.readThreadTimes(process.pid())) {
+      recordValue(
+          new Counter(
+              Metric.THREAD_CPU_SECONDS, thread.poolName(), String.valueOf(thread.threadId())),
+          thread.cpuSeconds());
     }
   }
 

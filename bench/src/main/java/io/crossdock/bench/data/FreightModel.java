@@ -11,8 +11,8 @@ public record FreightModel(double scale, long seed) {
   public static final int CARRIER_COUNT = 200;
   public static final int CUSTOMER_COUNT = 1_000_000;
 
-  static final LocalDate FIRST_DAY = LocalDate.of(2026, 1, 1);
-  static final int DAY_COUNT = 90;
+  public static final LocalDate FIRST_DAY = LocalDate.of(2026, 1, 1);
+  public static final int DAY_COUNT = 90;
 
   /** An upper bound on the transit time. Shipments start this many days before the first day. */
   static final int LEAD_DAY_COUNT = 4;

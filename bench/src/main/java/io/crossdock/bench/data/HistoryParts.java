@@ -82,8 +82,8 @@ public record HistoryParts(int partCount) {
   }
 
   /** Returns a DuckDB query on the first part for the result of {@code query} on all parts. */
-  public String formatOracleQuery(Query query) {
-    String firstPartSql = NightlyJob.formatOracleQuery(query);
+  public String formatOracleQuery(Query query, NightlyJob nightlyJob) {
+    String firstPartSql = nightlyJob.formatOracleQuery(query);
     if (partCount == 1) {
       return firstPartSql;
     }

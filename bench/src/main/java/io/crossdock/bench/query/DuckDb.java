@@ -94,7 +94,7 @@ public final class DuckDb implements AutoCloseable {
    */
   public List<String> findWrongResults(List<Execution> executions)
       throws SQLException, IOException {
-    return findWrongResults(executions, NightlyJob::formatOracleQuery);
+    return findWrongResults(executions, Query::sql);
   }
 
   /** {@code oracleQueries} returns the SQL that computes a query's expected result. */

@@ -1,5 +1,6 @@
 package io.crossdock.bench.report;
 
+import com.google.common.collect.Maps;
 import io.crossdock.bench.cluster.UsageMonitor;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.stream.DoubleStream;
 
 /** Builds a report for a terminal, in aligned columns. */
 public final class ReportText {
+  private static final double MIN_PRINTED_CPU_SECONDS = 0.5;
   private static final int MAX_PRINTED_FAILURES = 5;
 
   private final StringBuilder text = new StringBuilder();
@@ -43,7 +45,13 @@ public final class ReportText {
     addHeading("Resources");
     addValue("task CPU by class", formatCpuSeconds(usage.cpuSecondsByClass()));
     addValue("process CPU by role", formatCpuSeconds(usage.cpuSecondsByRole()));
+    addValue(
+        "worker CPU by thread",
+        formatCpuSeconds(
+            Maps.filterValues(
+                usage.workerCpuSecondsByThread(), seconds -> seconds >= MIN_PRINTED_CPU_SECONDS)));
     addValue("tasks rerun", Long.toString(usage.rerunTaskCount()));
+    addValue("shuffled", "%,d MB".formatted(usage.shuffledBytes() >> 20));
     addValue("spilled", "%,d MB".formatted(usage.spilledBytes() >> 20));
     usage
         .workerCounters()

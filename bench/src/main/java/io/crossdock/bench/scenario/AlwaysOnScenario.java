@@ -10,7 +10,6 @@ import io.crossdock.bench.cluster.ResourceSampler;
 import io.crossdock.bench.cluster.ResourceSampler.Resource;
 import io.crossdock.bench.cluster.TargetCluster;
 import io.crossdock.bench.query.Execution;
-import io.crossdock.bench.query.NightlyJob;
 import io.crossdock.bench.query.OpenLoopDriver;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
@@ -113,7 +112,7 @@ final class AlwaysOnScenario extends BenchmarkCommand {
           List.of(
               Tasks.startTask(
                   "arrivals", () -> driver.runArrivals(arrivals, clock, durationSeconds)),
-              Tasks.startTask("batch", () -> runBatchJobs(cluster, clock)),
+              Tasks.startTask("batch", () -> runBatchJobs(cluster, workload, clock)),
               Tasks.startTask("view-queries", () -> runViewQueries(cluster, probes, clock)),
               Tasks.startTask("open-result", () -> holdOpenResult(cluster, probes, clock)));
       sampleCluster(cluster, resources, clock);
@@ -134,13 +133,14 @@ final class AlwaysOnScenario extends BenchmarkCommand {
     }
   }
 
-  private List<Execution> runBatchJobs(TargetCluster cluster, RunClock clock)
-      throws InterruptedException {
+  private List<Execution> runBatchJobs(
+      TargetCluster cluster, FreightWorkload workload, RunClock clock) throws InterruptedException {
     List<Execution> executions = new ArrayList<>();
     try (SqlClient client = cluster.createClient()) {
       for (int run = 0; run < BATCH_RUN_COUNT; run++) {
         clock.sleepUntil(durationSeconds * run / BATCH_RUN_COUNT);
-        executions.addAll(NightlyJob.runOnce(client, clock, Double.POSITIVE_INFINITY));
+        executions.addAll(
+            workload.getNightlyJob().runOnce(client, clock, Double.POSITIVE_INFINITY));
       }
     }
     return executions;

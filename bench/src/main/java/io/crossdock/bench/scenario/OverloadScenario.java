@@ -105,7 +105,7 @@ final class OverloadScenario extends FreightScenario {
     List<Execution> warmUp = saturateCluster(cluster, mix, WARM_UP_SECONDS);
     List<Execution> before = saturateCluster(cluster, mix, CALIBRATION_SECONDS);
     double sustainableRate = computeThroughput(before, 0, CALIBRATION_SECONDS);
-    OverloadRun run = runOverload(cluster, mix, sustainableRate);
+    OverloadRun run = runOverload(cluster, workload, mix, sustainableRate);
     Progress.printStep("Measuring the query rate after the overload");
     List<Execution> after = saturateCluster(cluster, mix, CALIBRATION_SECONDS);
 
@@ -144,7 +144,8 @@ final class OverloadScenario extends FreightScenario {
         () -> clock.getSeconds() >= durationSeconds);
   }
 
-  private OverloadRun runOverload(TargetCluster cluster, List<Query> mix, double sustainableRate)
+  private OverloadRun runOverload(
+      TargetCluster cluster, FreightWorkload workload, List<Query> mix, double sustainableRate)
       throws SQLException, InterruptedException {
     // With more connections than running and queued queries, the masters refuse the excess.
     int connectionCount = 2 * (maxRunningQueries + maxQueuedJobs);
@@ -163,7 +164,8 @@ final class OverloadScenario extends FreightScenario {
           startArrivals(lightDriver, mix, LIGHT_RATE_FRACTION * sustainableRate, clock);
       Future<List<Execution>> batch =
           Tasks.startTask(
-              "batch", () -> NightlyJob.runRepeatedly(batchClient, clock, overloadSeconds));
+              "batch",
+              () -> workload.getNightlyJob().runRepeatedly(batchClient, clock, overloadSeconds));
       clock.sleepUntil(overloadSeconds * 0.9);
       List<String> queueReasons =
           client.mapRows(

@@ -36,12 +36,12 @@ final class SkewedJoinScenario extends FreightScenario {
   /** One variant of the join, and its runs. The first run is a warm-up. */
   private record Variant(String name, String selectSql, List<Execution> runs) {
     /** Events whose id has {@code hotRemainder} modulo 2 join one shipment, so 2 selects none. */
-    static Variant create(String name, int hotRemainder) {
+    static Variant create(NightlyJob job, String name, int hotRemainder) {
       String condition =
           "p.shipment_id = CASE WHEN abs(e.event_id) %% 2 = %d THEN 1 ELSE e.shipment_id END"
               .formatted(hotRemainder);
       return new Variant(
-          name, NightlyJob.getSelectSql().replace(JOIN_CONDITION, condition), new ArrayList<>());
+          name, job.getSelectSql().replace(JOIN_CONDITION, condition), new ArrayList<>());
     }
 
     Distribution summarizeRuns() {
@@ -53,8 +53,8 @@ final class SkewedJoinScenario extends FreightScenario {
   List<Execution> runScenario(
       TargetCluster cluster, FreightWorkload workload, Path outputDirectory, ScenarioReport report)
       throws IOException, SQLException {
-    Variant uniform = Variant.create("uniform", 2);
-    Variant skewed = Variant.create("half on one key", 0);
+    Variant uniform = Variant.create(workload.getNightlyJob(), "uniform", 2);
+    Variant skewed = Variant.create(workload.getNightlyJob(), "half on one key", 0);
     List<String> differences = new ArrayList<>();
     try (SqlClient client = cluster.createClient();
         DuckDb oracle = workload.openOracle(outputDirectory)) {

@@ -70,7 +70,9 @@ final class WorkerLossScenario extends FreightScenario {
       Progress.printStep("Running %d connections for %.0f s", connectionCount, endSeconds);
       RunClock clock = new RunClock();
       Future<List<Execution>> batch =
-          Tasks.startTask("batch", () -> NightlyJob.runRepeatedly(batchClient, clock, endSeconds));
+          Tasks.startTask(
+              "batch",
+              () -> workload.getNightlyJob().runRepeatedly(batchClient, clock, endSeconds));
       Future<List<Execution>> queries =
           Tasks.startTask(
               "analysts",

@@ -37,8 +37,8 @@ public final class ClusterEngine implements Engine {
   }
 
   @Override
-  public List<Execution> runNightlyJob() {
-    return NightlyJob.runOnce(client);
+  public List<Execution> runNightlyJob(NightlyJob job) {
+    return job.runOnce(client);
   }
 
   @Override

@@ -89,9 +89,9 @@ public final class DuckDbEngine implements Engine {
   }
 
   /** Describes each of {@code executions} whose result is not DuckDB's. */
-  public List<String> findWrongResults(List<Execution> executions)
+  public List<String> findWrongOutputs(NightlyJob job, List<Execution> executions)
       throws IOException, SQLException {
-    return requireNonNull(database).findWrongResults(executions);
+    return requireNonNull(database).findWrongResults(executions, job::formatOracleQuery);
   }
 
   /** {@code CREATE TABLE AS} writes one Parquet file, without a table commit. */
@@ -118,11 +118,11 @@ public final class DuckDbEngine implements Engine {
 
   /** Writes the job's rows to one Parquet file, without a table commit. */
   @Override
-  public List<Execution> runNightlyJob() throws IOException {
+  public List<Execution> runNightlyJob(NightlyJob job) throws IOException {
     Path outputFile = directory.resolve("enriched_events.parquet");
 
     try {
-      return List.of(writeRows(NightlyJob.JOB_QUERY, NightlyJob.getSelectSql(), outputFile));
+      return List.of(writeRows(job.getJobQuery(), job.getSelectSql(), outputFile));
     } finally {
       Files.deleteIfExists(outputFile);
     }

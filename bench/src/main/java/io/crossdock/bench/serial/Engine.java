@@ -2,6 +2,7 @@ package io.crossdock.bench.serial;
 
 import io.crossdock.bench.data.Dataset;
 import io.crossdock.bench.query.Execution;
+import io.crossdock.bench.query.NightlyJob;
 import io.crossdock.bench.query.Query;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,5 +29,5 @@ public interface Engine extends Closeable {
   Execution runQuery(Query query) throws SQLException;
 
   /** Returns the statements of one run of the nightly job. */
-  List<Execution> runNightlyJob() throws IOException, SQLException;
+  List<Execution> runNightlyJob(NightlyJob job) throws IOException, SQLException;
 }

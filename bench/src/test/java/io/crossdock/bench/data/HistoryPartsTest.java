@@ -23,6 +23,7 @@ class HistoryPartsTest {
   void derivedResultsEqualThoseOnAllParts(@TempDir Path directory) throws Exception {
     FreightModel model = new FreightModel(0.005, 3);
     Dataset dataset = FreightGenerator.openDataset(directory, model);
+    NightlyJob nightlyJob = new NightlyJob(30);
     List<Execution> executions = new ArrayList<>();
     try (DuckDb allParts = new DuckDb(dataset, 2, directory.resolve("spill"));
         SqlClient client = allParts.createClient()) {
@@ -41,13 +42,14 @@ class HistoryPartsTest {
           executions.add(Execution.runQuery(client, query));
         }
       }
-      executions.addAll(NightlyJob.selectChecks(NightlyJob.runOnce(client)));
+      executions.addAll(NightlyJob.selectChecks(nightlyJob.runOnce(client)));
     }
     assertThat(executions).hasSize(49).allMatch(execution -> execution.result() != null);
     try (DuckDb firstPart = new DuckDb(dataset, 2, directory.resolve("spill"))) {
       assertThat(
               firstPart.findWrongResults(
-                  executions, new HistoryParts(PART_COUNT)::formatOracleQuery))
+                  executions,
+                  query -> new HistoryParts(PART_COUNT).formatOracleQuery(query, nightlyJob)))
           .isEmpty();
     }
   }

@@ -76,6 +76,12 @@ final class ClusterOptions {
   private @Nullable String engineCpus;
 
   @Option(
+      names = "--master-cpus",
+      paramLabel = "LIST",
+      description = "Pin the masters to these CPUs instead of those of --cpus.")
+  private @Nullable String masterCpus;
+
+  @Option(
       names = "--service-cpus",
       paramLabel = "LIST",
       description = "Pin the brokers and the blob store to these CPUs.")
@@ -135,6 +141,7 @@ final class ClusterOptions {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 Map.of(),
                 hosts));
     return basePort != null || hasFreePorts(spec) ? spec : buildSpec(hosts);
@@ -185,6 +192,7 @@ final class ClusterOptions {
         requireNonNullElse(blobStore, base.blobStore()),
         requireNonNullElse(basePort, base.basePort()),
         engineCpus == null ? base.engineCpus() : CpuListConverter.parseCpuList(engineCpus),
+        masterCpus == null ? base.masterCpus() : CpuListConverter.parseCpuList(masterCpus),
         serviceCpus == null ? base.serviceCpus() : CpuListConverter.parseCpuList(serviceCpus),
         requireNonNullElse(nodeJvmOptions, base.nodeJvmOptions()),
         requireNonNullElse(masterSettings, base.masterSettings()),

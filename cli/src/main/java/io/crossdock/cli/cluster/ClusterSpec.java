@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
  * The stored description of a cluster.
  *
  * @param engineCpus the CPUs that the workers divide and the masters share; empty for no pinning
+ * @param masterCpus the CPUs of the masters; empty if they share {@code engineCpus}
  * @param serviceCpus the CPUs of the brokers and the blob store; empty for no pinning
  * @param nodeJvmOptions additional JVM options of the masters and workers
  * @param masterSettings additional options of the masters, without dashes in front
@@ -33,6 +34,7 @@ record ClusterSpec(
     BlobStoreKind blobStore,
     int basePort,
     List<Integer> engineCpus,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> masterCpus,
     List<Integer> serviceCpus,
     List<String> nodeJvmOptions,
     Map<String, String> masterSettings,
@@ -101,6 +103,7 @@ record ClusterSpec(
             blobStore,
             basePort,
             updated.engineCpus,
+            masterCpus,
             serviceCpus,
             nodeJvmOptions,
             masterSettings,
@@ -174,7 +177,7 @@ record ClusterSpec(
   /** Returns the CPUs to which {@code node} is pinned, or an empty list. */
   List<Integer> getCpus(Node node) {
     return switch (node.role()) {
-      case MASTER -> engineCpus;
+      case MASTER -> masterCpus.isEmpty() ? engineCpus : masterCpus;
       case WORKER ->
           engineCpus.isEmpty()
               ? engineCpus

@@ -27,6 +27,14 @@ class ClusterOptionsTest {
   }
 
   @Test
+  void pinsMastersToTheirOwnCpus() {
+    ClusterSpec spec =
+        parseOptions("--base-port=5000 --workers=1 --cpus=0-1 --master-cpus=2-3").createSpec();
+    assertThat(spec.getCpus(spec.getNode("master-1"))).containsExactly(2, 3);
+    assertThat(spec.getCpus(spec.getNode("worker-1"))).containsExactly(0, 1);
+  }
+
+  @Test
   void keepsStoredValuesAndRefusesChangesThatWouldLoseData() {
     ClusterSpec spec = parseOptions("--base-port=5000 --workers=4 --brokers=0").createSpec();
     ClusterSpec updatedSpec = parseOptions("--worker-cores=8").updateSpec(spec);
