@@ -21,6 +21,7 @@
     <module>protocol</module>
     <module>storage</module>
     <module>parquet</module>
+    <module>formats</module>
     <module>exchange</module>
     <module>execution</module>
     <module>connectors</module>

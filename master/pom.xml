@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>io.crossdock</groupId>
+      <artifactId>crossdock-formats</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.crossdock</groupId>
       <artifactId>crossdock-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>

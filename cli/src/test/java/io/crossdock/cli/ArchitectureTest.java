@@ -83,6 +83,7 @@ final class ArchitectureTest {
                 "exchange",
                 "execution",
                 "parquet",
+                "formats",
                 "connectors",
                 "worker"))
         .should()

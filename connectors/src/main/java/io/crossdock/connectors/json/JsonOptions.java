@@ -1,6 +1,6 @@
 package io.crossdock.connectors.json;
 
-import io.crossdock.execution.text.DateSpelling;
+import io.crossdock.formats.DateSpelling;
 import io.crossdock.plan.EventFormat;
 import java.time.ZoneId;
 import java.time.ZoneOffset;

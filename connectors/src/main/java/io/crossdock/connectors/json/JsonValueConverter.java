@@ -1,6 +1,6 @@
 package io.crossdock.connectors.json;
 
-import io.crossdock.execution.text.DateSpelling;
+import io.crossdock.formats.DateSpelling;
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;

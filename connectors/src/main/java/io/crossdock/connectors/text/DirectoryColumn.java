@@ -1,6 +1,6 @@
 package io.crossdock.connectors.text;
 
-import io.crossdock.execution.text.TextInput;
+import io.crossdock.formats.TextInput;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.ConstantVector;

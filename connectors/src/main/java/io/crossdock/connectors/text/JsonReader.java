@@ -2,11 +2,11 @@ package io.crossdock.connectors.text;
 
 import io.crossdock.connectors.json.JsonDecoder;
 import io.crossdock.connectors.json.JsonOptions;
-import io.crossdock.execution.text.BatchReader;
-import io.crossdock.execution.text.ColumnConstraints;
-import io.crossdock.execution.text.DateSpelling;
-import io.crossdock.execution.text.JsonRecords;
-import io.crossdock.execution.text.TextInput;
+import io.crossdock.formats.BatchReader;
+import io.crossdock.formats.ColumnConstraints;
+import io.crossdock.formats.DateSpelling;
+import io.crossdock.formats.JsonRecords;
+import io.crossdock.formats.TextInput;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.BytesVector;

@@ -2,8 +2,8 @@ package io.crossdock.master.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.execution.text.RowFormatter;
-import io.crossdock.execution.text.TextInput;
+import io.crossdock.formats.RowFormatter;
+import io.crossdock.formats.TextInput;
 import io.crossdock.master.MasterContext;
 import io.crossdock.master.catalog.ExportUpload;
 import io.crossdock.master.catalog.WriteIntent;

@@ -1,8 +1,8 @@
 package io.crossdock.master.statement;
 
 import io.crossdock.catalog.PartitionDirectories;
-import io.crossdock.execution.text.InputSampler;
-import io.crossdock.execution.text.TextInput;
+import io.crossdock.formats.InputSampler;
+import io.crossdock.formats.TextInput;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.FileProjection;

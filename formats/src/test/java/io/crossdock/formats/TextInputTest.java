@@ -1,4 +1,4 @@
-package io.crossdock.execution.text;
+package io.crossdock.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

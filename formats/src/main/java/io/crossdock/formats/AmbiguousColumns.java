@@ -1,4 +1,4 @@
-package io.crossdock.execution.text;
+package io.crossdock.formats;
 
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.SqlState;

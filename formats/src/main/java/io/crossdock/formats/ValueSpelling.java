@@ -1,4 +1,4 @@
-package io.crossdock.execution.text;
+package io.crossdock.formats;
 
 import com.google.common.base.CharMatcher;
 import io.crossdock.plan.TextFormat;

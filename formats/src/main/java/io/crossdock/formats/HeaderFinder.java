@@ -1,4 +1,4 @@
-package io.crossdock.execution.text;
+package io.crossdock.formats;
 
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.Header;

@@ -1,4 +1,4 @@
-package io.crossdock.execution.text;
+package io.crossdock.formats;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;

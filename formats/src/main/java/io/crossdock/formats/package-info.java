@@ -1,2 +1,2 @@
 /** CSV, COPY text and JSON files: layout detection, type inference, reading and formatting. */
-package io.crossdock.execution.text;
+package io.crossdock.formats;
